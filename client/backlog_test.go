@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/client/internal/clienttest"
+	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -28,7 +29,7 @@ func TestBacklogWaitsUnsentAndAdmitsRenewals(t *testing.T) {
 		return nil, ctx.Err()
 	})
 	lease, err := c.Grant(ctx, time.Hour)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	put := &kv.Request{Op: kv.Op{Put: &kv.PutRequest{Key: []byte("key")}}}
 	var calls sync.WaitGroup
 	for range activeCallCount + 10 {
@@ -46,7 +47,7 @@ func TestBacklogWaitsUnsentAndAdmitsRenewals(t *testing.T) {
 		t.Errorf("a waiting put returned %v, expected a timeout with a known outcome", err)
 	}
 	_, err = c.Do(ctx, &kv.Request{Renew: &kv.RenewRequest{IDs: []kv.LeaseID{lease.GetID()}}})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	c.Close()
 	calls.Wait()
 }

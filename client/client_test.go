@@ -12,6 +12,7 @@ import (
 
 	"github.com/zorvanne/cutover/client"
 	"github.com/zorvanne/cutover/client/internal/clienttest"
+	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -24,13 +25,6 @@ func startSiteAndClient(t *testing.T) (context.Context, *clienttest.Site, *clien
 	// A client falls back to the target if the source is slow to answer its first dial.
 	waitForCluster(t, c, clienttest.Source)
 	return clienttest.NewContext(t), site, c
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func waitForCluster(t *testing.T, c *client.Client, cluster int) {
@@ -133,7 +127,7 @@ func TestRangeReadsAllPagesAtOneRevision(t *testing.T) {
 		return execute()
 	})
 	keyValues, revision, err := c.Range(ctx, kv.Prefix("/r/"), client.WithPageSize(4))
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	if len(keyValues) != 25 || revision != expectedRevision {
 		t.Fatalf("Range returned %d keys at revision %d, expected 25 at %d", len(keyValues), revision, expectedRevision)
 	}
@@ -167,12 +161,12 @@ func TestRequestsCarryTheFloorAndTheOldestPendingWrite(t *testing.T) {
 	<-arrived
 	_, err := c.Put(ctx, "second", nil)
 	close(release)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	firstWrite.Wait()
 	revision, err := c.Put(ctx, "third", nil)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	_, _, err = c.Get(ctx, "third", client.Monotonic())
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	for _, request := range log.getRequests() {
 		expectedOldest := map[kv.RequestSequence]kv.RequestSequence{2: 1, 3: 3}[request.ID.Sequence]
 		if request.OldestPending != expectedOldest || request.Group != "group" || request.GroupEpoch != 1 ||
@@ -216,13 +210,13 @@ func TestWriteWithALostReplyTakesEffectOnce(t *testing.T) {
 func TestFencedWriteDoesNotWaitForWatches(t *testing.T) {
 	ctx, site, c := startSiteAndClient(t)
 	watch, err := c.Watch(ctx, kv.SingleKey("key"), client.WatchOptions{})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	site.SetFaults(clienttest.Target, clienttest.Faults{Lagging: true})
 	site.Fence(clienttest.Target)
 	_, err = c.Put(ctx, "key", nil)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	_, err = watch.Next(ctx)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	clienttest.WaitUntil(t, "the target has the watch", func() bool { return site.GetCounts(clienttest.Target).Watches == 1 })
 	if status := c.GetStatus(); status.Cluster != "source" || status.Assignment != (kv.Assignment{Cluster: "target", Epoch: 2}) {
 		t.Errorf("status is %+v before the target caught up", status)
@@ -242,7 +236,7 @@ func TestRequestsSurviveSilence(t *testing.T) {
 			ctx, site, c := startSiteAndClient(t)
 			pause(site, c)
 			revision, err := c.Put(ctx, "key", []byte("value"))
-			requireNoError(t, err)
+			testsupport.RequireNoError(t, err)
 			keyValue, _, err := c.Get(ctx, "key")
 			if err != nil || keyValue.ModRevision != revision || keyValue.Version != 1 {
 				t.Errorf("Get returned %+v, %v; expected version 1 at revision %d", keyValue, err, revision)
@@ -262,7 +256,7 @@ func TestRequestIsHedgedWhenAServingNodeNeverAnswersIt(t *testing.T) {
 		return execute()
 	})
 	_, err := c.Put(ctx, "key", nil)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 }
 
 func TestUnknownOutcomeIsReportedOnlyForASentWrite(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zorvanne/cutover/client"
 	"github.com/zorvanne/cutover/client/internal/clienttest"
+	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -23,7 +24,7 @@ func TestDueLeasesShareOneRenewal(t *testing.T) {
 	})
 	for range 10 {
 		_, err := c.Grant(ctx, 2*time.Second)
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 	}
 	clienttest.WaitUntil(t, "a renewal has several leases", func() bool { return len(log.getRequests()) > 0 })
 }
@@ -42,7 +43,7 @@ func TestRetryOfARenewalKeepsItsIDAndTheNextRenewalHasAnother(t *testing.T) {
 		return execute()
 	})
 	_, err := c.Grant(ctx, 3*time.Second)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	clienttest.WaitUntil(t, "a later renewal of the same writer is retried", func() bool {
 		requests := retries.getRequests()
 		if len(requests) == 0 {
@@ -70,7 +71,7 @@ func TestRenewalCarriesTheLastLeaseClockPlusTheTimeSince(t *testing.T) {
 		return &stamped, nil
 	})
 	_, err := c.Grant(ctx, 3*period)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	clienttest.WaitUntil(t, "a renewal uses the reading of an earlier one", func() bool {
 		requests := log.getRequests()
 		return len(requests) > 1 && requests[len(requests)-1].Renew.GetRenewal(0).SendClock >= renewalClock+period
@@ -99,7 +100,7 @@ func TestValidityCountsFromTheSendTime(t *testing.T) {
 		}
 	}
 	lease, err := clienttest.StartClient(t, config).Grant(clienttest.NewContext(t), 1500*time.Millisecond)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	grantDeadline := lease.GetDeadline()
 	renewal := <-renewals
 	if renewal.Err != nil || renewal.Lease != lease.GetID() || renewal.CompletedAt.Sub(renewal.SentAt) < 200*time.Millisecond {
@@ -114,7 +115,7 @@ func TestValidityCountsFromTheSendTime(t *testing.T) {
 func TestLapsedLeaseRecoversAfterAnOutage(t *testing.T) {
 	ctx, site, c := startSiteAndClient(t)
 	lease, err := c.Grant(ctx, time.Second)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	validity := lease.GetValidity()
 	for cluster := range site.Nodes {
 		site.SetFaults(cluster, clienttest.Faults{Paused: true})
@@ -124,7 +125,7 @@ func TestLapsedLeaseRecoversAfterAnOutage(t *testing.T) {
 		t.Fatalf("validity ended with %v and lifetime with %v", cause, lease.GetLifetime().Err())
 	}
 	site.SetFaults(clienttest.Source, clienttest.Faults{})
-	requireNoError(t, lease.WaitValid(ctx))
+	testsupport.RequireNoError(t, lease.WaitValid(ctx))
 	if lease.GetValidity() == validity {
 		t.Error("the recovered lease has the validity context that ended")
 	}
@@ -147,7 +148,7 @@ func TestLeaseEnds(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			ctx, site, c := startSiteAndClient(t)
 			lease, err := c.Grant(ctx, time.Second)
-			requireNoError(t, err)
+			testsupport.RequireNoError(t, err)
 			lapsed := lease.Lapsed()
 			test.end(site, lease)
 			<-lease.Done()

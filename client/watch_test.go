@@ -12,6 +12,7 @@ import (
 	"github.com/zorvanne/cutover/client"
 	"github.com/zorvanne/cutover/client/internal/clienttest"
 	"github.com/zorvanne/cutover/client/internal/route"
+	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -20,7 +21,7 @@ func requireRevisions(ctx context.Context, t *testing.T, watch *client.Watch, fi
 	t.Helper()
 	for expected := first; expected <= last; {
 		events, err := watch.Next(ctx)
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		for _, event := range events {
 			if event.KV.ModRevision != expected {
 				t.Fatalf("event has revision %d, expected %d", event.KV.ModRevision, expected)
@@ -36,7 +37,7 @@ func TestWatchesAndWritesContinueThroughMovesAndFailures(t *testing.T) {
 	var watches []*client.Watch
 	for range 10 {
 		watch, err := c.Watch(ctx, kv.Prefix("/w/"), client.WatchOptions{})
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		watches = append(watches, watch)
 	}
 	stop := make(chan struct{})
@@ -85,8 +86,8 @@ func TestMoveAttachesOnceAndKeepsTheOldSessionUntilCaughtUp(t *testing.T) {
 	for range 10 {
 		var err error
 		watch, err = c.Watch(ctx, kv.SingleKey("key"), client.WatchOptions{})
-		requireNoError(t, err)
-		requireNoError(t, watch.WaitCaughtUp(ctx))
+		testsupport.RequireNoError(t, err)
+		testsupport.RequireNoError(t, watch.WaitCaughtUp(ctx))
 	}
 	site.SetFaults(clienttest.Target, clienttest.Faults{Lagging: true})
 	assignedAt := time.Now()
@@ -114,7 +115,7 @@ func TestMoveAttachesOnceAndKeepsTheOldSessionUntilCaughtUp(t *testing.T) {
 func TestQuietWatchResumesAfterItsStartIsTrimmed(t *testing.T) {
 	ctx, site, c := startSiteAndClient(t)
 	watch, err := c.Watch(ctx, kv.SingleKey("quiet"), client.WatchOptions{})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	site.Put("other", "1")
 	revision := site.Put("other", "2")
 	clienttest.WaitUntil(t, "progress advances the cursor", func() bool { return watch.GetCursor() == revision })
@@ -130,16 +131,16 @@ func TestSlowConsumerIsDetachedAndResumes(t *testing.T) {
 		t.Run(fmt.Sprint("trimmed=", isTrimmed), func(t *testing.T) {
 			ctx, site, c := startSiteAndClient(t)
 			slow, err := c.Watch(ctx, kv.SingleKey("key"), client.WatchOptions{BufferBytes: 4096})
-			requireNoError(t, err)
+			testsupport.RequireNoError(t, err)
 			fast, err := c.Watch(ctx, kv.SingleKey("key"), client.WatchOptions{})
-			requireNoError(t, err)
+			testsupport.RequireNoError(t, err)
 			var last kv.Revision
 			for range 50 {
 				last = site.Put("key", strings.Repeat("x", 1000))
 				requireRevisions(ctx, t, fast, last, last)
 			}
 			clienttest.WaitUntil(t, "the slow watch is detached", func() bool { return site.GetCounts(clienttest.Source).Watches == 1 })
-			requireNoError(t, c.Compact(ctx, last))
+			testsupport.RequireNoError(t, c.Compact(ctx, last))
 			if isTrimmed {
 				site.TrimHistory()
 			}
@@ -159,9 +160,9 @@ func TestSlowConsumerIsDetachedAndResumes(t *testing.T) {
 func TestWatchFromACompactedRevisionFails(t *testing.T) {
 	ctx, site, c := startSiteAndClient(t)
 	first := site.Put("key", "1")
-	requireNoError(t, c.Compact(ctx, site.Put("key", "2")))
+	testsupport.RequireNoError(t, c.Compact(ctx, site.Put("key", "2")))
 	watch, err := c.Watch(ctx, kv.SingleKey("key"), client.WatchOptions{StartRevision: first})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	if events, err := watch.Next(ctx); !errors.Is(err, kv.ErrCompacted) || kv.ConvertError(err).CompactRevision != first+1 {
 		t.Errorf("Next returned %v, %v; expected ErrCompacted with revision %d", events, err, first+1)
 	}
@@ -171,7 +172,7 @@ func TestOnReadyReportsEventsAndTheEnd(t *testing.T) {
 	ctx, site, c := startSiteAndClient(t)
 	ready := make(chan *client.Watch, 2)
 	watch, err := c.Watch(ctx, kv.SingleKey("key"), client.WatchOptions{OnReady: func(w *client.Watch) { ready <- w }})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	if events, err := watch.Poll(); events != nil || err != nil {
 		t.Fatalf("Poll returned %v, %v before any write", events, err)
 	}

@@ -135,7 +135,6 @@ Left, because a fix would change behavior, need a measurement or touch many pack
   two clients whose `Config.Dial` reach different networks share a refusal for 50 ms.
 - `security/certs` imports `disk` for its durable file writes, and `scenario` imports `history`.
 - The costs in `docs/protocols.md` were measured before the poller existed.
-- Tests repeat `requireNoError` in 13 packages, and `waitUntil` and the `TestMain` that runs the CLI in 7 each.
 - Many private methods are a bare verb whose receiver is the noun, such as `mailbox.push`.
 
 ## The lazy indexes, one mirroring bridge and the changed tests

@@ -10,27 +10,22 @@ import (
 
 	"github.com/zorvanne/cutover/client/concurrency"
 	"github.com/zorvanne/cutover/client/internal/clienttest"
+	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/kv"
 )
 
 func TestLockContendsWithEtcdMutex(t *testing.T) {
 	f := newFixture(t)
-	requireNoError := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	etcd, err := clientv3.New(clientv3.Config{Endpoints: f.site.GetConfig().Clusters[clienttest.Source].Endpoints, Context: f.ctx})
-	requireNoError(err)
+	testsupport.RequireNoError(t, err)
 	defer etcd.Close()
 	session, err := etcdconcurrency.NewSession(etcd)
-	requireNoError(err)
+	testsupport.RequireNoError(t, err)
 	defer session.Close()
 	f.site.Assign(clienttest.Target)
 	mutex, lock := etcdconcurrency.NewMutex(session, "name"), concurrency.NewLock(f.grantLease(time.Minute), "name")
 
-	requireNoError(mutex.Lock(f.ctx))
+	testsupport.RequireNoError(t, mutex.Lock(f.ctx))
 	if _, err := lock.TryLock(f.ctx); !errors.Is(err, concurrency.ErrLocked) {
 		t.Fatalf("TryLock returned %v while etcd's mutex was held", err)
 	}
@@ -39,11 +34,11 @@ func TestLockContendsWithEtcdMutex(t *testing.T) {
 	if lock.Err() == nil {
 		t.Fatal("Lock won while etcd's mutex was held")
 	}
-	requireNoError(mutex.Unlock(f.ctx))
-	requireNoError(<-result)
+	testsupport.RequireNoError(t, mutex.Unlock(f.ctx))
+	testsupport.RequireNoError(t, <-result)
 	if err := mutex.TryLock(f.ctx); !errors.Is(err, etcdconcurrency.ErrLocked) {
 		t.Fatalf("etcd's TryLock returned %v while the lock was held", err)
 	}
 	f.requireRevision(lock.Unlock(f.ctx))
-	requireNoError(mutex.TryLock(f.ctx))
+	testsupport.RequireNoError(t, mutex.TryLock(f.ctx))
 }

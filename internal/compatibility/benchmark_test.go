@@ -17,6 +17,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/zorvanne/cutover/client"
+	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -65,7 +66,7 @@ var comparedStores = map[string]comparedStore{
 		},
 		connect: func(b *testing.B, endpoints []string) putFunc {
 			connection, err := client.New(b.Context(), client.Config{Clusters: []client.Cluster{{Protocol: "v2", Endpoints: endpoints}}})
-			requireNoError(b, err)
+			testsupport.RequireNoError(b, err)
 			b.Cleanup(connection.Close)
 			return connection.Put
 		},
@@ -152,7 +153,7 @@ func compareWrites(b *testing.B, store comparedStore) {
 	b.ReportMetric(float64(failedCount.Load()), "failed")
 
 	lastRevision, err := connections[0](b.Context(), "done", value)
-	requireNoError(b, err)
+	testsupport.RequireNoError(b, err)
 	if extra := int64(lastRevision-firstRevision) - 1 - acknowledgedCount.Load(); extra < 0 || extra > failedCount.Load() {
 		b.Fatalf("%d writes were acknowledged and %d failed, but the revision went from %d to %d", acknowledgedCount.Load(), failedCount.Load(), firstRevision, lastRevision)
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/zorvanne/cutover/client"
 	"github.com/zorvanne/cutover/client/concurrency"
+	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -38,7 +39,7 @@ func TestClientv3ThroughMigration(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
 	put, err := etcd.Put(ctx, "idle", "")
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	events, err := receiveEvents(ctx, idleWatch)
 	if err != nil || len(events) != 1 || events[0].Kv.ModRevision != put.Header.Revision {
 		t.Fatalf("the idle watch delivered %v, expected one event at revision %d; error: %v", events, put.Header.Revision, err)
@@ -118,7 +119,7 @@ func startLeaseHolder(t *testing.T, etcd *clientv3.Client) load {
 
 func newSession(t *testing.T, etcd *clientv3.Client) *etcdconcurrency.Session {
 	session, err := etcdconcurrency.NewSession(etcd, etcdconcurrency.WithTTL(int(leaseTTL.Seconds())))
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	return session
 }
 
@@ -148,10 +149,10 @@ func (l *contendedLock) startNativeContender(s *site) load {
 	library, err := client.New(s.t.Context(), client.Config{Group: groupName, Clusters: []client.Cluster{
 		{Protocol: s.Source.Version.String(), Endpoints: s.Source.Endpoints}, {Protocol: s.Target.Version.String(), Endpoints: s.Target.Endpoints},
 	}})
-	requireNoError(s.t, err)
+	testsupport.RequireNoError(s.t, err)
 	s.t.Cleanup(library.Close)
 	lease, err := library.Grant(s.t.Context(), leaseTTL)
-	requireNoError(s.t, err)
+	testsupport.RequireNoError(s.t, err)
 	lock := concurrency.NewLock(lease, "lock")
 	var previousToken kv.Revision
 	return startLoad(s.t, "the library's Lock", func(ctx context.Context) error {

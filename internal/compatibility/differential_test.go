@@ -21,6 +21,8 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/testing/protocmp"
+
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 var (
@@ -52,7 +54,7 @@ func TestDifferential(t *testing.T) {
 	reference := startProgram(t, findTool(t, "etcd"), "--data-dir", t.TempDir(),
 		"--listen-client-urls", clientURL, "--advertise-client-urls", clientURL,
 		"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster", "default="+peerURL)
-	defer func() { requireNoError(t, reference.checkRunning()) }()
+	defer func() { testsupport.RequireNoError(t, reference.checkRunning()) }()
 	d := &differential{
 		generator: generator{random: rand.New(rand.NewPCG(*seed, 0)), head: 1}, t: t, step: "start", errorCounts: map[string]int{},
 		clients: [2]*clientv3.Client{
@@ -66,7 +68,7 @@ func TestDifferential(t *testing.T) {
 		for len(stepResult) == 0 {
 			d.runOperation()
 		}
-		requireNoError(t, <-stepResult)
+		testsupport.RequireNoError(t, <-stepResult)
 		d.runPhase(s)
 	}
 	t.Logf("compared %d requests up to revision %d; errors: %v", d.requestCount, d.head, d.errorCounts)
@@ -228,7 +230,7 @@ func (d *differential) compareKeepalive(request *pb.LeaseKeepAliveRequest) {
 			return stream.Recv()
 		})
 	})
-	requireNoError(d.t, err)
+	testsupport.RequireNoError(d.t, err)
 }
 
 // compareCompaction first lets the long-lived watches catch up, since a compaction may cancel one that lags.

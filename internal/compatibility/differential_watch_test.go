@@ -12,6 +12,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 // progressInterval is how often a progress request is repeated, because etcd drops one while a watch lags.
@@ -52,7 +54,7 @@ func (d *differential) compareWatchStream(requests ...*pb.WatchCreateRequest) (f
 			return exchange.transcripts, err
 		})
 	})
-	requireNoError(d.t, err)
+	testsupport.RequireNoError(d.t, err)
 	return fragmentCount
 }
 
@@ -166,7 +168,7 @@ func (d *differential) compareWatchPairs() {
 			normalizeEvents(events, d.compaction)
 			return events, err
 		})
-		requireNoError(d.t, err)
+		testsupport.RequireNoError(d.t, err)
 	}
 }
 

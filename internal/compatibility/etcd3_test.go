@@ -8,6 +8,8 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 func TestEtcd3ThroughMigration(t *testing.T) {
@@ -17,7 +19,7 @@ func TestEtcd3ThroughMigration(t *testing.T) {
 	s.migrateUnderLoad(newCompactor(t, newEtcdClient(t, clientv3.Config{Endpoints: s.listEndpoints()})),
 		load{name: "npm etcd3", countRounds: func() (int, error) { return len(node.getOutput()), node.checkRunning() }})
 
-	requireNoError(t, node.Stdin.Close())
+	testsupport.RequireNoError(t, node.Stdin.Close())
 	select {
 	case <-node.Exited():
 	case <-time.After(waitTimeout):

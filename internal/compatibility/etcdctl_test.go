@@ -13,6 +13,8 @@ import (
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 func listEtcdctlArguments(endpoints []string, arguments ...string) []string {
@@ -43,8 +45,8 @@ func TestEtcdctlThroughMigration(t *testing.T) {
 			return nil
 		}))
 
-	requireNoError(t, holder.checkRunning())
-	requireNoError(t, waiter.checkRunning())
+	testsupport.RequireNoError(t, holder.checkRunning())
+	testsupport.RequireNoError(t, waiter.checkRunning())
 	if output := waiter.getOutput(); len(output) > 0 {
 		t.Fatalf("the waiter printed %q while the lock was held", output)
 	}

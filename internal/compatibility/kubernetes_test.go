@@ -23,6 +23,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 const (
@@ -86,7 +88,7 @@ func TestKubernetesThroughMigration(t *testing.T) {
 		}
 	}
 	log, err := os.ReadFile(server.logPath)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	log = log[len(logAtStart):]
 	for line := range bytes.Lines(log) {
 		if errorLine.Match(line) || bytes.Contains(line, []byte("watch chan error")) {
@@ -104,12 +106,12 @@ func startAPIServer(s *site) *apiServer {
 	t, directory, address := s.t, s.t.TempDir(), s.reserveAddress("kube-apiserver")
 	server := &apiServer{url: "https://" + address, token: rand.Text()}
 	key, err := rsa.GenerateKey(rand.Reader, 2048)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	keyPath, tokenPath := filepath.Join(directory, "service-account.key"), filepath.Join(directory, "tokens.csv")
-	requireNoError(t, os.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "RSA PRIVATE KEY", Bytes: x509.MarshalPKCS1PrivateKey(key)}), 0o600))
-	requireNoError(t, os.WriteFile(tokenPath, []byte(server.token+",test,test,system:masters\n"), 0o600))
+	testsupport.RequireNoError(t, os.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "RSA PRIVATE KEY", Bytes: x509.MarshalPKCS1PrivateKey(key)}), 0o600))
+	testsupport.RequireNoError(t, os.WriteFile(tokenPath, []byte(server.token+",test,test,system:masters\n"), 0o600))
 	host, port, err := net.SplitHostPort(address)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	server.program = startProgram(t, findTool(t, "kubernetes/bin/kube-apiserver"),
 		"--etcd-servers=http://"+strings.Join(s.listEndpoints(), ",http://"), "--etcd-compaction-interval="+compactionInterval.String(),
 		"--bind-address="+host, "--advertise-address="+host, "--secure-port="+port, "--endpoint-reconciler-type=none",
@@ -117,7 +119,7 @@ func startAPIServer(s *site) *apiServer {
 		"--service-account-key-file="+keyPath, "--service-account-signing-key-file="+keyPath, "--service-account-issuer="+server.url,
 		"--etcd-healthcheck-timeout="+waitTimeout.String(), "--etcd-readycheck-timeout="+waitTimeout.String(), "--vmodule=compact=4")
 	waitUntil(t, func(ctx context.Context) error {
-		requireNoError(t, server.checkRunning())
+		testsupport.RequireNoError(t, server.checkRunning())
 		certificates, err := os.ReadFile(filepath.Join(directory, "apiserver.crt"))
 		if err != nil {
 			return err
@@ -181,7 +183,7 @@ func (s *apiServer) startReadinessCheck(t *testing.T) load {
 func (s *apiServer) startController(t *testing.T, name string) load {
 	listPath := configMapsPath + "?fieldSelector=metadata.name%3D" + name
 	watch, err := s.sendRequest(t.Context(), http.MethodGet, listPath+"&watch=true", nil)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	t.Cleanup(func() { watch.Close() })
 	events := json.NewDecoder(watch)
 	var latest int64
@@ -227,16 +229,16 @@ func (s *apiServer) startController(t *testing.T, name string) load {
 // readMetrics returns the sum of each metric's series. A counter that was never incremented has none.
 func (s *apiServer) readMetrics(t *testing.T) map[string]float64 {
 	response, err := s.sendRequest(t.Context(), http.MethodGet, "/metrics", nil)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	defer response.Close()
 	text, err := io.ReadAll(response)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	sums := map[string]float64{}
 	for line := range strings.Lines(string(text)) {
 		if fields := strings.Fields(line); len(fields) > 1 && fields[0] != "#" {
 			name, _, _ := strings.Cut(fields[0], "{")
 			value, err := strconv.ParseFloat(fields[len(fields)-1], 64)
-			requireNoError(t, err)
+			testsupport.RequireNoError(t, err)
 			sums[name] += value
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 // roundsPerStep is how many rounds each load completes between two steps.
@@ -26,7 +28,7 @@ func (s *site) migrateUnderLoad(afterStep func(), loads ...load) {
 	s.t.Helper()
 	for _, step := range append([]string{""}, migrationSteps...) {
 		if start := time.Now(); step != "" {
-			requireNoError(s.t, s.runStep(step))
+			testsupport.RequireNoError(s.t, s.runStep(step))
 			s.t.Logf("%s: %s", step, time.Since(start).Round(time.Millisecond))
 		}
 		waitForRounds(s.t, step, loads)
@@ -93,10 +95,10 @@ func newCompactor(t *testing.T, etcd *clientv3.Client) func() {
 		defer cancel()
 		if previous > 0 {
 			_, err := etcd.Compact(ctx, previous)
-			requireNoError(t, err)
+			testsupport.RequireNoError(t, err)
 		}
 		response, err := etcd.Put(ctx, "compactor", "")
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		previous = response.Header.Revision
 	}
 }

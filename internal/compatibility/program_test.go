@@ -14,13 +14,14 @@ import (
 	"testing"
 
 	"github.com/zorvanne/cutover/internal/testbed"
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 // findTool returns the absolute path of a file that .ci/install-tools puts in bin/.
 func findTool(t testing.TB, name string) string {
 	t.Helper()
 	path, err := filepath.Abs(filepath.Join("..", "..", "bin", name))
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	if _, err := os.Stat(path); err != nil {
 		t.Fatalf("%v; run .ci/install-tools", err)
 	}
@@ -47,7 +48,7 @@ func startProgram(t testing.TB, binary string, arguments ...string) *program {
 			p.mutex.Unlock()
 		}
 	})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	t.Cleanup(p.Kill)
 	return p
 }
@@ -72,7 +73,7 @@ func (p *program) checkRunning() error {
 // reserveAddress returns a loopback address that no other testbed uses.
 func (s *site) reserveAddress(name string) string {
 	address, err := s.testbed.AddDebugAddress(name)
-	requireNoError(s.t, err)
+	testsupport.RequireNoError(s.t, err)
 	return address
 }
 
@@ -80,7 +81,7 @@ func (p *program) waitForLines(t *testing.T, count int) {
 	t.Helper()
 	waitUntil(t, func(context.Context) error {
 		if output := p.getOutput(); len(output) < count {
-			requireNoError(t, p.checkRunning())
+			testsupport.RequireNoError(t, p.checkRunning())
 			return fmt.Errorf("%s printed %q, expected %d lines", p.name, output, count)
 		}
 		return nil

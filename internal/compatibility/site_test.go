@@ -16,6 +16,7 @@ import (
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/testbed"
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 const (
@@ -31,13 +32,7 @@ const (
 // migrationSteps is a migration, a rollback and a second migration.
 var migrationSteps = []string{"seed", "verify", "move all", "promote", "rollback all", "verify", "move all", "promote", "retire", killSourceStep}
 
-// TestMain lets the test binary stand in for the cutover binary.
-func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
-		os.Exit(cli.Main(os.Args[1:]))
-	}
-	os.Exit(m.Run())
-}
+func TestMain(m *testing.M) { testsupport.RunTestsOrCommand(m, cli.Main) }
 
 // site is one site of real processes.
 type site struct {
@@ -54,11 +49,11 @@ func startSite(t *testing.T) *site {
 		Settings: plan.Settings{BakeTime: time.Millisecond},
 	}
 	bed, err := testbed.Start(config, func(err error) { t.Errorf("a process failed: %v", err) })
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	t.Cleanup(func() { bed.Close() })
 	monitor := testbed.StartMonitor(bed.Plan, nil)
 	t.Cleanup(monitor.Close)
-	requireNoError(t, monitor.WaitUntilReady(t.Context()))
+	testsupport.RequireNoError(t, monitor.WaitUntilReady(t.Context()))
 	return &site{Site: bed.Plan.Sites[0], t: t, testbed: bed, orchestrator: monitor.Orchestrator}
 }
 
@@ -91,7 +86,7 @@ func newEtcdClient(t testing.TB, config clientv3.Config) *clientv3.Client {
 	t.Helper()
 	config.Logger = zap.NewNop()
 	etcd, err := clientv3.New(config)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	t.Cleanup(func() { etcd.Close() })
 	return etcd
 }
@@ -100,12 +95,5 @@ func waitUntil(t testing.TB, check func(context.Context) error) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*waitTimeout)
 	defer cancel()
-	requireNoError(t, testbed.WaitUntil(ctx, waitTimeout, check))
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
+	testsupport.RequireNoError(t, testbed.WaitUntil(ctx, waitTimeout, check))
 }

@@ -13,6 +13,8 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
+
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 // TestSourceServesBeforeAndAfterPromote uses clients that know no gateway.
@@ -22,7 +24,7 @@ func TestSourceServesBeforeAndAfterPromote(t *testing.T) {
 	checkEtcdctlCommands(t, s.Source.Endpoints, "before")
 	checkClientv3Calls(t, s.Source.Endpoints, "before")
 	for _, step := range []string{"seed", "verify", "move " + groupName, "promote"} {
-		requireNoError(t, s.runStep(step))
+		testsupport.RequireNoError(t, s.runStep(step))
 	}
 	checkEtcdctlCommands(t, s.Source.Endpoints, "after")
 	checkClientv3Calls(t, s.Source.Endpoints, "after")
@@ -71,25 +73,25 @@ func checkClientv3Calls(t *testing.T, endpoints []string, key string) {
 	var mutexes []*concurrency.Mutex
 	for range 2 {
 		session, err := concurrency.NewSession(etcd, concurrency.WithContext(ctx))
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		mutexes = append(mutexes, concurrency.NewMutex(session, "mutex-"+key))
 	}
-	requireNoError(t, mutexes[0].Lock(ctx))
+	testsupport.RequireNoError(t, mutexes[0].Lock(ctx))
 	if err := mutexes[1].TryLock(ctx); !errors.Is(err, concurrency.ErrLocked) {
 		t.Fatalf("TryLock of a held mutex returned %v, expected ErrLocked", err)
 	}
 	lease, err := etcd.Grant(ctx, 600)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	txn, err := etcd.Txn(ctx).If(mutexes[0].IsOwner()).Then(clientv3.OpPut(key, "value", clientv3.WithLease(lease.ID))).Commit()
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	stored, err := etcd.Get(ctx, key)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	if len(stored.Kvs) != 1 || stored.Kvs[0].ModRevision != txn.Header.Revision {
 		t.Fatalf("Get returned %v, expected one key at revision %d", stored.Kvs, txn.Header.Revision)
 	}
 	if events := (<-watch).Events; len(events) != 1 || events[0].Kv.ModRevision != txn.Header.Revision {
 		t.Fatalf("the watch delivered %v, expected one event at revision %d", events, txn.Header.Revision)
 	}
-	requireNoError(t, mutexes[0].Unlock(ctx))
-	requireNoError(t, mutexes[1].Lock(ctx))
+	testsupport.RequireNoError(t, mutexes[0].Unlock(ctx))
+	testsupport.RequireNoError(t, mutexes[1].Lock(ctx))
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/disk"
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 const (
@@ -78,7 +79,7 @@ func (timingMachine) Restore(disk.Root) error { return nil }
 
 func getCPUTime(b *testing.B, scope int) time.Duration {
 	var usage unix.Rusage
-	requireNoError(b, unix.Getrusage(scope, &usage))
+	testsupport.RequireNoError(b, unix.Getrusage(scope, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -129,7 +130,7 @@ func runLoad(b *testing.B, writeRate, readRate float64, pacing tuning) {
 			command := make([]byte, int(min(benchmarkCommandBytes, benchmarkBytesPerSecond/writeRate)))
 			binary.BigEndian.PutUint64(command, uint64(sendTime))
 			command[8] = byte(index)
-			requireNoError(b, process.Propose(b.Context(), command))
+			testsupport.RequireNoError(b, process.Propose(b.Context(), command))
 			writeCount++
 			continue
 		}
@@ -140,7 +141,7 @@ func runLoad(b *testing.B, writeRate, readRate float64, pacing tuning) {
 			}
 		}()
 	}
-	waitUntil(b, "every request has finished", func() bool { return writes.getCount() == writeCount && reads.getCount() == readCount })
+	testsupport.WaitUntil(b, testTimeout, "every request has finished", func() bool { return writes.getCount() == writeCount && reads.getCount() == readCount })
 	elapsed := (time.Since(benchmarkEpoch) - start).Seconds()
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric((getNodeTime()-startCPU).Seconds()/elapsed, "cores")
@@ -224,7 +225,7 @@ func BenchmarkCheckpointTransfer(b *testing.B) {
 			command := make([]byte, 5000)
 			binary.BigEndian.PutUint64(command, uint64(time.Since(benchmarkEpoch)))
 			command[8] = byte(index)
-			requireNoError(b, leader.Propose(b.Context(), command))
+			testsupport.RequireNoError(b, leader.Propose(b.Context(), command))
 		}
 	}
 	writeUntil(func() bool {

@@ -19,6 +19,7 @@ import (
 	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/disk"
 	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/internal/wakeup"
 )
 
@@ -181,7 +182,7 @@ func newTestCluster(t testing.TB, format codec.Format, size int) *testCluster {
 	root := t.TempDir()
 	for index := range size {
 		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		name := fmt.Sprintf("n%d", index+1)
 		c.peers = append(c.peers, Peer{Name: name, Address: listener.Addr().String()})
 		c.nodes = append(c.nodes, &testNode{directory: filepath.Join(root, name), listener: listener})
@@ -189,7 +190,7 @@ func newTestCluster(t testing.TB, format codec.Format, size int) *testCluster {
 	t.Cleanup(func() {
 		for index, node := range c.nodes {
 			c.stop(index)
-			requireNoError(t, node.listener.Close())
+			testsupport.RequireNoError(t, node.listener.Close())
 			if t.Failed() {
 				t.Logf("log of %s:\n%s", c.peers[index].Name, node.log.String())
 			}
@@ -201,22 +202,6 @@ func newTestCluster(t testing.TB, format codec.Format, size int) *testCluster {
 // useSmallLimits makes checkpoints and trims frequent enough for a short test to need snapshots.
 func (c *testCluster) useSmallLimits() {
 	c.tuning.checkpointBytes, c.tuning.tailBytes, c.tuning.compactionTicks = 8<<10, 2<<10, 2
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
 }
 
 // borrowedListener interrupts Accept on Close, and leaves the port open.
@@ -286,8 +271,8 @@ func (c *testCluster) start(index int) *testProcess {
 	node := c.nodes[index]
 	logger := slog.New(slog.NewTextHandler(&node.log, nil))
 	store, err := OpenDisk(c.format, node.directory, logger)
-	requireNoError(c.t, err)
-	requireNoError(c.t, node.listener.SetDeadline(time.Time{}))
+	testsupport.RequireNoError(c.t, err)
+	testsupport.RequireNoError(c.t, node.listener.SetDeadline(time.Time{}))
 	ctx, cancel := context.WithCancel(context.Background())
 	process := &testProcess{cancel: cancel, done: make(chan struct{})}
 	process.machine = &listMachine{disk: store, applied: map[uint64]bool{}, waiters: map[uint64]func(){}}
@@ -305,7 +290,7 @@ func (c *testCluster) start(index int) *testProcess {
 		config.Machine = c.newMachine(index, store)
 	}
 	process.Node, err = Open(config)
-	requireNoError(c.t, err)
+	testsupport.RequireNoError(c.t, err)
 	node.process.Store(process)
 	go func() {
 		defer close(process.done)
@@ -360,13 +345,13 @@ func (c *testCluster) getProcess(index int) *testProcess { return c.nodes[index]
 
 func (c *testCluster) waitForRecovery(index int) {
 	c.t.Helper()
-	waitUntil(c.t, c.peers[index].Name+" has recovered", func() bool { return !c.getProcess(index).GetState().Recovering })
+	testsupport.WaitUntil(c.t, testTimeout, c.peers[index].Name+" has recovered", func() bool { return !c.getProcess(index).GetState().Recovering })
 }
 
 // waitForLeader returns the index of a leader that is not among excluded.
 func (c *testCluster) waitForLeader(excluded ...int) (leader int) {
 	c.t.Helper()
-	waitUntil(c.t, "a leader is elected", func() bool {
+	testsupport.WaitUntil(c.t, testTimeout, "a leader is elected", func() bool {
 		for leader = range c.nodes {
 			if process := c.getProcess(leader); process != nil && process.GetState().IsLeader && !slices.Contains(excluded, leader) {
 				return true
@@ -422,7 +407,7 @@ func (c *testCluster) writeCommand(index, size int, retryInterval time.Duration)
 	c.t.Helper()
 	var ids []uint64
 	position := -1
-	waitUntil(c.t, fmt.Sprintf("a command of %d bytes is applied", size), func() bool {
+	testsupport.WaitUntil(c.t, testTimeout, fmt.Sprintf("a command of %d bytes is applied", size), func() bool {
 		id, _ := c.tryWrite(index, size, retryInterval)
 		ids = append(ids, id)
 		position = slices.IndexFunc(ids, c.getProcess(index).machine.hasApplied)
@@ -453,7 +438,7 @@ func (c *testCluster) waitForProposal(process *testProcess, id uint64) bool {
 		log := node.log.String()
 		return strings.Count(log, "leader elected") > 1 || strings.Contains(log, "dropped proposals") || strings.Contains(log, "lost the connection")
 	}
-	waitUntil(c.t, fmt.Sprintf("command %d is applied", id), func() bool {
+	testsupport.WaitUntil(c.t, testTimeout, fmt.Sprintf("command %d is applied", id), func() bool {
 		return process.machine.hasApplied(id) || slices.ContainsFunc(c.nodes, mayHaveLostCommands)
 	})
 	if slices.ContainsFunc(c.nodes, mayHaveLostCommands) {
@@ -507,7 +492,7 @@ func (c *testCluster) checkRead(ctx context.Context, index int) {
 func (c *testCluster) waitForWrites(count int) {
 	c.t.Helper()
 	expected := len(c.getAcknowledged()) + count
-	waitUntil(c.t, "the load makes progress", func() bool { return len(c.getAcknowledged()) >= expected })
+	testsupport.WaitUntil(c.t, testTimeout, "the load makes progress", func() bool { return len(c.getAcknowledged()) >= expected })
 }
 
 // verify checks that every running node holds every acknowledged command, once and in the same order.
@@ -522,7 +507,7 @@ func (c *testCluster) verify() {
 			continue
 		}
 		acknowledged := c.getAcknowledged()
-		requireNoError(c.t, process.ReadBarrier(ctx))
+		testsupport.RequireNoError(c.t, process.ReadBarrier(ctx))
 		for _, id := range acknowledged {
 			if !process.machine.hasApplied(id) {
 				c.t.Fatalf("node %s lacks acknowledged command %d", peer.Name, id)

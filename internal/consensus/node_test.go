@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 func TestOneNodeRestartsFromCheckpointAndLog(t *testing.T) {
@@ -20,7 +21,7 @@ func TestOneNodeRestartsFromCheckpointAndLog(t *testing.T) {
 		c.write(0, 10)
 		appliedIndex := c.getProcess(0).GetState().AppliedIndex
 		c.getProcess(0).RequestCheckpoint()
-		waitUntil(t, "the checkpoint is saved", func() bool { return c.getProcess(0).GetState().CheckpointIndex >= appliedIndex })
+		testsupport.WaitUntil(t, testTimeout, "the checkpoint is saved", func() bool { return c.getProcess(0).GetState().CheckpointIndex >= appliedIndex })
 		c.write(0, 10)
 		c.stopAll()
 		c.startAll()
@@ -41,7 +42,7 @@ func TestFollowerProposalsKeepTheirOrderAndShareEntries(t *testing.T) {
 			c.startAll()
 			follower = c.getProcess((c.waitForLeader() + 1) % 3)
 			for id := range uint64(count) {
-				requireNoError(t, follower.Propose(t.Context(), binary.BigEndian.AppendUint64(nil, id+1)))
+				testsupport.RequireNoError(t, follower.Propose(t.Context(), binary.BigEndian.AppendUint64(nil, id+1)))
 			}
 			return c.waitForProposal(follower, count)
 		})
@@ -77,7 +78,7 @@ func TestProposalWaitsForLeader(t *testing.T) {
 		c.start(2)
 		c.start(1)
 		process := c.start(0)
-		requireNoError(t, process.Propose(t.Context(), binary.BigEndian.AppendUint64(nil, 7)))
+		testsupport.RequireNoError(t, process.Propose(t.Context(), binary.BigEndian.AppendUint64(nil, 7)))
 		return c.waitForProposal(process, 7)
 	})
 }
@@ -106,7 +107,7 @@ func TestLaggingFollowerCatchesUpFromLog(t *testing.T) {
 	follower := (leader + 1) % 3
 	c.stop(follower)
 	c.write(leader, 100)
-	waitUntil(t, "the leader has a checkpoint", func() bool { return c.getProcess(leader).GetState().CheckpointIndex > 10 })
+	testsupport.WaitUntil(t, testTimeout, "the leader has a checkpoint", func() bool { return c.getProcess(leader).GetState().CheckpointIndex > 10 })
 	process := c.start(follower)
 	c.waitForRecovery(follower)
 	if count := process.machine.restoreCount.Load(); count != 0 {
@@ -124,7 +125,7 @@ func TestLaggingFollowerFetchesOneCheckpointUnderLoad(t *testing.T) {
 		follower := (leader + 1) % 3
 		c.stop(follower)
 		stopLoad := c.startLoad()
-		waitUntil(t, "the leader has trimmed its log", func() bool {
+		testsupport.WaitUntil(t, testTimeout, "the leader has trimmed its log", func() bool {
 			firstIndex, _ := c.getProcess(leader).storage.FirstIndex()
 			return firstIndex > 50
 		})
@@ -151,7 +152,7 @@ func TestRepeatedOfferStartsNoSecondTransfer(t *testing.T) {
 	follower := (leader + 1) % 3
 	c.stop(follower)
 	stopLoad := c.startLoad()
-	waitUntil(t, "the leader has trimmed its log", func() bool {
+	testsupport.WaitUntil(t, testTimeout, "the leader has trimmed its log", func() bool {
 		firstIndex, _ := c.getProcess(leader).storage.FirstIndex()
 		return firstIndex > 50
 	})
@@ -161,9 +162,9 @@ func TestRepeatedOfferStartsNoSecondTransfer(t *testing.T) {
 	permitSave := sync.OnceFunc(process.checkpoints.saveMutex.Unlock)
 	defer permitSave()
 	c.nodes[follower].isIsolated.Store(false)
-	waitUntil(t, "the follower has accepted a checkpoint", func() bool { return process.GetState().CommitIndex >= 50 })
+	testsupport.WaitUntil(t, testTimeout, "the follower has accepted a checkpoint", func() bool { return process.GetState().CommitIndex >= 50 })
 	acceptedIndex := process.GetState().CommitIndex
-	waitUntil(t, "the leader has a newer checkpoint", func() bool { return c.getProcess(leader).GetState().CheckpointIndex > acceptedIndex })
+	testsupport.WaitUntil(t, testTimeout, "the leader has a newer checkpoint", func() bool { return c.getProcess(leader).GetState().CheckpointIndex > acceptedIndex })
 	time.Sleep(3 * snapshotRetryTicks * tickInterval)
 	permitSave()
 	c.waitForRecovery(follower)
@@ -187,7 +188,7 @@ func TestCheckpointRequired(t *testing.T) {
 			machine := c.getProcess(lacking).machine
 			machine.missingID.Store(20)
 			stopLoad := c.startLoad()
-			waitUntil(t, "the missing command arrives in a checkpoint", func() bool { return machine.hasApplied(20) })
+			testsupport.WaitUntil(t, testTimeout, "the missing command arrives in a checkpoint", func() bool { return machine.hasApplied(20) })
 			c.waitForWrites(50)
 			stopLoad()
 			c.verify()
@@ -230,20 +231,20 @@ func TestStallOfEveryDiskKeepsLeaderAndAcknowledgesNothing(t *testing.T) {
 	if isApplied {
 		t.Fatal("a command was applied before any disk had written it")
 	}
-	requireNoError(t, c.getProcess(leader).ReadBarrier(t.Context()))
+	testsupport.RequireNoError(t, c.getProcess(leader).ReadBarrier(t.Context()))
 	if after := c.getProcess(leader).GetState(); after.Term != before.Term {
 		t.Fatalf("the term went from %d to %d", before.Term, after.Term)
 	}
 	// The leader's write ends first. Otherwise a follower would be ahead of a stalled leader, which then resigns.
 	c.nodes[leader].isDiskStalled.Store(false)
-	waitUntil(t, "the leader has written the command", func() bool {
+	testsupport.WaitUntil(t, testTimeout, "the leader has written the command", func() bool {
 		_, last := c.getProcess(leader).storage.getPosition()
 		return last.Index > before.AppliedIndex
 	})
 	for _, node := range c.nodes {
 		node.isDiskStalled.Store(false)
 	}
-	waitUntil(t, "the command is applied", func() bool { return c.getProcess(leader).machine.hasApplied(id) })
+	testsupport.WaitUntil(t, testTimeout, "the command is applied", func() bool { return c.getProcess(leader).machine.hasApplied(id) })
 	if after := c.getProcess(leader).GetState(); after.Term != before.Term {
 		t.Fatalf("the term went from %d to %d after the stall", before.Term, after.Term)
 	}
@@ -263,7 +264,7 @@ func TestDeposedLeaderServesNoStaleRead(t *testing.T) {
 		id := c.write(c.waitForLeader(leader), 1)
 		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 		time.AfterFunc(50*time.Millisecond, func() { c.nodes[leader].isIsolated.Store(false) })
-		requireNoError(t, deposed.ReadBarrier(ctx))
+		testsupport.RequireNoError(t, deposed.ReadBarrier(ctx))
 		cancel()
 		if !deposed.machine.hasApplied(id) {
 			t.Fatalf("the deposed leader passed a read barrier without command %d", id)
@@ -278,7 +279,7 @@ func TestMinorityCommitsNothingAndRedialsAfterPartition(t *testing.T) {
 	c := newTestCluster(t, codec.V1, 5)
 	c.startAll()
 	leader := c.waitForLeader()
-	waitUntil(t, "the leader has connected to every peer", func() bool {
+	testsupport.WaitUntil(t, testTimeout, "the leader has connected to every peer", func() bool {
 		for _, link := range c.getProcess(leader).transport.links {
 			if !link.isConnected.Load() {
 				return false
@@ -291,7 +292,7 @@ func TestMinorityCommitsNothingAndRedialsAfterPartition(t *testing.T) {
 		t.Fatal("an isolated leader applied a command")
 	}
 	c.write(c.waitForLeader(leader), 10)
-	waitUntil(t, "the silent connections are given up", func() bool {
+	testsupport.WaitUntil(t, testTimeout, "the silent connections are given up", func() bool {
 		return strings.Count(c.nodes[leader].log.String(), "lost the connection") >= 4
 	})
 	c.nodes[leader].isIsolated.Store(false)
@@ -315,7 +316,7 @@ func TestHandshakeRefusesMismatchedPeer(t *testing.T) {
 			testCase.change(c)
 			c.start(1)
 			for index, node := range c.nodes {
-				waitUntil(t, "the refusal is logged", func() bool { return strings.Contains(node.log.String(), testCase.expected) })
+				testsupport.WaitUntil(t, testTimeout, "the refusal is logged", func() bool { return strings.Contains(node.log.String(), testCase.expected) })
 				if !c.getProcess(index).GetState().Recovering {
 					t.Fatal("mismatched nodes formed a cluster")
 				}

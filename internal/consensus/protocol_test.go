@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 var sampleEnvelopes = []envelope{
@@ -90,7 +91,7 @@ func FuzzEnvelope(f *testing.F) {
 // FuzzHandshake checks that only a member of the cluster is welcomed.
 func FuzzHandshake(f *testing.F) {
 	members, err := newMembership("n1", []Peer{{"n1", "a"}, {"n2", "b"}})
-	requireNoError(f, err)
+	testsupport.RequireNoError(f, err)
 	node := &Node{members: members, logger: slog.Default()}
 	node.reporter = newReporter(1, "", identity{}, newLogStorage(2, nil))
 	acceptor := newTransport(node, Config{Cluster: "test"})

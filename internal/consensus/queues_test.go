@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 func TestProposalQueueBlocksWhenFullAndExpires(t *testing.T) {
@@ -27,7 +29,7 @@ func TestProposalQueueBlocksWhenFullAndExpires(t *testing.T) {
 	if count := queue.dropExpired(expiry); count != maxQueuedCommands {
 		t.Fatalf("%d commands expired, expected %d", count, maxQueuedCommands)
 	}
-	requireNoError(t, <-pushed)
+	testsupport.RequireNoError(t, <-pushed)
 }
 
 func TestForwardedCommandsHaveBoundedSlack(t *testing.T) {
@@ -88,7 +90,7 @@ func TestTrimTail(t *testing.T) {
 	for name, testCase := range cases {
 		storage := newLogStorage(1, nil)
 		for index := range uint64(100) {
-			requireNoError(t, storage.appendEntries([]*raftpb.Entry{{Term: new(uint64(1)), Index: new(index + 1)}}))
+			testsupport.RequireNoError(t, storage.appendEntries([]*raftpb.Entry{{Term: new(uint64(1)), Index: new(index + 1)}}))
 		}
 		storage.trimTail(testCase.applied, testCase.checkpoint, testCase.pinned, tailBytes)
 		if firstIndex, _ := storage.FirstIndex(); firstIndex != testCase.expectedFirstIndex {
@@ -101,11 +103,11 @@ func TestSnapshotOfferNamesThePinnedCheckpointNotTheNewest(t *testing.T) {
 	pinned, newest := entryID{Term: 2, Index: 57}, entryID{Term: 2, Index: 81}
 	storage := newLogStorage(3, func() entryID { return newest })
 	for index := range uint64(100) {
-		requireNoError(t, storage.appendEntries([]*raftpb.Entry{{Term: new(1 + index/50), Index: new(index + 1)}}))
+		testsupport.RequireNoError(t, storage.appendEntries([]*raftpb.Entry{{Term: new(1 + index/50), Index: new(index + 1)}}))
 	}
 	storage.trimTail(100, newest.Index, pinned.Index, 0)
 	snapshot, err := storage.Snapshot()
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	if offered := getSnapshotID(snapshot); offered != pinned {
 		t.Fatalf("the offer names %+v, expected %+v", offered, pinned)
 	}

@@ -14,29 +14,30 @@ import (
 
 	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/disk"
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 // copyDirectory returns a copy of a stopped node's data directory.
 func (c *testCluster) copyDirectory(index int) string {
 	backup := filepath.Join(c.t.TempDir(), "backup")
-	requireNoError(c.t, os.CopyFS(backup, os.DirFS(c.nodes[index].directory)))
+	testsupport.RequireNoError(c.t, os.CopyFS(backup, os.DirFS(c.nodes[index].directory)))
 	return backup
 }
 
 func (c *testCluster) eraseDirectory(index int) {
-	requireNoError(c.t, os.RemoveAll(c.nodes[index].directory))
+	testsupport.RequireNoError(c.t, os.RemoveAll(c.nodes[index].directory))
 }
 
 func (c *testCluster) restoreDirectory(index int, backup string) {
 	c.eraseDirectory(index)
-	requireNoError(c.t, os.CopyFS(c.nodes[index].directory, os.DirFS(backup)))
+	testsupport.RequireNoError(c.t, os.CopyFS(c.nodes[index].directory, os.DirFS(backup)))
 }
 
 // rewriteLog applies change to the newest log segment that holds a command.
 func (c *testCluster) rewriteLog(index int, change func(data []byte) []byte) {
 	var newestPath string
 	var newestData []byte
-	requireNoError(c.t, filepath.WalkDir(c.nodes[index].directory, func(path string, entry fs.DirEntry, err error) error {
+	testsupport.RequireNoError(c.t, filepath.WalkDir(c.nodes[index].directory, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}
@@ -46,7 +47,7 @@ func (c *testCluster) rewriteLog(index int, change func(data []byte) []byte) {
 		}
 		return err
 	}))
-	requireNoError(c.t, os.WriteFile(newestPath, change(newestData), 0o600))
+	testsupport.RequireNoError(c.t, os.WriteFile(newestPath, change(newestData), 0o600))
 }
 
 func (c *testCluster) corruptLog(index int) {
@@ -63,8 +64,8 @@ func (c *testCluster) tearLog(index int) {
 
 func (c *testCluster) changeStore(index int, change func(store *disk.Store) error) {
 	store, err := openStore(c.format, c.nodes[index].directory)
-	requireNoError(c.t, err)
-	requireNoError(c.t, errors.Join(change(store), store.Close()))
+	testsupport.RequireNoError(c.t, err)
+	testsupport.RequireNoError(c.t, errors.Join(change(store), store.Close()))
 }
 
 // saveInvalidCheckpoint saves a checkpoint with valid checksums that Restore refuses.
@@ -334,7 +335,7 @@ func TestInterruptedReplacementKeepsDamageMark(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, codec.V2, 1)
 	c.changeStore(0, func(store *disk.Store) error { return saveIdentity(store, identity{IsDamaged: true}) })
-	requireNoError(t, os.Rename(c.nodes[0].directory, c.nodes[0].directory+".replacement"))
+	testsupport.RequireNoError(t, os.Rename(c.nodes[0].directory, c.nodes[0].directory+".replacement"))
 	c.start(0)
 	if err := c.waitForFailure(0); !errors.Is(err, errOnlyCopyDamaged) {
 		t.Fatalf("the node stopped with %v, expected errOnlyCopyDamaged", err)
@@ -363,7 +364,7 @@ func TestFailingDiskStopsOnlyItsNode(t *testing.T) {
 	c.startAll()
 	stopLoad := c.startLoad()
 	leader := c.waitForLeader()
-	requireNoError(t, c.getProcess(leader).disk.Close())
+	testsupport.RequireNoError(t, c.getProcess(leader).disk.Close())
 	if err := c.waitForFailure(leader); !errors.Is(err, disk.ErrClosed) || !strings.Contains(err.Error(), "log") {
 		t.Fatalf("the node stopped with %v, expected the log's error", err)
 	}

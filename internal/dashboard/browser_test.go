@@ -22,6 +22,7 @@ import (
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/testbed"
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 const (
@@ -35,20 +36,7 @@ const (
 	keyName       = `/</p><u class=injected>key`
 )
 
-// TestMain lets the test binary stand in for the cutover binary.
-func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
-		os.Exit(cli.Main(os.Args[1:]))
-	}
-	os.Exit(m.Run())
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+func TestMain(m *testing.M) { testsupport.RunTestsOrCommand(m, cli.Main) }
 
 // browser is one tab of a headless Chromium, found on PATH, that can reach only loopback.
 type browser struct {
@@ -69,7 +57,7 @@ func startBrowser(t *testing.T) browser {
 
 func (b browser) openPage(url string) {
 	b.t.Helper()
-	requireNoError(b.t, chromedp.Do(b.ctx, chromedp.Navigate(url)))
+	testsupport.RequireNoError(b.t, chromedp.Do(b.ctx, chromedp.Navigate(url)))
 }
 
 // waitForText waits until the visible elements that match selector hold every fragment as text.
@@ -77,7 +65,7 @@ func (b browser) openPage(url string) {
 func (b browser) waitForText(selector string, fragments ...string) {
 	b.t.Helper()
 	expression := fmt.Sprintf(`[...document.querySelectorAll(%q)].filter(e => e.checkVisibility()).map(e => e.textContent).join("\n")`, selector)
-	requireNoError(b.t, testbed.WaitUntil(b.ctx, waitTimeout, func(context.Context) error {
+	testsupport.RequireNoError(b.t, testbed.WaitUntil(b.ctx, waitTimeout, func(context.Context) error {
 		text, err := chromedp.Run(b.ctx, chromedp.Evaluate[string](expression))
 		for _, fragment := range fragments {
 			if err == nil && !strings.Contains(text, fragment) {
@@ -101,8 +89,8 @@ func (b browser) requireTrue(expression string) {
 func (b browser) saveScreenshot(name string) {
 	b.t.Helper()
 	image, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
-	requireNoError(b.t, err)
-	requireNoError(b.t, os.WriteFile(filepath.Join(b.t.ArtifactDir(), name+".png"), image, 0o600))
+	testsupport.RequireNoError(b.t, err)
+	testsupport.RequireNoError(b.t, os.WriteFile(filepath.Join(b.t.ArtifactDir(), name+".png"), image, 0o600))
 }
 
 func connectClient(t *testing.T, site plan.Site, group string) {
@@ -111,10 +99,10 @@ func connectClient(t *testing.T, site plan.Site, group string) {
 		config.Clusters = append(config.Clusters, client.Cluster{Protocol: cluster.Version.String(), Endpoints: cluster.Endpoints})
 	}
 	store, err := client.New(t.Context(), config)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	t.Cleanup(func() { store.Close() })
 	_, err = store.Put(t.Context(), keyName, []byte(group))
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 }
 
 func TestDashboardFollowsAMigration(t *testing.T) {
@@ -123,16 +111,16 @@ func TestDashboardFollowsAMigration(t *testing.T) {
 	settings := plan.Settings{Pace: plan.Pace{ClientsPerSecond: 1}}
 	config := testbed.Config{Binary: os.Args[0], Directory: t.TempDir(), SiteCount: 1, Groups: []string{plannedGroup}, Settings: settings}
 	bed, err := testbed.Start(config, func(err error) { t.Errorf("a process failed: %v", err) })
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	t.Cleanup(func() { bed.Close() })
 	bed.Plan.Sites[0].Name = siteName
 	monitor := testbed.StartMonitor(bed.Plan, nil)
 	t.Cleanup(monitor.Close)
-	requireNoError(t, monitor.WaitUntilReady(t.Context()))
+	testsupport.RequireNoError(t, monitor.WaitUntilReady(t.Context()))
 	// runStep repeats a refused step, because a slow machine may fail a gate. It returns at the first progress unless isAwaited.
 	runStep := func(step core.Step, isAwaited bool) {
 		t.Helper()
-		requireNoError(t, testbed.WaitUntil(t.Context(), waitTimeout, func(ctx context.Context) error {
+		testsupport.RequireNoError(t, testbed.WaitUntil(t.Context(), waitTimeout, func(ctx context.Context) error {
 			ctx, cancel := context.WithCancel(ctx)
 			defer cancel()
 			hasStarted := false
@@ -155,7 +143,7 @@ func TestDashboardFollowsAMigration(t *testing.T) {
 	// The page is opened once, so everything below arrives through its own refresh.
 	b := startBrowser(t)
 	leaderIndex, _, err := monitor.Orchestrator.FindLeader(t.Context())
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	followerIndex := (leaderIndex + 1) % len(bed.Plan.Orchestrators)
 	b.openPage("http://" + bed.Plan.Orchestrators[followerIndex])
 	b.waitForText("main", "No site yet")
@@ -209,7 +197,7 @@ func TestKeyNamesStayText(t *testing.T) {
 	var report bench.Report
 	report.Violations = []history.Violation{{Site: siteName, Key: keyName, Message: "lost a write of " + plannedGroup}}
 	path := filepath.Join(t.TempDir(), "report.html")
-	requireNoError(t, report.SaveHTML(path))
+	testsupport.RequireNoError(t, report.SaveHTML(path))
 	b.openPage("file://" + path)
 	b.waitForText("main", "failed", siteName, keyName, plannedGroup)
 }

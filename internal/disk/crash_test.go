@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/disk"
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 const (
@@ -39,35 +40,35 @@ func (childFailer) Helper()                                {}
 func (childFailer) Fatalf(format string, arguments ...any) { panic(fmt.Sprintf(format, arguments...)) }
 
 // runCheckpointLoop uses a store as a Raft node does, and prints the index of each synced entry.
-func runCheckpointLoop(t failer, backend disk.Backend, directory string) {
+func runCheckpointLoop(t testsupport.Failer, backend disk.Backend, directory string) {
 	store := openStore(t, backend, directory)
 	for index := verifyStore(t, store) + 1; ; index++ {
-		requireNoError(t, store.AppendLog(newHardState(1, index), newEntries(index, index, 1, crashEntryBytes), true))
+		testsupport.RequireNoError(t, store.AppendLog(newHardState(1, index), newEntries(index, index, 1, crashEntryBytes), true))
 		_, err := fmt.Println(index)
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		if index%checkpointInterval != 0 {
 			continue
 		}
 		chunks := []disk.ChunkID{writeChunk(t, store, newData(index, 50_000))}
-		requireNoError(t, store.SaveRoot("checkpoint", disk.Root{Data: binary.AppendUvarint(nil, index), Chunks: chunks}))
+		testsupport.RequireNoError(t, store.SaveRoot("checkpoint", disk.Root{Data: binary.AppendUvarint(nil, index), Chunks: chunks}))
 		store.Release(chunks)
 		if index%(10*checkpointInterval) == 0 {
-			requireNoError(t, store.ResetLog())
+			testsupport.RequireNoError(t, store.ResetLog())
 		}
-		requireNoError(t, store.TruncateLog(index))
+		testsupport.RequireNoError(t, store.TruncateLog(index))
 	}
 }
 
 // verifyStore checks that the checkpoint and the log have no gap between them, and returns the last index.
-func verifyStore(t failer, store *disk.Store) uint64 {
+func verifyStore(t testsupport.Failer, store *disk.Store) uint64 {
 	root, found, err := store.LoadRoot("checkpoint")
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	checkpointIndex, _ := binary.Uvarint(root.Data)
 	if found {
 		requireChunk(t, store, root.Chunks[0], newData(checkpointIndex, 50_000))
 	}
 	log, err := store.ReadLog()
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	first, last := checkpointIndex+1, log.HardState.GetCommit()
 	if len(log.Entries) > 0 {
 		first = min(first, log.Entries[0].GetIndex())
@@ -84,16 +85,16 @@ func TestKilledProcessLosesNothingSynced(t *testing.T) {
 			child.Env = append(os.Environ(), crashDirectoryVariable+"="+directory, crashBackendVariable+"="+backend.Format.String())
 			child.Stderr = os.Stderr
 			output, err := child.StdoutPipe()
-			requireNoError(t, err)
-			requireNoError(t, child.Start())
+			testsupport.RequireNoError(t, err)
+			testsupport.RequireNoError(t, child.Start())
 			var syncedIndex uint64
 			remainingCount := 1 + random.IntN(30)
 			for lines := bufio.NewScanner(output); lines.Scan(); {
 				syncedIndex, err = strconv.ParseUint(lines.Text(), 10, 64)
-				requireNoError(t, err)
+				testsupport.RequireNoError(t, err)
 				if remainingCount--; remainingCount == 0 {
 					time.Sleep(time.Duration(random.IntN(5000)) * time.Microsecond)
-					requireNoError(t, child.Process.Kill())
+					testsupport.RequireNoError(t, child.Process.Kill())
 				}
 			}
 			if err := child.Wait(); child.ProcessState.Exited() {

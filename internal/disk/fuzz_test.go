@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/zorvanne/cutover/internal/disk"
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 func sealFrame(backend disk.Backend, payload []byte, salt uint64) []byte {
@@ -54,7 +55,7 @@ func FuzzReplaySegment(f *testing.F) {
 			closeStore(t, openStore(t, backend, directory))
 			frame := sealFrame(backend, payload, 0)
 			segment := bytes.Join([][]byte{sealFrame(backend, header, 1), frame, garbage, frame}, nil)
-			requireNoError(t, os.WriteFile(filepath.Join(directory, backend.LogDirectory, "0000000000000001.log"), segment, 0o600))
+			testsupport.RequireNoError(t, os.WriteFile(filepath.Join(directory, backend.LogDirectory, "0000000000000001.log"), segment, 0o600))
 			log, err := recoverLog(backend, directory)
 			if err != nil && !errors.Is(err, disk.ErrCorrupt) {
 				t.Fatalf("error = %v, expected none or ErrCorrupt", err)

@@ -15,15 +15,12 @@ import (
 	"github.com/zorvanne/cutover/internal/disk"
 	"github.com/zorvanne/cutover/internal/disk/diskv1"
 	"github.com/zorvanne/cutover/internal/disk/diskv2"
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 var backends = []disk.Backend{diskv1.NewBackend(), diskv2.NewBackend()}
 
-// failer is the part of testing.TB that rapid.T also has.
-type failer interface {
-	Helper()
-	Fatalf(format string, arguments ...any)
-}
+const testTimeout = 30 * time.Second
 
 func runForEachBackend(t *testing.T, test func(t *testing.T, backend disk.Backend)) {
 	for _, backend := range backends {
@@ -31,30 +28,23 @@ func runForEachBackend(t *testing.T, test func(t *testing.T, backend disk.Backen
 	}
 }
 
-func requireNoError(t failer, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("unexpected error: %v", err)
-	}
-}
-
-func requireError(t failer, err, expected error) {
+func requireError(t testsupport.Failer, err, expected error) {
 	t.Helper()
 	if !errors.Is(err, expected) {
 		t.Fatalf("error = %v, expected %v", err, expected)
 	}
 }
 
-func openStore(t failer, backend disk.Backend, directory string) *disk.Store {
+func openStore(t testsupport.Failer, backend disk.Backend, directory string) *disk.Store {
 	t.Helper()
 	store, err := disk.Open(directory, backend)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	return store
 }
 
-func closeStore(t failer, store *disk.Store) {
+func closeStore(t testsupport.Failer, store *disk.Store) {
 	t.Helper()
-	requireNoError(t, store.Close())
+	testsupport.RequireNoError(t, store.Close())
 }
 
 // recoverLog opens directory, reads its log and closes it.
@@ -71,7 +61,7 @@ func recoverLog(backend disk.Backend, directory string) (disk.Log, error) {
 func copyDirectory(t *testing.T, directory string) string {
 	t.Helper()
 	destination := t.TempDir()
-	requireNoError(t, os.CopyFS(destination, os.DirFS(directory)))
+	testsupport.RequireNoError(t, os.CopyFS(destination, os.DirFS(directory)))
 	return destination
 }
 
@@ -92,7 +82,7 @@ func newHardState(term, commit uint64) *raftpb.HardState {
 	return &raftpb.HardState{Term: new(term), Vote: new(term + 100), Commit: new(commit)}
 }
 
-func requireEntries(t failer, actual, expected []*raftpb.Entry) {
+func requireEntries(t testsupport.Failer, actual, expected []*raftpb.Entry) {
 	t.Helper()
 	if !slices.EqualFunc(actual, expected, func(a, b *raftpb.Entry) bool {
 		return a.GetIndex() == b.GetIndex() && a.GetTerm() == b.GetTerm() && a.GetType() == b.GetType() && bytes.Equal(a.GetData(), b.GetData())
@@ -101,43 +91,34 @@ func requireEntries(t failer, actual, expected []*raftpb.Entry) {
 	}
 }
 
-func requireHardState(t failer, actual, expected *raftpb.HardState) {
+func requireHardState(t testsupport.Failer, actual, expected *raftpb.HardState) {
 	t.Helper()
 	if actual.GetTerm() != expected.GetTerm() || actual.GetVote() != expected.GetVote() || actual.GetCommit() != expected.GetCommit() {
 		t.Fatalf("hard state = %v, expected %v", actual, expected)
 	}
 }
 
-func listLogFiles(t failer, backend disk.Backend, directory, suffix string) []string {
+func listLogFiles(t testsupport.Failer, backend disk.Backend, directory, suffix string) []string {
 	t.Helper()
 	paths, err := filepath.Glob(filepath.Join(directory, backend.LogDirectory, "*"+suffix))
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	return paths
 }
 
-func readFile(t failer, path string) []byte {
+func readFile(t testsupport.Failer, path string) []byte {
 	t.Helper()
 	data, err := os.ReadFile(path)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	return data
 }
 
-func writeFile(t failer, path string, data []byte) {
+func writeFile(t testsupport.Failer, path string, data []byte) {
 	t.Helper()
-	requireNoError(t, os.WriteFile(path, data, 0o600))
+	testsupport.RequireNoError(t, os.WriteFile(path, data, 0o600))
 }
 
 func flipBit(data []byte, offset int) []byte {
 	flipped := bytes.Clone(data)
 	flipped[offset] ^= 1 << (offset % 8)
 	return flipped
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
 }

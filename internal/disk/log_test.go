@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/zorvanne/cutover/internal/disk"
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 // TestLogMatchesModel runs random appends, overwrites, truncations, resets and restarts.
@@ -20,7 +21,7 @@ func TestLogMatchesModel(t *testing.T) {
 	runForEachBackend(t, func(t *testing.T, backend disk.Backend) {
 		directory := t.TempDir()
 		rapid.Check(t, func(t *rapid.T) {
-			requireNoError(t, os.RemoveAll(filepath.Join(directory, backend.LogDirectory)))
+			testsupport.RequireNoError(t, os.RemoveAll(filepath.Join(directory, backend.LogDirectory)))
 			store := openStore(t, backend, directory)
 			defer func() { closeStore(t, store) }()
 			var model []*raftpb.Entry
@@ -30,16 +31,16 @@ func TestLogMatchesModel(t *testing.T) {
 				switch action {
 				case 0:
 					truncated = rapid.Uint64Range(truncated, last).Draw(t, "throughIndex")
-					requireNoError(t, store.TruncateLog(truncated))
+					testsupport.RequireNoError(t, store.TruncateLog(truncated))
 				case 1:
-					requireNoError(t, store.ResetLog())
+					testsupport.RequireNoError(t, store.ResetLog())
 					last = rapid.Uint64Range(truncated, last+5).Draw(t, "snapshotIndex")
 					model, truncated = nil, last
 				case 2, 3:
 					closeStore(t, store)
 					store = openStore(t, backend, directory)
 					log, err := store.ReadLog()
-					requireNoError(t, err)
+					testsupport.RequireNoError(t, err)
 					requireHardState(t, log.HardState, state)
 					if len(log.Entries) > len(model) || uint64(len(log.Entries)) < last-truncated {
 						t.Fatalf("recovered %d entries, expected %d to %d", len(log.Entries), last-truncated, len(model))
@@ -55,7 +56,7 @@ func TestLogMatchesModel(t *testing.T) {
 						state = newHardState(term, truncated)
 						changed = state
 					}
-					requireNoError(t, store.AppendLog(changed, entries, action == 5))
+					testsupport.RequireNoError(t, store.AppendLog(changed, entries, action == 5))
 					model = append(slices.DeleteFunc(model, func(entry *raftpb.Entry) bool { return entry.GetIndex() >= first }), entries...)
 				}
 			}
@@ -76,11 +77,11 @@ func newCrashImage(t *testing.T, backend disk.Backend, syncedCount int) crashIma
 	directory := t.TempDir()
 	store := openStore(t, backend, directory)
 	defer closeStore(t, store)
-	requireNoError(t, store.ResetLog())
+	testsupport.RequireNoError(t, store.ResetLog())
 	path := listLogFiles(t, backend, directory, ".log")[0]
 	image := crashImage{entries: newEntries(1, 4, 1, 10), recordEnds: []int{len(readFile(t, path))}}
 	for i := range image.entries {
-		requireNoError(t, store.AppendLog(newHardState(1, uint64(i)), image.entries[i:i+1], i < syncedCount))
+		testsupport.RequireNoError(t, store.AppendLog(newHardState(1, uint64(i)), image.entries[i:i+1], i < syncedCount))
 		image.recordEnds = append(image.recordEnds, len(readFile(t, path)))
 	}
 	image.directory, image.data = copyDirectory(t, directory), readFile(t, path)
@@ -100,7 +101,7 @@ func TestTailTruncatedAtEveryByteIsDropped(t *testing.T) {
 		for size := image.recordEnds[0]; size <= len(image.data); size++ {
 			writeFile(t, image.segmentPath, image.data[:size])
 			log, err := recoverLog(backend, image.directory)
-			requireNoError(t, err)
+			testsupport.RequireNoError(t, err)
 			requireEntries(t, log.Entries, image.entries[:image.countWholeRecords(size)])
 		}
 	})
@@ -116,7 +117,7 @@ func TestBitFlipIsCorruptionOnlyInSyncedRecords(t *testing.T) {
 			if intactCount := image.countWholeRecords(offset); intactCount < syncedCount {
 				requireError(t, err, disk.ErrCorrupt)
 			} else {
-				requireNoError(t, err)
+				testsupport.RequireNoError(t, err)
 				requireEntries(t, log.Entries, image.entries[:intactCount])
 			}
 		}
@@ -129,9 +130,9 @@ func TestRecordsAfterTornWriteNeverReappear(t *testing.T) {
 		writeFile(t, image.segmentPath, flipBit(image.data, image.recordEnds[2]))
 		store := openStore(t, backend, image.directory)
 		replacement := newEntries(3, 3, 2, 10)
-		requireNoError(t, store.AppendLog(newHardState(1, 2), replacement, true))
+		testsupport.RequireNoError(t, store.AppendLog(newHardState(1, 2), replacement, true))
 		log, err := recoverLog(backend, copyDirectory(t, image.directory))
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		requireEntries(t, log.Entries, slices.Concat(image.entries[:2], replacement))
 		closeStore(t, store)
 	})
@@ -142,7 +143,7 @@ func newSegmentedLog(t *testing.T, backend disk.Backend, segmentCount uint64) (d
 	directory, entries = t.TempDir(), newEntries(1, segmentCount, 1, 100)
 	for i := range entries {
 		store := openStore(t, backend, directory)
-		requireNoError(t, store.AppendLog(nil, entries[i:i+1], true))
+		testsupport.RequireNoError(t, store.AppendLog(nil, entries[i:i+1], true))
 		closeStore(t, store)
 	}
 	return directory, entries
@@ -150,9 +151,9 @@ func newSegmentedLog(t *testing.T, backend disk.Backend, segmentCount uint64) (d
 
 func TestDamagedSegmentsAreCorruption(t *testing.T) {
 	damages := map[string]func(t *testing.T, paths []string){
-		"missing segment":   func(t *testing.T, paths []string) { requireNoError(t, os.Remove(paths[1])) },
-		"truncated segment": func(t *testing.T, paths []string) { requireNoError(t, os.Truncate(paths[1], 100)) },
-		"empty last":        func(t *testing.T, paths []string) { requireNoError(t, os.Truncate(paths[2], 0)) },
+		"missing segment":   func(t *testing.T, paths []string) { testsupport.RequireNoError(t, os.Remove(paths[1])) },
+		"truncated segment": func(t *testing.T, paths []string) { testsupport.RequireNoError(t, os.Truncate(paths[1], 100)) },
+		"empty last":        func(t *testing.T, paths []string) { testsupport.RequireNoError(t, os.Truncate(paths[2], 0)) },
 		"misdirected write": func(t *testing.T, paths []string) { writeFile(t, paths[2], readFile(t, paths[1])) },
 		"last record before a clean close": func(t *testing.T, paths []string) {
 			writeFile(t, paths[2], flipBit(readFile(t, paths[2]), 100))
@@ -175,7 +176,7 @@ func TestCrashBetweenStepsOfReset(t *testing.T) {
 		directory, entries := newSegmentedLog(t, backend, 3)
 		before := copyDirectory(t, directory)
 		store := openStore(t, backend, directory)
-		requireNoError(t, store.ResetLog())
+		testsupport.RequireNoError(t, store.ResetLog())
 		newSegment := listLogFiles(t, backend, directory, ".log")[0]
 		header := readFile(t, newSegment)
 		closeStore(t, store)
@@ -184,16 +185,16 @@ func TestCrashBetweenStepsOfReset(t *testing.T) {
 		for _, size := range []int{0, len(header) / 2, len(header)} {
 			writeFile(t, spare, header[:size])
 			log, err := recoverLog(backend, before)
-			requireNoError(t, err)
+			testsupport.RequireNoError(t, err)
 			requireEntries(t, log.Entries, entries)
 		}
 		oldSegments := listLogFiles(t, backend, before, ".log")
-		requireNoError(t, os.Rename(spare, filepath.Join(before, backend.LogDirectory, filepath.Base(newSegment))))
+		testsupport.RequireNoError(t, os.Rename(spare, filepath.Join(before, backend.LogDirectory, filepath.Base(newSegment))))
 		for i, path := range oldSegments {
 			log, err := recoverLog(backend, before)
-			requireNoError(t, err)
+			testsupport.RequireNoError(t, err)
 			requireEntries(t, log.Entries, nil)
-			requireNoError(t, os.Rename(path, fmt.Sprintf("%s.%d.spare", path, i)))
+			testsupport.RequireNoError(t, os.Rename(path, fmt.Sprintf("%s.%d.spare", path, i)))
 		}
 	})
 }
@@ -205,14 +206,14 @@ func TestSegmentsRollOverAndAreRecycled(t *testing.T) {
 		defer closeStore(t, store)
 		entries := newEntries(1, 13, 1, 2<<20)
 		for i := range entries {
-			requireNoError(t, store.AppendLog(nil, entries[i:i+1], true))
-			requireNoError(t, store.TruncateLog(uint64(i)))
+			testsupport.RequireNoError(t, store.AppendLog(nil, entries[i:i+1], true))
+			testsupport.RequireNoError(t, store.TruncateLog(uint64(i)))
 		}
 		if files := listLogFiles(t, backend, directory, ""); len(files) != 2 {
 			t.Fatalf("the log has the files %v, expected one segment and one spare", files)
 		}
 		log, err := recoverLog(backend, copyDirectory(t, directory))
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		requireEntries(t, log.Entries, entries[12:])
 	})
 }
@@ -222,8 +223,8 @@ func TestExcessSparesAreDeleted(t *testing.T) {
 	directory, _ := newSegmentedLog(t, backend, 15)
 	store := openStore(t, backend, directory)
 	defer closeStore(t, store)
-	requireNoError(t, store.TruncateLog(15))
-	waitUntil(t, "10 spares remain", func() bool { return len(listLogFiles(t, backend, directory, ".spare")) == 10 })
+	testsupport.RequireNoError(t, store.TruncateLog(15))
+	testsupport.WaitUntil(t, testTimeout, "10 spares remain", func() bool { return len(listLogFiles(t, backend, directory, ".spare")) == 10 })
 }
 
 // After a failed sync Linux keeps the pages readable, marks them clean, and lets the next sync succeed.
@@ -231,12 +232,12 @@ func TestRecordsOfFailedSyncAreNotRecovered(t *testing.T) {
 	runForEachBackend(t, func(t *testing.T, backend disk.Backend) {
 		directory, entries := t.TempDir(), newEntries(1, 3, 1, 100)
 		store := openStore(t, backend, directory)
-		requireNoError(t, store.AppendLog(nil, entries[:1], true))
-		requireNoError(t, store.AppendLog(nil, entries[1:2], false))
+		testsupport.RequireNoError(t, store.AppendLog(nil, entries[:1], true))
+		testsupport.RequireNoError(t, store.AppendLog(nil, entries[1:2], false))
 		// A pipe cannot be synced.
 		reader, writer, err := os.Pipe()
-		requireNoError(t, err)
-		requireNoError(t, errors.Join(store.ReplaceLogFile(writer), reader.Close()))
+		testsupport.RequireNoError(t, err)
+		testsupport.RequireNoError(t, errors.Join(store.ReplaceLogFile(writer), reader.Close()))
 		syncError := store.AppendLog(nil, nil, true)
 		if syncError == nil {
 			t.Fatal("the sync succeeded, expected an error")
@@ -244,7 +245,7 @@ func TestRecordsOfFailedSyncAreNotRecovered(t *testing.T) {
 		requireError(t, store.AppendLog(nil, entries[2:], true), errors.Unwrap(syncError))
 		closeStore(t, store)
 		log, err := recoverLog(backend, directory)
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		requireEntries(t, log.Entries, entries[:1])
 	})
 }

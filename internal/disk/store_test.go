@@ -15,19 +15,20 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/zorvanne/cutover/internal/disk"
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
-func writeChunk(t failer, store *disk.Store, data []byte) disk.ChunkID {
+func writeChunk(t testsupport.Failer, store *disk.Store, data []byte) disk.ChunkID {
 	t.Helper()
 	id, err := store.WriteChunk(context.Background(), data)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	return id
 }
 
-func requireChunk(t failer, store *disk.Store, id disk.ChunkID, expected []byte) {
+func requireChunk(t testsupport.Failer, store *disk.Store, id disk.ChunkID, expected []byte) {
 	t.Helper()
 	actual, err := store.ReadChunk(id)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	if !bytes.Equal(actual, expected) {
 		t.Fatalf("chunk %d has %d bytes that differ from the %d expected", id, len(actual), len(expected))
 	}
@@ -62,9 +63,9 @@ func openObservedStore(t *testing.T, backend disk.Backend, directory string) (*d
 
 func waitUntilStored(t *testing.T, blobs disk.Blobs, expected ...disk.ChunkID) {
 	t.Helper()
-	waitUntil(t, "only the expected chunks are stored", func() bool {
+	testsupport.WaitUntil(t, testTimeout, "only the expected chunks are stored", func() bool {
 		stored, err := blobs.ListChunks()
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		return slices.Equal(stored, expected)
 	})
 }
@@ -75,11 +76,11 @@ func TestChunkLivesWhileRootOrReferenceNamesIt(t *testing.T) {
 		store, blobs := openObservedStore(t, backend, directory)
 		rooted, retained, released := writeChunk(t, store, newData(1, 1<<20)), writeChunk(t, store, nil), writeChunk(t, store, []byte("x"))
 		root := disk.Root{Data: []byte("data"), Chunks: []disk.ChunkID{rooted, rooted}}
-		requireNoError(t, store.SaveRoot("first", root))
-		requireNoError(t, store.SaveRoot("second", root))
+		testsupport.RequireNoError(t, store.SaveRoot("first", root))
+		testsupport.RequireNoError(t, store.SaveRoot("second", root))
 		store.Retain([]disk.ChunkID{retained})
 		store.Release([]disk.ChunkID{rooted, rooted, retained, released})
-		requireNoError(t, store.SaveRoot("first", disk.Root{}))
+		testsupport.RequireNoError(t, store.SaveRoot("first", disk.Root{}))
 		waitUntilStored(t, blobs, rooted, retained)
 		requireChunk(t, store, retained, nil)
 		_, err := store.ReadChunk(released)
@@ -97,7 +98,7 @@ func TestChunkLivesWhileRootOrReferenceNamesIt(t *testing.T) {
 		if !found || err != nil || !bytes.Equal(loaded.Data, root.Data) || !slices.Equal(loaded.Chunks, root.Chunks) {
 			t.Fatalf("LoadRoot = %v, %t, %v; expected %v", loaded, found, err, root)
 		}
-		requireNoError(t, store.SaveRoot("second", disk.Root{Data: []byte("no chunks")}))
+		testsupport.RequireNoError(t, store.SaveRoot("second", disk.Root{Data: []byte("no chunks")}))
 		waitUntilStored(t, blobs)
 	})
 }
@@ -111,7 +112,7 @@ func TestChunksOfAlignedAndUnalignedSizesSurviveReopening(t *testing.T) {
 		for index, size := range sizes {
 			root.Chunks = append(root.Chunks, writeChunk(t, store, newData(uint64(index), size)))
 		}
-		requireNoError(t, store.SaveRoot("root", root))
+		testsupport.RequireNoError(t, store.SaveRoot("root", root))
 		closeStore(t, store)
 		store, _ = openObservedStore(t, backend, directory)
 		for index, size := range sizes {
@@ -140,21 +141,21 @@ func TestAppendLogDoesNotWaitForChunksOrRoots(t *testing.T) {
 	group.Go(func() { rootError = store.SaveRoot("root", disk.Root{Data: []byte("x")}) })
 	<-entered
 	<-entered
-	requireNoError(t, store.AppendLog(nil, newEntries(1, 1, 1, 1), true))
+	testsupport.RequireNoError(t, store.AppendLog(nil, newEntries(1, 1, 1, 1), true))
 	ctx, cancel := context.WithTimeout(t.Context(), 1e6)
 	defer cancel()
 	_, err := store.WriteChunk(ctx, nil)
 	requireError(t, err, context.DeadlineExceeded)
 	close(release)
 	group.Wait()
-	requireNoError(t, errors.Join(chunkError, rootError))
+	testsupport.RequireNoError(t, errors.Join(chunkError, rootError))
 }
 
 func TestOpenRefusesOtherDirectories(t *testing.T) {
 	for i, backend := range backends {
 		directory := filepath.Join(t.TempDir(), "parent", "data")
 		closeStore(t, openStore(t, backend, directory))
-		requireNoError(t, os.Chmod(directory, 0o755))
+		testsupport.RequireNoError(t, os.Chmod(directory, 0o755))
 		store := openStore(t, backend, directory)
 		_, err := disk.Open(directory, backend)
 		requireError(t, err, disk.ErrLocked)
@@ -168,7 +169,7 @@ func TestOpenRefusesOtherDirectories(t *testing.T) {
 		_, err = disk.Open(directory, backends[1-i])
 		requireError(t, err, disk.ErrWrongVersion)
 		marker := filepath.Join(directory, "CUTOVER-"+backend.Format.String())
-		requireNoError(t, os.Rename(marker+".1", marker+".2"))
+		testsupport.RequireNoError(t, os.Rename(marker+".1", marker+".2"))
 		_, err = disk.Open(directory, backend)
 		requireError(t, err, disk.ErrWrongVersion)
 
@@ -184,12 +185,12 @@ func TestOpenRefusesOtherDirectories(t *testing.T) {
 
 // damageFile applies damage to the one file under directory that contains content.
 func damageFile(t *testing.T, directory string, content []byte, damage func(file *os.File, offset int64) error) {
-	requireNoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+	testsupport.RequireNoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() || !bytes.Contains(readFile(t, path), content) {
 			return err
 		}
 		file, err := os.OpenFile(path, os.O_WRONLY, 0)
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		return errors.Join(damage(file, int64(bytes.Index(readFile(t, path), content))), file.Close())
 	}))
 }
@@ -210,7 +211,7 @@ func TestDamagedChunksAndRootsAreCorruption(t *testing.T) {
 				directory := t.TempDir()
 				store := openStore(t, backend, directory)
 				id := writeChunk(t, store, chunkData)
-				requireNoError(t, store.SaveRoot("root", disk.Root{Data: rootData, Chunks: []disk.ChunkID{id}}))
+				testsupport.RequireNoError(t, store.SaveRoot("root", disk.Root{Data: rootData, Chunks: []disk.ChunkID{id}}))
 				withDamagedRoot := copyDirectory(t, directory)
 				damageFile(t, withDamagedRoot, rootData, damage)
 				damageFile(t, directory, chunkData, damage)
@@ -236,8 +237,8 @@ func TestFailedWritesDamageNothing(t *testing.T) {
 		store := openStore(t, backend, directory)
 		defer closeStore(t, store)
 		root := disk.Root{Chunks: []disk.ChunkID{writeChunk(t, store, []byte("chunk"))}}
-		requireNoError(t, store.SaveRoot("root", root))
-		requireNoError(t, store.AppendLog(nil, entries[:1], true))
+		testsupport.RequireNoError(t, store.SaveRoot("root", root))
+		testsupport.RequireNoError(t, store.AppendLog(nil, entries[:1], true))
 
 		restoreLimit := limitFileSize(t, 2<<20)
 		_, chunkError := store.WriteChunk(t.Context(), newData(1, 3<<20))
@@ -248,11 +249,11 @@ func TestFailedWritesDamageNothing(t *testing.T) {
 			requireError(t, err, unix.EFBIG)
 		}
 
-		requireNoError(t, store.AppendLog(nil, entries[1:], true))
+		testsupport.RequireNoError(t, store.AppendLog(nil, entries[1:], true))
 		closeStore(t, store)
 		store, _ = openObservedStore(t, backend, directory)
 		log, err := store.ReadLog()
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		requireEntries(t, log.Entries, entries)
 		requireHardState(t, log.HardState, nil)
 		requireChunk(t, store, root.Chunks[0], []byte("chunk"))
@@ -291,7 +292,7 @@ func TestFailedCreationIsNotCorruption(t *testing.T) {
 // limitFileSize makes the process's writes past limitBytes fail, until the result is called.
 func limitFileSize(t *testing.T, limitBytes uint64) (restoreLimit func()) {
 	var original unix.Rlimit
-	requireNoError(t, unix.Getrlimit(unix.RLIMIT_FSIZE, &original))
-	requireNoError(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: limitBytes, Max: original.Max}))
-	return func() { requireNoError(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &original)) }
+	testsupport.RequireNoError(t, unix.Getrlimit(unix.RLIMIT_FSIZE, &original))
+	testsupport.RequireNoError(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: limitBytes, Max: original.Max}))
+	return func() { testsupport.RequireNoError(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &original)) }
 }

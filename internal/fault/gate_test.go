@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/network/socket"
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 const (
@@ -20,20 +21,13 @@ const (
 	testTimeout   = 30 * time.Second
 )
 
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func dialTCP(ctx context.Context, address string) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "tcp", address)
 }
 
 func listenLoopback(t *testing.T) net.Listener {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireSuccess(t, err)
+	testsupport.RequireNoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	return listener
 }
@@ -42,11 +36,11 @@ func listenLoopback(t *testing.T) net.Listener {
 func connectPair(t *testing.T, gate *Gate) (gated, peer net.Conn) {
 	listener := listenLoopback(t)
 	gated, err := gate.WrapDialer(dialTCP)(t.Context(), listener.Addr().String())
-	requireSuccess(t, err)
+	testsupport.RequireNoError(t, err)
 	peer, err = listener.Accept()
-	requireSuccess(t, err)
+	testsupport.RequireNoError(t, err)
 	for _, conn := range []net.Conn{gated, peer} {
-		requireSuccess(t, conn.SetDeadline(time.Now().Add(testTimeout)))
+		testsupport.RequireNoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
 		t.Cleanup(func() { _ = conn.Close() })
 	}
 	return gated, peer
@@ -54,11 +48,11 @@ func connectPair(t *testing.T, gate *Gate) (gated, peer net.Conn) {
 
 func requireSilence(t *testing.T, conn net.Conn) {
 	t.Helper()
-	requireSuccess(t, conn.SetReadDeadline(time.Now().Add(quietInterval)))
+	testsupport.RequireNoError(t, conn.SetReadDeadline(time.Now().Add(quietInterval)))
 	if count, err := conn.Read(make([]byte, 16)); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("Read returned %d bytes and %v; expected a timeout", count, err)
 	}
-	requireSuccess(t, conn.SetReadDeadline(time.Now().Add(testTimeout)))
+	testsupport.RequireNoError(t, conn.SetReadDeadline(time.Now().Add(testTimeout)))
 }
 
 func TestPartitionHoldsInboundDataAndClose(t *testing.T) {
@@ -66,7 +60,7 @@ func TestPartitionHoldsInboundDataAndClose(t *testing.T) {
 	gated, peer := connectPair(t, &gate)
 	gate.SetBlocked(true)
 	_, err := peer.Write([]byte("data"))
-	requireSuccess(t, errors.Join(err, peer.Close()))
+	testsupport.RequireNoError(t, errors.Join(err, peer.Close()))
 	requireSilence(t, gated)
 	requireSilence(t, gated)
 	gate.SetBlocked(false)
@@ -87,11 +81,11 @@ func TestPartitionHoldsWritesAndLocalClose(t *testing.T) {
 	if count := socket.NewTryWriter(gated).TryWrite([]byte("data")); count != 0 {
 		t.Fatalf("TryWrite wrote %d bytes in a partition", count)
 	}
-	requireSuccess(t, gated.SetWriteDeadline(time.Now().Add(quietInterval)))
+	testsupport.RequireNoError(t, gated.SetWriteDeadline(time.Now().Add(quietInterval)))
 	if _, err := gated.Write([]byte("data")); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("Write returned %v; expected a timeout", err)
 	}
-	requireSuccess(t, gated.Close())
+	testsupport.RequireNoError(t, gated.Close())
 	if err := <-readResult; !errors.Is(err, net.ErrClosed) {
 		t.Fatalf("Read returned %v after Close", err)
 	}
@@ -112,7 +106,7 @@ func TestPartitionHoldsDialsAndAccepts(t *testing.T) {
 		t.Fatalf("dial returned %v; expected a timeout", err)
 	}
 	conn, err := dialTCP(t.Context(), listener.Addr().String())
-	requireSuccess(t, err)
+	testsupport.RequireNoError(t, err)
 	defer conn.Close()
 	accepted := make(chan error)
 	go func() {
@@ -128,7 +122,7 @@ func TestPartitionHoldsDialsAndAccepts(t *testing.T) {
 	case <-time.After(quietInterval):
 	}
 	gate.SetBlocked(false)
-	requireSuccess(t, <-accepted)
+	testsupport.RequireNoError(t, <-accepted)
 }
 
 // If each write or read waited for the delay, the 1,000 of them would exceed testTimeout.
@@ -141,11 +135,11 @@ func TestDelayAddsLatencyToEachDirectionAndOverlaps(t *testing.T) {
 	start := time.Now()
 	for range writeCount {
 		_, err := gated.Write(make([]byte, 256))
-		requireSuccess(t, err)
+		testsupport.RequireNoError(t, err)
 	}
 	for i := range writeCount {
 		_, err := io.ReadFull(gated, make([]byte, 256))
-		requireSuccess(t, err)
+		testsupport.RequireNoError(t, err)
 		if elapsed := time.Since(start); elapsed < 2*delay {
 			t.Fatalf("echo %d arrived after %s; expected at least %s", i, elapsed, 2*delay)
 		}
@@ -173,7 +167,7 @@ func TestChangingFaultsKeepTheStreamIntact(t *testing.T) {
 	}()
 	actual := make([]byte, len(expected))
 	_, err := io.ReadFull(gated, actual)
-	requireSuccess(t, err)
+	testsupport.RequireNoError(t, err)
 	if !bytes.Equal(actual, expected) {
 		t.Fatal("the echo differs from what was written")
 	}
@@ -184,7 +178,7 @@ func TestDelayedDataPrecedesClose(t *testing.T) {
 	gated, peer := connectPair(t, &gate)
 	gate.SetDelay(quietInterval)
 	_, err := gated.Write([]byte("data"))
-	requireSuccess(t, errors.Join(err, gated.Close()))
+	testsupport.RequireNoError(t, errors.Join(err, gated.Close()))
 	if data, err := io.ReadAll(peer); err != nil || string(data) != "data" {
 		t.Fatalf("read %q and %v", data, err)
 	}

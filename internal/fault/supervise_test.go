@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 // childVariable makes the test binary a supervised process that reaches the point "point".
@@ -30,7 +32,7 @@ func TestMain(m *testing.M) {
 
 func executeLines(t *testing.T, reports io.Writer, lines ...string) {
 	t.Helper()
-	requireSuccess(t, Supervise(t.Context(), strings.NewReader(strings.Join(lines, "\n")), reports))
+	testsupport.RequireNoError(t, Supervise(t.Context(), strings.NewReader(strings.Join(lines, "\n")), reports))
 }
 
 func isBlocked(class Class) bool { return GetGate(class).getBlockedSignal() != nil }
@@ -82,8 +84,8 @@ func startChild(t *testing.T, action Action) (*exec.Cmd, io.Reader) {
 	child := exec.CommandContext(ctx, os.Args[0])
 	child.Env, child.Stdin = append(os.Environ(), childVariable+"=1"), strings.NewReader(line)
 	pipe, err := child.StdoutPipe()
-	requireSuccess(t, err)
-	requireSuccess(t, child.Start())
+	testsupport.RequireNoError(t, err)
+	testsupport.RequireNoError(t, child.Start())
 	output := bufio.NewReader(pipe)
 	if report, err := output.ReadString('\n'); report != line {
 		t.Fatalf("report is %q with error %v; expected %q", report, err, line)
@@ -103,14 +105,14 @@ func TestPauseStopsProcessAtPoint(t *testing.T) {
 	child, output := startChild(t, ActionPause)
 	var status syscall.WaitStatus
 	_, err := syscall.Wait4(child.Process.Pid, &status, syscall.WUNTRACED, nil)
-	requireSuccess(t, err)
+	testsupport.RequireNoError(t, err)
 	if !status.Stopped() {
 		t.Fatalf("wait status is %#x; expected a stop", status)
 	}
 	time.Sleep(quietInterval)
-	requireSuccess(t, child.Process.Signal(syscall.SIGCONT))
+	testsupport.RequireNoError(t, child.Process.Signal(syscall.SIGCONT))
 	if rest, _ := io.ReadAll(output); string(rest) != "continued\n" {
 		t.Errorf("the child wrote %q after SIGCONT", rest)
 	}
-	requireSuccess(t, child.Wait())
+	testsupport.RequireNoError(t, child.Wait())
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/testbed"
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 // streamTracker records the server of a client's latest stream of each method.
@@ -48,9 +49,9 @@ func (r *streamTracker) checkServers(expected []string) (err error) {
 
 func (s *site) keepLeaseAlive(etcd *clientv3.Client) {
 	lease, err := etcd.Grant(s.ctx, 60)
-	requireNoError(s.tb, err)
+	testsupport.RequireNoError(s.tb, err)
 	_, err = etcd.KeepAlive(s.ctx, lease.ID)
-	requireNoError(s.tb, err)
+	testsupport.RequireNoError(s.tb, err)
 }
 
 func (s *site) expectRetireRefusal(fragment string) {
@@ -111,7 +112,7 @@ func TestDrainMovesStreamsAndServesClientsWithoutAGateway(t *testing.T) {
 
 	s.putKey(covered, "other", "")
 	_, err := covered.Compact(s.ctx, s.putKey(covered, "other", ""))
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	sourceOnly := s.connectEtcd(s.Source.Endpoints[:1])
 	sourceWatch := sourceOnly.Watch(s.ctx, "idle")
 
@@ -133,14 +134,14 @@ func TestDrainMovesStreamsAndServesClientsWithoutAGateway(t *testing.T) {
 		}
 		return err
 	})
-	requireNoError(t, gatewayOnly.Close())
-	requireNoError(t, sourceOnly.Close())
+	testsupport.RequireNoError(t, gatewayOnly.Close())
+	testsupport.RequireNoError(t, sourceOnly.Close())
 
 	// A new client without streams is served, and counted.
 	unaryOnly := s.connectEtcd(s.Source.Endpoints[1:2])
 	s.putKey(unaryOnly, "other", "")
 	s.expectRetireRefusal("etcd clients on 127.0.0.1")
-	requireNoError(t, unaryOnly.Close())
+	testsupport.RequireNoError(t, unaryOnly.Close())
 
 	s.waitUntil(func() error { return s.checkMembers(covered, slices.Concat(s.Source.Endpoints, s.ListGateways())) })
 	s.runSteps("retire")

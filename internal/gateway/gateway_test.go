@@ -15,6 +15,7 @@ import (
 	"github.com/zorvanne/cutover/client"
 	"github.com/zorvanne/cutover/internal/gateway"
 	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 // TestSlowStreamDelaysNoOther stalls a stream on each client of the pool, past every buffer on the way.
@@ -27,10 +28,10 @@ func TestSlowStreamDelaysNoOther(t *testing.T) {
 	var stalled []pb.Watch_WatchClient
 	for range stalledCount {
 		stream, err := pb.NewWatchClient(stalling.ActiveConnection()).Watch(s.ctx, grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(1<<30))
-		requireNoError(t, err)
-		requireNoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("key")}}}))
+		testsupport.RequireNoError(t, err)
+		testsupport.RequireNoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("key")}}}))
 		_, err = stream.Recv()
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		stalled = append(stalled, stream)
 	}
 
@@ -44,11 +45,11 @@ func TestSlowStreamDelaysNoOther(t *testing.T) {
 
 	// The stalled streams have lost nothing, and their progress does not overtake their events.
 	for _, stream := range stalled {
-		requireNoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}))
+		testsupport.RequireNoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}))
 		var received []int64
 		for {
 			response, err := stream.Recv()
-			requireNoError(t, err)
+			testsupport.RequireNoError(t, err)
 			if len(response.Events) == 0 {
 				break
 			}
@@ -66,7 +67,7 @@ func TestShutdownFailsNoCall(t *testing.T) {
 	t.Parallel()
 	s := startSite(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	ctx, stop := context.WithCancel(s.ctx)
 	defer stop()
 	stopped := make(chan error, 1)
@@ -81,7 +82,7 @@ func TestShutdownFailsNoCall(t *testing.T) {
 	for len(stopped) == 0 {
 		s.expectEvent(watch, s.putKey(etcd, "key", "during the shutdown"))
 	}
-	requireNoError(t, <-stopped)
+	testsupport.RequireNoError(t, <-stopped)
 	s.expectEvent(watch, s.putKey(etcd, "key", "after the shutdown"))
 }
 
@@ -94,7 +95,7 @@ func BenchmarkLatency(b *testing.B) {
 	var libraries []*client.Client
 	for _, endpoint := range s.Target.Endpoints {
 		library, err := client.New(s.ctx, client.Config{Clusters: []client.Cluster{{Protocol: "v2", Endpoints: []string{endpoint}}}})
-		requireNoError(b, err)
+		testsupport.RequireNoError(b, err)
 		b.Cleanup(library.Close)
 		libraries = append(libraries, library)
 	}
@@ -114,7 +115,7 @@ func BenchmarkLatency(b *testing.B) {
 			for round := 0; b.Loop(); round++ {
 				for path, send := range senders {
 					start := time.Now()
-					requireNoError(b, send(libraries[round%len(libraries)]))
+					testsupport.RequireNoError(b, send(libraries[round%len(libraries)]))
 					latencies[path] = append(latencies[path], time.Since(start))
 				}
 			}

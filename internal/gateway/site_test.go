@@ -17,18 +17,13 @@ import (
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/testbed"
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 // waitTimeout detects a hang, and is no latency limit.
 const waitTimeout = time.Minute
 
-// TestMain lets the test binary stand in for the cutover binary.
-func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
-		os.Exit(cli.Main(os.Args[1:]))
-	}
-	os.Exit(m.Run())
-}
+func TestMain(m *testing.M) { testsupport.RunTestsOrCommand(m, cli.Main) }
 
 // site is one site of real processes.
 type site struct {
@@ -47,13 +42,13 @@ type site struct {
 func startSite(tb testing.TB) *site {
 	config := testbed.Config{Binary: os.Args[0], Directory: tb.TempDir(), SiteCount: 1, Groups: []string{"native"}}
 	bed, err := testbed.Start(config, func(err error) { tb.Errorf("a process failed: %v", err) })
-	requireNoError(tb, err)
+	testsupport.RequireNoError(tb, err)
 	tb.Cleanup(func() { bed.Close() })
 	monitor := testbed.StartMonitor(bed.Plan, nil)
 	tb.Cleanup(monitor.Close)
 	ctx, cancel := context.WithTimeout(tb.Context(), 5*waitTimeout)
 	tb.Cleanup(cancel)
-	requireNoError(tb, monitor.WaitUntilReady(ctx))
+	testsupport.RequireNoError(tb, monitor.WaitUntilReady(ctx))
 	return &site{Site: bed.Plan.Sites[0], tb: tb, ctx: ctx, testbed: bed, orchestrator: monitor.Orchestrator, monitor: monitor.Sites[0]}
 }
 
@@ -95,7 +90,7 @@ func (s *site) repeatRolledBackSteps() {
 
 func (s *site) waitUntil(check func() error) {
 	s.tb.Helper()
-	requireNoError(s.tb, testbed.WaitUntil(s.ctx, waitTimeout, func(context.Context) error {
+	testsupport.RequireNoError(s.tb, testbed.WaitUntil(s.ctx, waitTimeout, func(context.Context) error {
 		s.repeatRolledBackSteps()
 		return check()
 	}))
@@ -103,7 +98,7 @@ func (s *site) waitUntil(check func() error) {
 
 func (s *site) connectEtcd(endpoints []string, options ...grpc.DialOption) *clientv3.Client {
 	etcd, err := clientv3.New(clientv3.Config{Endpoints: endpoints, Logger: zap.NewNop(), DialOptions: options})
-	requireNoError(s.tb, err)
+	testsupport.RequireNoError(s.tb, err)
 	s.tb.Cleanup(func() { etcd.Close() })
 	return etcd
 }
@@ -111,7 +106,7 @@ func (s *site) connectEtcd(endpoints []string, options ...grpc.DialOption) *clie
 func (s *site) putKey(etcd *clientv3.Client, key, value string) int64 {
 	s.tb.Helper()
 	response, err := etcd.Put(s.ctx, key, value)
-	requireNoError(s.tb, err)
+	testsupport.RequireNoError(s.tb, err)
 	return response.Header.Revision
 }
 
@@ -128,11 +123,4 @@ func (s *site) expectEvent(watch clientv3.WatchChan, revision int64) {
 		return
 	}
 	s.tb.Fatalf("the watch closed before revision %d", revision)
-}
-
-func requireNoError(tb testing.TB, err error) {
-	tb.Helper()
-	if err != nil {
-		tb.Fatal(err)
-	}
 }

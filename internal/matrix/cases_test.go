@@ -6,13 +6,14 @@ import (
 
 	"github.com/zorvanne/cutover/internal/matrix"
 	"github.com/zorvanne/cutover/internal/scenario"
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 const scenarioDirectory = "../../scenarios"
 
 func TestCasesAreValidAndCoverEveryFaultOnEveryRoleInEveryPhase(t *testing.T) {
 	cases, err := matrix.ListCases(scenarioDirectory, 0.25, 7)
-	requireSuccess(t, err)
+	testsupport.RequireNoError(t, err)
 	type cell struct {
 		phase          matrix.Phase
 		action, target string
@@ -44,7 +45,7 @@ func TestCasesAreValidAndCoverEveryFaultOnEveryRoleInEveryPhase(t *testing.T) {
 		}
 	}
 	repeated, err := matrix.ListCases(scenarioDirectory, 0.25, 7)
-	requireSuccess(t, err)
+	testsupport.RequireNoError(t, err)
 	if !reflect.DeepEqual(cases, repeated) {
 		t.Error("one seed gave two different lists of cases")
 	}

@@ -19,19 +19,14 @@ import (
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/testbed"
+	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/kv"
 )
 
 const waitTimeout = time.Minute
 
-// TestMain lets the test binary stand in for the cutover binary.
-func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
-		os.Exit(cli.Main(os.Args[1:]))
-	}
-	os.Exit(m.Run())
-}
+func TestMain(m *testing.M) { testsupport.RunTestsOrCommand(m, cli.Main) }
 
 // holders names the groups. The client of holders[i] renews lease i+1 and holds the lock with the group's name.
 var holders = []string{"first", "second"}
@@ -77,22 +72,15 @@ func (c *contender) attemptTakeover(ctx context.Context) error {
 	return errors.Join(problems...)
 }
 
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func TestLeaseAndLockAreRefusedThroughBothClustersInEveryPhase(t *testing.T) {
 	ctx := t.Context()
 	bed, err := testbed.Start(testbed.Config{Binary: os.Args[0], Directory: t.TempDir(), SiteCount: 1, Groups: holders},
 		func(err error) { t.Errorf("a process failed: %v", err) })
-	requireSuccess(t, err)
+	testsupport.RequireNoError(t, err)
 	defer bed.Close()
 	monitor := testbed.StartMonitor(bed.Plan, nil)
 	defer monitor.Close()
-	requireSuccess(t, monitor.WaitUntilReady(ctx))
+	testsupport.RequireNoError(t, monitor.WaitUntilReady(ctx))
 	site := bed.Plan.Sites[0]
 	source, target := &contender{Cluster: site.Source}, &contender{Cluster: site.Target}
 
@@ -101,16 +89,16 @@ func TestLeaseAndLockAreRefusedThroughBothClustersInEveryPhase(t *testing.T) {
 		holder, err := client.New(ctx, client.Config{Group: name, Clusters: []client.Cluster{
 			{Protocol: source.Version.String(), Endpoints: source.Endpoints}, {Protocol: target.Version.String(), Endpoints: target.Endpoints},
 		}})
-		requireSuccess(t, err)
+		testsupport.RequireNoError(t, err)
 		defer holder.Close()
 		lease, err := holder.GrantWithID(ctx, kv.LeaseID(index+1), 10*time.Second)
-		requireSuccess(t, err)
+		testsupport.RequireNoError(t, err)
 		_, err = concurrency.NewLock(lease, name).Lock(ctx)
-		requireSuccess(t, err)
+		testsupport.RequireNoError(t, err)
 		leases = append(leases, lease)
 	}
 	spareLease, err := leases[0].GetClient().Grant(ctx, time.Hour)
-	requireSuccess(t, err)
+	testsupport.RequireNoError(t, err)
 
 	contendCtx, stopContenders := context.WithCancel(ctx)
 	var contending sync.WaitGroup
@@ -135,7 +123,7 @@ func TestLeaseAndLockAreRefusedThroughBothClustersInEveryPhase(t *testing.T) {
 		for _, c := range contenders {
 			// The attempt that is in progress may have begun in the previous phase.
 			expectedCount := c.refusalCount.Load() + 2
-			requireSuccess(t, testbed.WaitUntil(ctx, waitTimeout, func(context.Context) error {
+			testsupport.RequireNoError(t, testbed.WaitUntil(ctx, waitTimeout, func(context.Context) error {
 				if c.refusalCount.Load() < expectedCount && !t.Failed() {
 					return fmt.Errorf("cluster %s has not refused an attempt after %s", c.Name, phase)
 				}
@@ -146,7 +134,7 @@ func TestLeaseAndLockAreRefusedThroughBothClustersInEveryPhase(t *testing.T) {
 	runStep := func(text string, contenders ...*contender) {
 		t.Helper()
 		action, group, _ := strings.Cut(text, " ")
-		requireSuccess(t, testbed.WaitUntil(ctx, waitTimeout, func(ctx context.Context) error {
+		testsupport.RequireNoError(t, testbed.WaitUntil(ctx, waitTimeout, func(ctx context.Context) error {
 			_, err := monitor.Orchestrator.RunStep(ctx, site.Name, core.Step{Action: core.Action(action), Group: group}, nil)
 			return err
 		}))
@@ -173,7 +161,7 @@ func TestLeaseAndLockAreRefusedThroughBothClustersInEveryPhase(t *testing.T) {
 	// The same requests succeed once the holders are gone.
 	for _, lease := range leases {
 		_, err := lease.GetClient().Revoke(ctx, lease.GetID())
-		requireSuccess(t, err)
+		testsupport.RequireNoError(t, err)
 	}
 	if err := target.attemptTakeover(ctx); strings.Count(fmt.Sprint(err), errAcquired.Error()) != 2*len(holders) {
 		t.Errorf("after the revocations the result is %v, expected every lease ID and lock to be acquired", err)

@@ -18,36 +18,24 @@ import (
 	"github.com/zorvanne/cutover/internal/metrics"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/testbed"
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
-// TestMain lets the test binary stand in for the cutover binary.
-func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
-		os.Exit(cli.Main(os.Args[1:]))
-	}
-	os.Exit(m.Run())
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+func TestMain(m *testing.M) { testsupport.RunTestsOrCommand(m, cli.Main) }
 
 func readFile(t *testing.T, path string) string {
 	t.Helper()
 	data, err := os.ReadFile(path)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	return string(data)
 }
 
 // waitForText returns the body at address and path once it contains every fragment.
 func waitForText(t *testing.T, address, path string, fragments ...string) (text string) {
 	t.Helper()
-	requireNoError(t, testbed.WaitUntil(t.Context(), time.Minute, func(ctx context.Context) error {
+	testsupport.RequireNoError(t, testbed.WaitUntil(t.Context(), time.Minute, func(ctx context.Context) error {
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+path, nil)
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		response, err := http.DefaultClient.Do(request)
 		if err != nil {
 			return err
@@ -69,16 +57,16 @@ func TestProcessesExportWhatTheRulesAndTheManualName(t *testing.T) {
 	directory := t.TempDir()
 	config := testbed.Config{Binary: os.Args[0], Directory: directory, SiteCount: 1, Groups: []string{"billing"}}
 	bed, err := testbed.Start(config, func(err error) { t.Errorf("a process failed: %v", err) })
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	defer bed.Close()
 	monitor := testbed.StartMonitor(bed.Plan, nil)
 	defer monitor.Close()
 	var addresses map[string]string
-	requireNoError(t, json.Unmarshal([]byte(readFile(t, filepath.Join(directory, testbed.DebugFile))), &addresses))
+	testsupport.RequireNoError(t, json.Unmarshal([]byte(readFile(t, filepath.Join(directory, testbed.DebugFile))), &addresses))
 	for _, address := range addresses {
 		waitForText(t, address, metrics.MetricsPath, "cutover_ready 1")
 	}
-	requireNoError(t, testbed.WaitUntil(t.Context(), time.Minute, func(ctx context.Context) error {
+	testsupport.RequireNoError(t, testbed.WaitUntil(t.Context(), time.Minute, func(ctx context.Context) error {
 		_, err := monitor.Orchestrator.RunStep(ctx, "site-1", core.Step{Action: core.ActionSeed}, nil)
 		return err
 	}))

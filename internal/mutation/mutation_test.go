@@ -10,6 +10,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 // mutation replaces the only occurrence of original in file, whose path is relative to internal.
@@ -40,28 +42,21 @@ var mutations = []mutation{
 	{"forced rollback breaks the link", "state/control.go", "m.closeLink(replication.LinkBroken)", "", discarded + "|no node has released|no progress"},
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // writeOverlay returns the path of a file for go build's -overlay flag.
 func writeOverlay(t *testing.T, m mutation) string {
 	sourcePath, err := filepath.Abs(filepath.Join("..", m.file))
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	source, err := os.ReadFile(sourcePath)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	if count := strings.Count(string(source), m.original); count != 1 {
 		t.Fatalf("%s has %d occurrences of %q, expected 1; update the mutation", m.file, count, m.original)
 	}
 	directory := t.TempDir()
 	mutatedPath, overlayPath := filepath.Join(directory, "mutated.go"), filepath.Join(directory, "overlay.json")
-	requireNoError(t, os.WriteFile(mutatedPath, []byte(strings.Replace(string(source), m.original, m.replacement, 1)), 0o600))
+	testsupport.RequireNoError(t, os.WriteFile(mutatedPath, []byte(strings.Replace(string(source), m.original, m.replacement, 1)), 0o600))
 	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {sourcePath: mutatedPath}})
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	testsupport.RequireNoError(t, err)
+	testsupport.RequireNoError(t, os.WriteFile(overlayPath, overlay, 0o600))
 	return overlayPath
 }
 

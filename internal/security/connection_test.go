@@ -23,6 +23,7 @@ import (
 	"github.com/zorvanne/cutover/internal/security"
 	"github.com/zorvanne/cutover/internal/security/certs"
 	"github.com/zorvanne/cutover/internal/security/securitytest"
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 const (
@@ -34,13 +35,6 @@ var (
 	eastNodes   = security.Identity{Role: security.RoleNode, Site: "east", Name: "old"}
 	eastClients = security.Identity{Role: security.RoleClient, Site: "east"}
 )
-
-func requireSuccess(tb testing.TB, err error) {
-	tb.Helper()
-	if err != nil {
-		tb.Fatal(err)
-	}
-}
 
 func requireError(tb testing.TB, err error, expected string) {
 	tb.Helper()
@@ -55,7 +49,7 @@ func newPolicy(credentials *security.Credentials) security.Policy {
 
 func startListener(t *testing.T, credentials *security.Credentials) net.Listener {
 	listener, err := newPolicy(credentials).Listen(network.ClassClient, "127.0.0.1:0", security.ProtocolGRPC, eastClients)
-	requireSuccess(t, err)
+	testsupport.RequireNoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	return listener
 }
@@ -94,7 +88,7 @@ func TestListenerAcceptsOnlyItsIdentities(t *testing.T) {
 		requireError(t, exchangeText(dial(t.Context(), address)), nodeIdentity+" refused the certificate of "+identity)
 	}
 	dial := securitytest.Issue(t, root, clientIdentity).WrapDialer(network.DialTCP, eastNodes)
-	requireSuccess(t, exchangeText(dial(t.Context(), address)))
+	testsupport.RequireNoError(t, exchangeText(dial(t.Context(), address)))
 }
 
 func TestListenerRefusesUnauthenticatedClients(t *testing.T) {
@@ -104,7 +98,7 @@ func TestListenerRefusesUnauthenticatedClients(t *testing.T) {
 		securitytest.Issue(t, root, clientIdentity)
 		directory := filepath.Join(root, clientIdentity)
 		certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, security.CertificateFile), filepath.Join(directory, security.KeyFile))
-		requireSuccess(t, err)
+		testsupport.RequireNoError(t, err)
 		return []tls.Certificate{certificate}
 	}
 	valid, foreign := loadCertificates(root), loadCertificates(otherRoot)
@@ -112,16 +106,16 @@ func TestListenerRefusesUnauthenticatedClients(t *testing.T) {
 		return exchangeText(tls.Dial("tcp", address, &tls.Config{Certificates: certificates, MaxVersion: maxVersion, InsecureSkipVerify: true}))
 	}
 	// The first exchange also puts the valid certificate in the server's cache.
-	requireSuccess(t, exchangeWith(valid, tls.VersionTLS13))
+	testsupport.RequireNoError(t, exchangeWith(valid, tls.VersionTLS13))
 	requireError(t, exchangeWith(valid, tls.VersionTLS12), "protocol version")
 	requireError(t, exchangeWith(nil, tls.VersionTLS13), "certificate required")
 	requireError(t, exchangeWith(foreign, tls.VersionTLS13), "bad certificate")
 	requireError(t, exchangeWith([]tls.Certificate{{Certificate: valid[0].Certificate, PrivateKey: foreign[0].PrivateKey}}, tls.VersionTLS13), "decrypting")
 
 	plaintext, err := network.DialTCP(t.Context(), address)
-	requireSuccess(t, err)
+	testsupport.RequireNoError(t, err)
 	_, err = plaintext.Write([]byte("cutover wire protocol 2\n"))
-	requireSuccess(t, err)
+	testsupport.RequireNoError(t, err)
 	if exchangeText(plaintext, nil) == nil {
 		t.Fatal("a plaintext client was served")
 	}
@@ -164,7 +158,7 @@ func TestTryWriteKeepsOrderThroughFullSocket(t *testing.T) {
 		return err
 	})
 	conn, err := securitytest.Issue(t, root, clientIdentity).WrapDialer(network.DialTCP, eastNodes)(t.Context(), listener.Addr().String())
-	requireSuccess(t, err)
+	testsupport.RequireNoError(t, err)
 	writer, offset := socket.NewTryWriter(conn), 0
 	const batchBytes = 50_000
 	for writer.TryWrite(expected[offset:offset+batchBytes]) == batchBytes {
@@ -176,10 +170,10 @@ func TestTryWriteKeepsOrderThroughFullSocket(t *testing.T) {
 	close(isFull)
 	for _, remainder := range [][]byte{expected[offset : offset+batchBytes], expected[offset+batchBytes:]} {
 		_, err = conn.Write(remainder)
-		requireSuccess(t, err)
+		testsupport.RequireNoError(t, err)
 	}
 	conn.Close()
-	requireSuccess(t, server.Wait())
+	testsupport.RequireNoError(t, server.Wait())
 	if !bytes.Equal(received, expected) {
 		t.Fatalf("received %d bytes that differ from the %d sent", len(received), len(expected))
 	}
@@ -226,13 +220,13 @@ func TestStalledHandshakesDelayNoOtherAndTimeOut(t *testing.T) {
 		for range 300 {
 			conn, result := connectPipe(raw, listener)
 			_, err := conn.Write([]byte{22, 3}) // The start of a handshake record.
-			requireSuccess(t, err)
+			testsupport.RequireNoError(t, err)
 			stalled = append(stalled, result)
 		}
 		conn, result := connectPipe(raw, listener)
 		_, err := securitytest.Issue(t, root, clientIdentity).WrapDialer(returnConnection(conn), eastNodes)(t.Context(), "")
-		requireSuccess(t, err)
-		requireSuccess(t, <-result)
+		testsupport.RequireNoError(t, err)
+		testsupport.RequireNoError(t, <-result)
 		if waited := time.Since(started); waited != 0 {
 			t.Fatalf("a handshake waited %s for stalled ones", waited)
 		}
@@ -262,7 +256,7 @@ func TestCachedCertificateStillExpires(t *testing.T) {
 			go func() { _, _ = io.Copy(io.Discard, conn) }()
 			return <-result
 		}
-		requireSuccess(t, runHandshake())
+		testsupport.RequireNoError(t, runHandshake())
 		time.Sleep(2 * time.Minute)
 		requireError(t, runHandshake(), "expired")
 		_, err := security.Load(filepath.Join(root, clientIdentity), eastClients)
@@ -276,7 +270,7 @@ func TestLoadRefusesExposedKeyAndOtherRole(t *testing.T) {
 	directory := filepath.Join(root, clientIdentity)
 	_, err := security.Load(directory, eastNodes)
 	requireError(t, err, "the certificate is for client/east/app; expected one of [node/east/old]")
-	requireSuccess(t, os.Chmod(filepath.Join(directory, security.KeyFile), 0o640))
+	testsupport.RequireNoError(t, os.Chmod(filepath.Join(directory, security.KeyFile), 0o640))
 	_, err = security.Load(directory, eastClients)
 	requireError(t, err, "chmod 600")
 }
@@ -284,13 +278,13 @@ func TestLoadRefusesExposedKeyAndOtherRole(t *testing.T) {
 // CheckAddress opens no socket.
 func TestPlaintextStaysOnLoopback(t *testing.T) {
 	for _, address := range []string{"127.0.0.1:1", "127.8.0.1:1", "[::1]:1"} {
-		requireSuccess(t, security.Policy{}.CheckAddress(address))
+		testsupport.RequireNoError(t, security.Policy{}.CheckAddress(address))
 	}
 	withTLS := security.Policy{Credentials: securitytest.Issue(t, t.TempDir(), nodeIdentity)}
 	for _, address := range []string{":1", "0.0.0.0:1", "[::]:1", "192.0.2.1:1"} {
 		requireError(t, security.Policy{}.CheckAddress(address), "--insecure")
-		requireSuccess(t, security.Policy{Insecure: true}.CheckAddress(address))
-		requireSuccess(t, withTLS.CheckAddress(address))
+		testsupport.RequireNoError(t, security.Policy{Insecure: true}.CheckAddress(address))
+		testsupport.RequireNoError(t, withTLS.CheckAddress(address))
 	}
 }
 

@@ -25,17 +25,12 @@ import (
 	"github.com/zorvanne/cutover/internal/security/certs"
 	"github.com/zorvanne/cutover/internal/security/securitytest"
 	"github.com/zorvanne/cutover/internal/testbed"
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 const waitTimeout = time.Minute
 
-// TestMain lets the test binary act as the cutover binary.
-func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
-		os.Exit(cli.Main(os.Args[1:]))
-	}
-	os.Exit(m.Run())
-}
+func TestMain(m *testing.M) { testsupport.RunTestsOrCommand(m, cli.Main) }
 
 // runCommand returns the standard output of cutover. An error includes its standard error.
 func runCommand(ctx context.Context, arguments ...string) (string, error) {
@@ -60,7 +55,7 @@ type topology struct {
 // runUntilSuccess repeats a command, as an operator would when a slow machine fails a gate.
 func (p topology) runUntilSuccess(t *testing.T, arguments ...string) (output string) {
 	t.Helper()
-	requireSuccess(t, testbed.WaitUntil(t.Context(), waitTimeout, func(ctx context.Context) (err error) {
+	testsupport.RequireNoError(t, testbed.WaitUntil(t.Context(), waitTimeout, func(ctx context.Context) (err error) {
 		output, err = runCommand(ctx, append(arguments, "--plan", p.planPath)...)
 		return err
 	}))
@@ -73,11 +68,11 @@ func TestTopologyWithTLS(t *testing.T) {
 	directory := t.TempDir()
 	config := testbed.Config{Binary: os.Args[0], Directory: directory, SiteCount: 1, Groups: []string{"billing"}, TLS: true}
 	bed, err := testbed.Start(config, func(err error) { t.Errorf("a process failed: %v", err) })
-	requireSuccess(t, err)
+	testsupport.RequireNoError(t, err)
 	defer bed.Close()
 	monitor := testbed.StartMonitor(bed.Plan, securitytest.Issue(t, bed.Plan.Certs, "monitor/test"))
 	defer monitor.Close()
-	requireSuccess(t, monitor.WaitUntilReady(t.Context()))
+	testsupport.RequireNoError(t, monitor.WaitUntilReady(t.Context()))
 	p := topology{Testbed: bed, planPath: filepath.Join(directory, testbed.PlanFile)}
 
 	t.Run("each listener admits only its identities", p.testListeners)
@@ -115,7 +110,7 @@ func (p topology) testListeners(t *testing.T) {
 		for address, identities := range admitted {
 			expected := slices.Contains(identities, identity)
 			// A Raft listener allows a handshake 1 s, which a busy machine may exceed.
-			requireSuccess(t, testbed.WaitUntil(t.Context(), waitTimeout, func(ctx context.Context) error {
+			testsupport.RequireNoError(t, testbed.WaitUntil(t.Context(), waitTimeout, func(ctx context.Context) error {
 				conn, err := dial(ctx, address)
 				if err != nil {
 					return err
@@ -140,23 +135,23 @@ func (p topology) testListeners(t *testing.T) {
 func (p topology) testStockClient(t *testing.T, address string) {
 	directory := p.getDirectory("client/site-1/default")
 	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, security.CertificateFile), filepath.Join(directory, security.KeyFile))
-	requireSuccess(t, err)
+	testsupport.RequireNoError(t, err)
 	authority, err := os.ReadFile(filepath.Join(directory, security.AuthorityFile))
-	requireSuccess(t, err)
+	testsupport.RequireNoError(t, err)
 	config := &tls.Config{Certificates: []tls.Certificate{certificate}, RootCAs: x509.NewCertPool()}
 	config.RootCAs.AppendCertsFromPEM(authority)
 	stock, err := clientv3.New(clientv3.Config{Endpoints: []string{"https://" + address}, TLS: config})
-	requireSuccess(t, err)
+	testsupport.RequireNoError(t, err)
 	defer stock.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
 	_, err = stock.Put(ctx, "/stock", address)
-	requireSuccess(t, err)
+	testsupport.RequireNoError(t, err)
 	if output := p.runUntilSuccess(t, "kv", "get", "/stock"); !strings.Contains(output, address) {
 		t.Errorf("kv get printed %q; expected the value %s", output, address)
 	}
 	members, err := stock.MemberList(ctx)
-	requireSuccess(t, err)
+	testsupport.RequireNoError(t, err)
 	if urls := members.Members[0].ClientURLs; !slices.Equal(urls, []string{"https://" + address}) {
 		t.Errorf("the client URLs are %v; expected https://%s", urls, address)
 	}
@@ -180,7 +175,7 @@ func (p topology) testMigration(t *testing.T) {
 	restart := p.Select(0, testbed.RoleOrchestrator).Kill()
 	restart()
 	var records []core.AuditRecord
-	requireSuccess(t, json.Unmarshal([]byte(p.runUntilSuccess(t, "audit", "--json")), &records))
+	testsupport.RequireNoError(t, json.Unmarshal([]byte(p.runUntilSuccess(t, "audit", "--json")), &records))
 	var lines []string
 	for _, record := range records {
 		if record.Site != "site-1" || record.Time.IsZero() || record.Identity != "orchestrator" && !strings.HasPrefix(record.Address, "127.") {
@@ -206,7 +201,7 @@ func (p topology) testMigration(t *testing.T) {
 func TestCommandsRefusePlaintextBeyondLoopback(t *testing.T) {
 	directory := t.TempDir()
 	planPath := filepath.Join(directory, "plan.yaml")
-	requireSuccess(t, os.WriteFile(planPath, []byte(`
+	testsupport.RequireNoError(t, os.WriteFile(planPath, []byte(`
 orchestrators: [127.0.0.1:1]
 sites:
   - name: east
@@ -233,7 +228,7 @@ sites:
 
 	root := filepath.Join(directory, "certs")
 	_, err := runCommand(ctx, "certs", "--plan", planPath, "--dir", root)
-	requireSuccess(t, err)
+	testsupport.RequireNoError(t, err)
 	_, err = runCommand(ctx, strings.Fields(node+"--listen 127.0.0.1:0 --peers n1=127.0.0.1:0 --identity "+root+"/node/east/new")...)
 	requireError(t, err, "the certificate is for node/east/new; expected one of [node/*/old]")
 	for identity, expected := range map[string]string{"node/east/old": "a server's identity", "client/west/app": "no site", "operator": "not an identity"} {

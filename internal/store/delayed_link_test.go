@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 // putPages writes pageCount values, each of which fills a page.
@@ -38,9 +39,9 @@ func TestRepliesCarryConsecutiveExtraPages(t *testing.T) {
 	node, ctx := s.source.nodes[0], s.source.newContext()
 
 	batch, err := node.ReadChanges(ctx, &replication.ReadChangesRequest{SeedID: s.seedID, ExtraPageCount: 2})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	chunk, err := node.ReadSeed(ctx, &replication.ReadSeedRequest{SeedID: s.seedID, ExtraPageCount: 2})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	if len(batch.Following) != 2 || len(chunk.Following) != 2 {
 		t.Fatalf("%d batches and %d chunks follow the first, expected 2 of each", len(batch.Following), len(chunk.Following))
 	}

@@ -3,6 +3,7 @@ package store_test
 import (
 	"testing"
 
+	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -11,12 +12,12 @@ func TestOnlyStandbyReportsDisconnectionInAsyncMode(t *testing.T) {
 	s.seed()
 	waitForNotice := func(c *testCluster, serving, disconnected bool) {
 		session, err := c.nodes[0].Open(kv.Hello{Client: 1})
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		defer session.Close()
-		requireNoError(t, session.Send(&kv.SessionMessage{Report: &kv.Report{Active: true}}))
+		testsupport.RequireNoError(t, session.Send(&kv.SessionMessage{Report: &kv.Report{Active: true}}))
 		for ctx := c.newContext(); ; {
 			update, err := session.Receive(ctx)
-			requireNoError(t, err)
+			testsupport.RequireNoError(t, err)
 			if notice := update.Notice; notice != nil && notice.Serving == serving && notice.Disconnected == disconnected {
 				return
 			}

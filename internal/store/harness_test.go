@@ -16,6 +16,7 @@ import (
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/store"
+	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -24,22 +25,6 @@ const (
 	nodeCount   = 3
 	testTimeout = 60 * time.Second
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
 
 // startTasks runs tasks until the returned function is called or the test ends.
 func startTasks(t *testing.T, tasks ...func(context.Context) error) func() {
@@ -65,17 +50,17 @@ type reservedPort struct{ *net.TCPListener }
 
 func reservePort(t *testing.T) reservedPort {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	return reservedPort{listener}
 }
 
 func (p reservedPort) listen(t *testing.T) net.Listener {
 	file, err := p.File()
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	defer file.Close()
 	listener, err := net.FileListener(file)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	return listener
 }
 
@@ -128,7 +113,7 @@ func (c *testCluster) startNode(index int) {
 	}
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil)).With("cluster", c.name, "node", index)
 	disk, err := consensus.OpenDisk(c.format, node.directory, logger)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	node.Node, err = store.Open(store.Config{
 		Cluster: c.name, Name: peers[index].Name, Standby: c.standby, Peers: peers, PeerListener: node.peerPort.listen(t),
 		DialPeer: network.NewDialer(network.ClassPeer), Disk: disk, Logger: logger,
@@ -136,7 +121,7 @@ func (c *testCluster) startNode(index int) {
 			return wire.NewEndpointClient(c.format, address, network.NewDialer(network.ClassLink))
 		},
 	})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	backend, listener := wire.Backend{Service: node.Node, Endpoint: node.Node}, node.client.listen(t)
 	stop := startTasks(t, node.Run, func(ctx context.Context) error { return wire.Serve(ctx, c.format, listener, backend) })
 	node.stop = sync.OnceFunc(func() {
@@ -154,21 +139,21 @@ func (c *testCluster) newContext() context.Context {
 
 func (c *testCluster) getStatus(index int) *replication.Status {
 	status, err := c.nodes[index].GetStatus(c.t.Context(), nil)
-	requireNoError(c.t, err)
+	testsupport.RequireNoError(c.t, err)
 	return status
 }
 
 func (c *testCluster) do(request *kv.Request) *kv.Response {
 	c.t.Helper()
 	response, err := c.nodes[0].Do(c.newContext(), request)
-	requireNoError(c.t, err)
+	testsupport.RequireNoError(c.t, err)
 	return response
 }
 
 func (c *testCluster) execute(command replication.Command) *replication.Status {
 	c.t.Helper()
 	status, err := c.nodes[0].Execute(c.newContext(), &command)
-	requireNoError(c.t, err)
+	testsupport.RequireNoError(c.t, err)
 	return status
 }
 
@@ -234,12 +219,12 @@ func (s *testSite) transition(executor *testCluster, kind replication.Transition
 	s.t.Helper()
 	next := replication.Configuration{Epoch: s.configuration.Epoch + 1, Primary: primary.name, Mode: mode}
 	command := &replication.Command{Transition: &replication.Transition{Kind: kind, From: s.configuration.Epoch, To: next}}
-	waitUntil(s.t, kind.String()+" is executed", func() bool {
+	testsupport.WaitUntil(s.t, testTimeout, kind.String()+" is executed", func() bool {
 		_, err := executor.nodes[0].Execute(executor.newContext(), command)
 		return err == nil
 	})
 	s.configuration = next
-	waitUntil(s.t, "the primary has the new epoch", func() bool { return primary.getStatus(0).Control.Configuration == next })
+	testsupport.WaitUntil(s.t, testTimeout, "the primary has the new epoch", func() bool { return primary.getStatus(0).Control.Configuration == next })
 }
 
 func (s *testSite) openLink(retentionBytes int64) {
@@ -262,7 +247,7 @@ func (s *testSite) seed() {
 }
 
 func (s *testSite) waitUntilFollowing() {
-	waitUntil(s.t, "the target follows", func() bool {
+	testsupport.WaitUntil(s.t, testTimeout, "the target follows", func() bool {
 		target := s.target.getStatus(0)
 		return s.source.getStatus(0).Control.Link.State == replication.LinkFollowing && target.Serving && target.Control.Link.SeedID == s.seedID
 	})

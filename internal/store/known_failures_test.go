@@ -11,6 +11,7 @@ import (
 
 	"github.com/zorvanne/cutover/client"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -44,7 +45,7 @@ func TestBridgeRestartsDuringTheCopyAndTheMirrorMissNothing(t *testing.T) {
 	// The three nodes need 14 MiB in all, and a quorum over 9 MiB.
 	s.link.stallAfter(6 << 20)
 	s.openLink(1 << 30)
-	waitUntil(t, "the copy stalls", s.link.isStalled)
+	testsupport.WaitUntil(t, testTimeout, "the copy stalls", s.link.isStalled)
 	s.requirePromoteRefused()
 	s.stopBridge()
 	s.link.heal()
@@ -65,13 +66,13 @@ func TestSilentMirrorShowsLagRefusesPromoteAndRecovers(t *testing.T) {
 	s.link.stallAfter(0)
 	time.Sleep(300 * time.Millisecond)
 	var written kv.Revision
-	waitUntil(t, "the source reports 2 s of lag and the target stops serving", func() bool {
+	testsupport.WaitUntil(t, testTimeout, "the source reports 2 s of lag and the target stops serving", func() bool {
 		written = s.source.do(newPut("key", "value")).Revision
 		return s.source.getStatus(0).Lag > 2*time.Second && !s.target.getStatus(0).Serving
 	})
 	s.requirePromoteRefused()
 	s.link.heal()
-	waitUntil(t, "the lag is gone", func() bool { return s.source.getStatus(0).Lag == 0 && s.target.getStatus(0).Serving })
+	testsupport.WaitUntil(t, testTimeout, "the lag is gone", func() bool { return s.source.getStatus(0).Lag == 0 && s.target.getStatus(0).Serving })
 	s.promote()
 	s.target.requireValue("key", "value", written)
 }
@@ -86,12 +87,12 @@ func TestLeaseAndWatchOutliveAHandoverLongerThanTheTTL(t *testing.T) {
 	user, err := client.New(ctx, client.Config{Group: "group", Clusters: []client.Cluster{
 		{Protocol: "v1", Endpoints: s.source.address.Endpoints}, {Protocol: "v2", Endpoints: s.target.address.Endpoints},
 	}})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	defer user.Close()
 	watch, err := user.Watch(ctx, kv.SingleKey("key"), client.WatchOptions{})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	lease, err := user.Grant(ctx, ttl)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 
 	// The target seals, and the source does not hear of it: no cluster accepts a write or a renewal.
 	s.link.stallAfter(0)
@@ -99,11 +100,11 @@ func TestLeaseAndWatchOutliveAHandoverLongerThanTheTTL(t *testing.T) {
 	s.target.execute(replication.Command{Transition: &replication.Transition{Kind: replication.Rollback, From: s.configuration.Epoch, To: to}})
 	time.AfterFunc(ttl+time.Second, s.link.heal)
 	written, err := user.PutWithLease(ctx, "key", []byte("value"), lease.GetID())
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	if s.link.isStalled() {
 		t.Fatal("a write was acknowledged between the two primaries")
 	}
-	requireNoError(t, lease.WaitValid(ctx))
+	testsupport.RequireNoError(t, lease.WaitValid(ctx))
 	if events, err := watch.Next(ctx); err != nil || events[0].Type != kv.EventPut || events[0].KV.ModRevision != written {
 		t.Fatalf("the watch returned %+v, %v; expected the put at revision %d", events, err, written)
 	}
@@ -122,7 +123,7 @@ func TestLeaseOutlivesALostQuorumButNotRepeatedHandovers(t *testing.T) {
 	if leases := s.source.do(&kv.Request{Renew: &kv.RenewRequest{IDs: []kv.LeaseID{5}}}).Leases; leases[0].TTLSeconds == 0 {
 		t.Fatal("the lease expired while no renewal could be acknowledged")
 	}
-	waitUntil(t, "the lease expires", func() bool {
+	testsupport.WaitUntil(t, testTimeout, "the lease expires", func() bool {
 		s.promote()
 		time.Sleep(500 * time.Millisecond)
 		s.transition(s.target, replication.Rollback, s.source, replication.ModeAsync)
@@ -148,7 +149,7 @@ func TestWatchersThatChurnAndNeverReadBlockNoWriteOrRenewal(t *testing.T) {
 	}
 	for index := range sessionCount {
 		session, err := attachWatches(index)
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		defer session.Close()
 	}
 	stopChurn := startTasks(t, func(ctx context.Context) error {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -15,14 +16,14 @@ func TestRenewalThatTheStandbyForwardsLateDoesNotRestartTheTTL(t *testing.T) {
 	getRemainingSeconds := func() int64 {
 		return s.source.do(&kv.Request{InspectLease: &kv.InspectLeaseRequest{ID: 5}}).Leases[0].RemainingSeconds
 	}
-	waitUntil(t, "the lease clock starts", func() bool { return getRemainingSeconds() < ttlSeconds })
+	testsupport.WaitUntil(t, testTimeout, "the lease clock starts", func() bool { return getRemainingSeconds() < ttlSeconds })
 	if response := s.target.do(newGrant(7, ttlSeconds)); response.LeaseClock == 0 {
 		t.Errorf("grant returned %+v, expected a reading of the lease clock", response)
 	}
 	sequencer := kv.RenewalSequencer{Writer: 7}
 	earlier, executed, onlyCopy := sequencer.NewRequest([]kv.LeaseID{6, 5}), sequencer.NewRequest([]kv.LeaseID{5}), sequencer.NewRequest([]kv.LeaseID{5})
 	onlyCopy.Renew.SendClocks = []time.Duration{s.target.do(executed).LeaseClock}
-	waitUntil(t, "the lease clock advances", func() bool { return getRemainingSeconds() <= expectedSeconds })
+	testsupport.WaitUntil(t, testTimeout, "the lease clock advances", func() bool { return getRemainingSeconds() <= expectedSeconds })
 	for _, request := range []*kv.Request{earlier, executed, onlyCopy} {
 		leases := s.target.do(request).Leases
 		if ttl, remaining := leases[len(leases)-1].TTLSeconds, getRemainingSeconds(); ttl != ttlSeconds || remaining > expectedSeconds {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -21,12 +22,12 @@ func (s *testSite) requireSameContent() {
 	request := &replication.ScanRequest{Revision: s.source.do(&kv.Request{GetRevision: &kv.RevisionRequest{}}).Revision}
 	var expected *replication.ScanResult
 	for _, node := range slices.Concat(s.source.nodes, s.target.nodes) {
-		waitUntil(s.t, "the node is ready", func() bool {
+		testsupport.WaitUntil(s.t, testTimeout, "the node is ready", func() bool {
 			status, _ := node.GetStatus(s.t.Context(), nil)
 			return status.Control.Phase == replication.PhaseReady && status.Control.Link.SeedID == s.seedID
 		})
 		actual, err := node.Scan(s.source.newContext(), request)
-		requireNoError(s.t, err)
+		testsupport.RequireNoError(s.t, err)
 		if expected == nil {
 			expected = actual
 		}
@@ -120,7 +121,7 @@ func TestUnconfirmedWriteStaysInvisibleAndSurvivesForcedRollback(t *testing.T) {
 		response, _ := s.target.nodes[0].Do(ctx, newPut("key", "unconfirmed"))
 		result <- response
 	}()
-	waitUntil(t, "the target has committed the write", func() bool { return s.target.getStatus(0).Position.Revision > confirmed })
+	testsupport.WaitUntil(t, testTimeout, "the target has committed the write", func() bool { return s.target.getStatus(0).Position.Revision > confirmed })
 	monotonic := newGet("key")
 	monotonic.Monotonic = true
 	if response := s.target.do(monotonic); response.Revision != confirmed || string(response.Result.Range.KVs[0].Value) != "confirmed" {
@@ -160,13 +161,13 @@ func TestSeedCopiesHistoryAndLeases(t *testing.T) {
 	revoked := s.target.do(&kv.Request{Revoke: &kv.RevokeRequest{ID: lease}}).Revision
 
 	session, err := s.target.nodes[1].Open(kv.Hello{Client: 1})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	defer session.Close()
-	requireNoError(t, session.Send(&kv.SessionMessage{Attach: []kv.WatchRequest{{ID: 1, Keys: kv.Prefix("l"), StartRevision: deleted}}}))
+	testsupport.RequireNoError(t, session.Send(&kv.SessionMessage{Attach: []kv.WatchRequest{{ID: 1, Keys: kv.Prefix("l"), StartRevision: deleted}}}))
 	var actual []string
 	for ctx := s.target.newContext(); len(actual) < 2; {
 		update, err := session.Receive(ctx)
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		for _, watch := range update.Watches {
 			for _, event := range watch.Events {
 				actual = append(actual, fmt.Sprint(event.Type, string(event.KV.Key), event.KV.ModRevision))
@@ -190,7 +191,7 @@ func TestBothClustersRestartFromDiskInSyncMode(t *testing.T) {
 	s.target.stopAll()
 	s.source.startAll()
 	s.target.startAll()
-	waitUntil(t, "the target serves", func() bool { return s.target.getStatus(0).Serving })
+	testsupport.WaitUntil(t, testTimeout, "the target serves", func() bool { return s.target.getStatus(0).Serving })
 	s.target.requireValue("before", "seed", before)
 	s.source.requireValue("after", "promote", after)
 	s.target.requireValue("last", "restart", s.source.do(newPut("last", "restart")).Revision)
@@ -199,7 +200,7 @@ func TestBothClustersRestartFromDiskInSyncMode(t *testing.T) {
 func TestNodeThatMissedTheSeedCopiesAPeer(t *testing.T) {
 	s := startSite(t)
 	s.source.do(newPut("key", "value"))
-	waitUntil(t, "the target has formed", func() bool {
+	testsupport.WaitUntil(t, testTimeout, "the target has formed", func() bool {
 		return !slices.ContainsFunc([]int{0, 1, 2}, func(index int) bool {
 			status := s.target.getStatus(index)
 			return status.Leader == "" || status.Recovering
@@ -222,7 +223,7 @@ func TestRetentionLimitBreaksTheLinkAndANewSeedRepairsIt(t *testing.T) {
 	}
 	s.startBridge()
 	s.target.requireValue("key", strings.Repeat("x", 200<<10), written)
-	waitUntil(t, "the stale target stops serving", func() bool { return !s.target.getStatus(0).Serving })
+	testsupport.WaitUntil(t, testTimeout, "the stale target stops serving", func() bool { return !s.target.getStatus(0).Serving })
 	s.seed()
 	s.requireSameContent()
 }
@@ -258,7 +259,7 @@ func TestLeaseIsRenewedThroughTheStandbyAndExpiresAfterItsHolderStops(t *testing
 	}
 	renewThrough(s.target, s.source, func() {})
 	renewThrough(s.source, s.target, s.promote)
-	waitUntil(t, "the lease expires", func() bool {
+	testsupport.WaitUntil(t, testTimeout, "the lease expires", func() bool {
 		return s.source.do(&kv.Request{InspectLease: &kv.InspectLeaseRequest{ID: 5}}).Leases[0].TTLSeconds == 0
 	})
 	if elapsed := time.Since(lastSentAt); elapsed < 2*time.Second {

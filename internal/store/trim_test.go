@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -20,9 +21,9 @@ func TestCompactedHistoryLeavesTheDiskAndTheNewBaseSurvivesRestart(t *testing.T)
 	for range 81 {
 		lateRevision = c.do(newPut("late", value)).Revision
 	}
-	waitUntil(t, "the first node has a checkpoint", func() bool { return c.nodes[0].GetRaftState().CheckpointIndex > 0 })
+	testsupport.WaitUntil(t, testTimeout, "the first node has a checkpoint", func() bool { return c.nodes[0].GetRaftState().CheckpointIndex > 0 })
 	paths, err := filepath.Glob(filepath.Join(c.nodes[0].directory, "chunks", "*.chunk"))
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	// Only a new base frees a history chunk, and no other chunk is this large.
 	paths = slices.DeleteFunc(paths, func(path string) bool {
 		info, err := os.Stat(path)
@@ -30,7 +31,7 @@ func TestCompactedHistoryLeavesTheDiskAndTheNewBaseSurvivesRestart(t *testing.T)
 	})
 
 	c.do(&kv.Request{Compact: &kv.CompactRequest{Revision: lateRevision}})
-	waitUntil(t, "a history chunk is deleted", func() bool {
+	testsupport.WaitUntil(t, testTimeout, "a history chunk is deleted", func() bool {
 		return slices.ContainsFunc(paths, func(path string) bool {
 			_, err := os.Stat(path)
 			return os.IsNotExist(err)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -18,12 +19,12 @@ func (c *testCluster) takeBackup() (restore func()) {
 	var directories []string
 	for _, node := range c.nodes {
 		directory := c.t.TempDir()
-		requireNoError(c.t, os.CopyFS(directory, os.DirFS(node.directory)))
+		testsupport.RequireNoError(c.t, os.CopyFS(directory, os.DirFS(node.directory)))
 		directories = append(directories, directory)
 	}
 	restart := func() {
 		c.startAll()
-		waitUntil(c.t, "the first node has recovered", func() bool { return !c.getStatus(0).Recovering })
+		testsupport.WaitUntil(c.t, testTimeout, "the first node has recovered", func() bool { return !c.getStatus(0).Recovering })
 	}
 	restart()
 	return func() {
@@ -42,7 +43,7 @@ func restoreAfterWrites(primary, standby *testCluster) {
 	for index := range 10 {
 		revision = primary.do(newPut("key", fmt.Sprint("lost", index))).Revision
 	}
-	waitUntil(primary.t, "the standby holds the writes", func() bool { return standby.getStatus(0).Position.Revision == revision })
+	testsupport.WaitUntil(primary.t, testTimeout, "the standby holds the writes", func() bool { return standby.getStatus(0).Position.Revision == revision })
 	restore()
 }
 
@@ -64,7 +65,7 @@ func TestStandbyOfARestoredPrimaryDoesNotReadTheLostHistory(t *testing.T) {
 	for index := range 10 {
 		value := fmt.Sprint("new", index)
 		revision := s.source.do(newPut("key", value)).Revision
-		waitUntil(t, "the target has a current confirmation", func() bool {
+		testsupport.WaitUntil(t, testTimeout, "the target has a current confirmation", func() bool {
 			return s.target.nodes[0].GetView().Peer.Confirmation.Position.Revision == revision
 		})
 		s.target.requireValue("key", value, revision)
@@ -76,7 +77,7 @@ func TestRestoredSyncTargetAcknowledgesNoWrite(t *testing.T) {
 	s.seed()
 	s.promote()
 	restoreAfterWrites(s.target, s.source)
-	waitUntil(t, "the target knows that the source is ahead", func() bool {
+	testsupport.WaitUntil(t, testTimeout, "the target knows that the source is ahead", func() bool {
 		return s.target.getStatus(0).Acknowledged == s.source.getStatus(0).Position
 	})
 	s.target.requireNoReply(newPut("key", "discarded"))
@@ -97,7 +98,7 @@ func TestRelayOfAnotherSiteIsRefused(t *testing.T) {
 			SeedID: s.seedID, Keyspace: 8, RetentionBytes: 1 << 30,
 			Members: []replication.Member{{Name: "source", Relays: []string{s.source.relay.Addr().String()}}, {Name: "target", Relays: targetRelays}},
 		}}})
-		waitUntil(t, "the target holds the seed", func() bool {
+		testsupport.WaitUntil(t, testTimeout, "the target holds the seed", func() bool {
 			control := s.target.getStatus(0).Control
 			return control.Phase == replication.PhaseReady && control.Link.SeedID == s.seedID
 		})
@@ -113,7 +114,7 @@ func TestRelayOfAnotherSiteIsRefused(t *testing.T) {
 	seedWithRelays(other.target.relay.Addr().String(), s.target.relay.Addr().String())
 	for _, node := range s.target.nodes {
 		response, err := node.Do(s.target.newContext(), newPut("key", "value"))
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		s.source.requireValue("key", "value", response.Revision)
 	}
 	if pairs := other.source.do(newGet("key")).Result.Range.KVs; len(pairs) != 0 {

@@ -25,6 +25,7 @@ import (
 	"github.com/zorvanne/cutover/internal/security"
 	"github.com/zorvanne/cutover/internal/security/certs"
 	"github.com/zorvanne/cutover/internal/security/securitytest"
+	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -147,24 +148,24 @@ func startServerProcess(b testing.TB, format codec.Format) serverProcess {
 	command := exec.Command(os.Args[0])
 	command.Env, command.Stderr = append(os.Environ(), serverVariable+"="+format.String()), os.Stderr
 	input, err := command.StdinPipe()
-	requireSuccess(b, err)
+	testsupport.RequireNoError(b, err)
 	output, err := command.StdoutPipe()
-	requireSuccess(b, err)
-	requireSuccess(b, command.Start())
+	testsupport.RequireNoError(b, err)
+	testsupport.RequireNoError(b, command.Start())
 	b.Cleanup(func() {
-		requireSuccess(b, input.Close())
-		requireSuccess(b, command.Wait())
+		testsupport.RequireNoError(b, input.Close())
+		testsupport.RequireNoError(b, command.Wait())
 	})
 	server := serverProcess{dial: dial, input: input, output: json.NewDecoder(output)}
-	requireSuccess(b, server.output.Decode(&server.address))
+	testsupport.RequireNoError(b, server.output.Decode(&server.address))
 	return server
 }
 
 func (s serverProcess) measureBothSides(b *testing.B, collect bool) map[string]usage {
 	_, err := fmt.Fprintln(s.input, collect)
-	requireSuccess(b, err)
+	testsupport.RequireNoError(b, err)
 	var server usage
-	requireSuccess(b, s.output.Decode(&server))
+	testsupport.RequireNoError(b, s.output.Decode(&server))
 	return map[string]usage{"server": server, "client": measureUsage(collect)}
 }
 
@@ -193,7 +194,7 @@ func BenchmarkManySessions(b *testing.B) {
 					return err
 				})
 			}
-			requireSuccess(b, dials.Wait())
+			testsupport.RequireNoError(b, dials.Wait())
 			connected := server.measureBothSides(b, false)
 
 			request, schedule := newPut(make([]byte, 256)), make(chan int, callCount)
@@ -213,7 +214,7 @@ func BenchmarkManySessions(b *testing.B) {
 				schedule <- index
 			}
 			close(schedule)
-			requireSuccess(b, callers.Wait())
+			testsupport.RequireNoError(b, callers.Wait())
 			reportCallCost(b, connected, server.measureBothSides(b, false), b.N*callCount)
 
 			for side, idle := range server.measureBothSides(b, true) {
@@ -254,10 +255,10 @@ func BenchmarkCallDuringHerd(b *testing.B) {
 		for ; len(finished) == 0; time.Sleep(time.Millisecond) {
 			start := time.Now()
 			_, err := established.Do(b.Context(), newPut(nil))
-			requireSuccess(b, err)
+			testsupport.RequireNoError(b, err)
 			latencies = append(latencies, time.Since(start))
 		}
-		requireSuccess(b, <-finished)
+		testsupport.RequireNoError(b, <-finished)
 		b.ReportMetric(time.Since(started).Seconds(), "herd-s")
 		slices.Sort(latencies)
 		b.ReportMetric(latencies[len(latencies)/2].Seconds()*1000, "median-ms")
@@ -308,7 +309,7 @@ func BenchmarkSeedTransfer(b *testing.B) {
 			b.SetBytes(1 << 20)
 			for b.Loop() {
 				_, err := client.StageSeed(b.Context(), request)
-				requireSuccess(b, err)
+				testsupport.RequireNoError(b, err)
 			}
 			reportCallCost(b, before, server.measureBothSides(b, false), b.N)
 		})
@@ -326,11 +327,11 @@ func BenchmarkRenewalDuringLargeReply(b *testing.B) {
 				large := startCall(b.Context(), connection.Do, &kv.Request{Op: kv.Op{Range: &kv.RangeRequest{Limit: 256 << 10}}})
 				for len(large) == 0 {
 					start := time.Now()
-					requireSuccess(b, <-startCall(b.Context(), connection.Do, &kv.Request{Renew: &kv.RenewRequest{}}))
+					testsupport.RequireNoError(b, <-startCall(b.Context(), connection.Do, &kv.Request{Renew: &kv.RenewRequest{}}))
 					latencies = append(latencies, time.Since(start))
 					time.Sleep(time.Millisecond)
 				}
-				requireSuccess(b, <-large)
+				testsupport.RequireNoError(b, <-large)
 			}
 			slices.Sort(latencies)
 			b.ReportMetric(latencies[len(latencies)/2].Seconds()*1000, "median-ms")

@@ -18,6 +18,7 @@ import (
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/security/securitytest"
+	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -70,7 +71,7 @@ func checkMethod[Request, Response any](
 	}}})
 	client := newEndpointClient(t, format, server.address, nil)
 	response, err := callWithRetries(t, func(ctx context.Context, request *Request) (*Response, error) { return call(client, ctx, request) }, request)
-	requireSuccess(t, err)
+	testsupport.RequireNoError(t, err)
 	if difference := gocmp.Diff(expected, response); difference != "" {
 		t.Errorf("%s: %s", name, difference)
 	}
@@ -107,7 +108,7 @@ func TestLargeReplicationRequest(t *testing.T) {
 		}}})
 		chunk := &replication.SeedChunk{Chunk: replication.Chunk{Base: []kv.KeyValue{{Value: value}}}}
 		progress, err := callWithRetries(t, newEndpointClient(t, format, server.address, nil).StageSeed, &replication.StageSeedRequest{Chunk: chunk})
-		requireSuccess(t, err)
+		testsupport.RequireNoError(t, err)
 		if !progress.Complete {
 			t.Fatal("the chunk was corrupted")
 		}
@@ -125,7 +126,7 @@ func TestRelayServesOnlyRelayCalls(t *testing.T) {
 		_, err = wire.DialSession(newContext(t), format, server.address, kv.Hello{}, nil)
 		requireCode(t, err, kv.CodeInvalidRequest)
 		_, err = callWithRetries(t, client.Confirm, nil)
-		requireSuccess(t, err)
+		testsupport.RequireNoError(t, err)
 	})
 }
 
@@ -133,7 +134,7 @@ func TestHeldForwardsStarveNoOtherMethod(t *testing.T) {
 	runForFormats(t, func(t *testing.T, format codec.Format) {
 		// heldCount exceeds the in-flight limit of Confirm and Acknowledge, so a shared limit would block them.
 		const heldCount = 5000
-		requireSuccess(t, retryAfterTimeouts(t, func(ctx context.Context) error {
+		testsupport.RequireNoError(t, retryAfterTimeouts(t, func(ctx context.Context) error {
 			started, ended := make(chan struct{}, heldCount), make(chan error, heldCount)
 			server := startServer(t, format, wire.Backend{Endpoint: newHoldingEndpoint(started)})
 			client := newEndpointClient(t, format, server.address, nil)
@@ -198,11 +199,11 @@ func TestEndpointClientReconnectsAfterRestart(t *testing.T) {
 func TestRefusedDialEndsWithItsCause(t *testing.T) {
 	// A socket that is bound and does not listen refuses connections, and no other test can get its port.
 	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
-	requireSuccess(t, err)
+	testsupport.RequireNoError(t, err)
 	defer unix.Close(descriptor)
-	requireSuccess(t, unix.Bind(descriptor, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
+	testsupport.RequireNoError(t, unix.Bind(descriptor, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
 	bound, err := unix.Getsockname(descriptor)
-	requireSuccess(t, err)
+	testsupport.RequireNoError(t, err)
 	address := fmt.Sprintf("127.0.0.1:%d", bound.(*unix.SockaddrInet4).Port)
 	dialTLS := securitytest.Issue(t, t.TempDir(), "orchestrator").WrapDialer(network.DialTCP, anyNode)
 	for _, format := range []codec.Format{codec.V1, codec.V2} {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -31,21 +32,21 @@ func TestConnectionLimitsLeaveRoomForBridges(t *testing.T) {
 		requireCode(t, err, kv.CodeLimitExceeded)
 		bridge := newEndpointClient(t, format, address, nil)
 		_, err = callWithRetries(t, bridge.GetStatus, nil)
-		requireSuccess(t, err)
+		testsupport.RequireNoError(t, err)
 
 		// The server accepts in order, so the last of these silent connections is past the limit.
 		var silent []net.Conn
 		for range 2*maxConnectionCount - maxClientCount {
 			conn, err := network.DialTCP(t.Context(), address)
-			requireSuccess(t, err)
+			testsupport.RequireNoError(t, err)
 			silent = append(silent, conn)
 		}
 		last := silent[len(silent)-1]
-		requireSuccess(t, last.SetReadDeadline(time.Now().Add(testTimeout)))
+		testsupport.RequireNoError(t, last.SetReadDeadline(time.Now().Add(testTimeout)))
 		_, err = io.ReadAll(last)
-		requireSuccess(t, err)
+		testsupport.RequireNoError(t, err)
 		_, err = sessions[0].Do(newContext(t), newPut(nil))
-		requireSuccess(t, err)
+		testsupport.RequireNoError(t, err)
 
 		for _, conn := range silent {
 			conn.Close()
@@ -80,9 +81,9 @@ func (l *exhaustedListener) Accept() (net.Conn, error) {
 func TestAcceptSurvivesDescriptorExhaustion(t *testing.T) {
 	runForFormats(t, func(t *testing.T, format codec.Format) {
 		listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", "127.0.0.1:0")
-		requireSuccess(t, err)
+		testsupport.RequireNoError(t, err)
 		serveListener(t, format, &exhaustedListener{listener, []syscall.Errno{syscall.EMFILE, syscall.ENFILE, syscall.ENOBUFS}}, wire.Backend{Service: newMockService()})
 		_, err = dialSession(t, format, listener.Addr().String(), nil).Do(newContext(t), newPut(nil))
-		requireSuccess(t, err)
+		testsupport.RequireNoError(t, err)
 	})
 }

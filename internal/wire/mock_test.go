@@ -12,6 +12,7 @@ import (
 	"github.com/zorvanne/cutover/internal/fault"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -220,7 +221,7 @@ func startServer(t testing.TB, format codec.Format, backend wire.Backend) testSe
 func startServerAt(t testing.TB, format codec.Format, backend wire.Backend, address string) testServer {
 	t.Helper()
 	listener, err := net.Listen("tcp", address)
-	requireSuccess(t, err)
+	testsupport.RequireNoError(t, err)
 	if strings.Contains(t.Name(), grpcVariant) {
 		listener = rewritingListener{listener}
 	}
@@ -229,7 +230,7 @@ func startServerAt(t testing.TB, format codec.Format, backend wire.Backend, addr
 	go func() { result <- wire.Serve(ctx, format, gate.WrapListener(listener), backend) }()
 	stop := sync.OnceFunc(func() {
 		cancel()
-		requireSuccess(t, receiveValue(t, result))
+		testsupport.RequireNoError(t, receiveValue(t, result))
 		gate.SetBlocked(false)
 	})
 	t.Cleanup(stop)
@@ -239,7 +240,7 @@ func startServerAt(t testing.TB, format codec.Format, backend wire.Backend, addr
 func dialSession(t testing.TB, format codec.Format, address string, dial network.DialFunc) *wire.Connection {
 	t.Helper()
 	connection, err := wire.DialSession(newContext(t), format, address, kv.Hello{Client: 7, Group: "group", Address: "forged"}, dial)
-	requireSuccess(t, err)
+	testsupport.RequireNoError(t, err)
 	t.Cleanup(connection.Close)
 	return connection
 }
@@ -268,13 +269,6 @@ func receiveValue[T any](t testing.TB, channel <-chan T) T {
 	case <-time.After(testTimeout):
 		t.Fatalf("nothing was received within %s", testTimeout)
 		panic("unreachable")
-	}
-}
-
-func requireSuccess(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/security"
 	"github.com/zorvanne/cutover/internal/security/securitytest"
+	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -63,7 +64,7 @@ func TestEachRoleReachesOnlyItsMethods(t *testing.T) {
 			credentials := securitytest.Issue(t, root, identity)
 			listener, err := security.Policy{Credentials: securitytest.Issue(t, root, "node/east/new")}.
 				Listen(network.ClassClient, "127.0.0.1:0", security.ProtocolGRPC, credentials.GetIdentity())
-			requireSuccess(t, err)
+			testsupport.RequireNoError(t, err)
 			// Only a client of keys gets as far as grpc-go.
 			isClosedUnanswered := strings.Contains(t.Name(), grpcVariant) && !strings.Contains(expected, "session")
 			if isClosedUnanswered {
@@ -98,7 +99,7 @@ func TestEachRoleReachesOnlyItsMethods(t *testing.T) {
 			if err == nil {
 				value := newPattern(1<<20, 1)
 				response, err := connection.Do(newContext(t), newPut(value))
-				requireSuccess(t, err)
+				testsupport.RequireNoError(t, err)
 				if !slices.Equal(getValue(response), value) {
 					t.Error("the echoed value differs")
 				}

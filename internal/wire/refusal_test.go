@@ -16,6 +16,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 	"github.com/zorvanne/cutover/internal/wire/wirev1"
@@ -47,7 +48,7 @@ func TestStockGRPCClient(t *testing.T) {
 			grpc_health_v1.RegisterHealthServer(server, health.NewServer())
 		}})
 		client, err := grpc.NewClient("passthrough:///"+server.address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
-		requireSuccess(t, err)
+		testsupport.RequireNoError(t, err)
 		defer client.Close()
 		expected := map[codec.Format]map[int]codes.Code{
 			codec.V1: {0: codes.OK, 2 << 20: codes.ResourceExhausted},
@@ -64,8 +65,8 @@ func TestStockGRPCClient(t *testing.T) {
 
 func dialTransport(t *testing.T, format codec.Format, address string) mux.Transport {
 	conn, err := network.DialTCP(newContext(t), address)
-	requireSuccess(t, err)
-	requireSuccess(t, conn.SetDeadline(time.Now().Add(testTimeout)))
+	testsupport.RequireNoError(t, err)
+	testsupport.RequireNoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
 	transport := wirev2.NewClientTransport(conn)
 	if format == codec.V1 {
 		transport = wirev1.NewClientTransport(conn)
@@ -84,7 +85,7 @@ func readRefusal(t *testing.T, format codec.Format, transport mux.Transport) err
 		}
 		if frame.Type == mux.FrameClose {
 			refusal = new(kv.Error)
-			requireSuccess(t, format.Unmarshal(bytes.Clone(frame.Payload), refusal))
+			testsupport.RequireNoError(t, format.Unmarshal(bytes.Clone(frame.Payload), refusal))
 		}
 	}
 }
@@ -128,7 +129,7 @@ func TestViolationClosesOnlyItsConnection(t *testing.T) {
 				holdPuts(service, 8192)
 				bystander, _, server := openSession(t, format, service)
 				transport := dialTransport(t, format, server.address)
-				requireSuccess(t, transport.Write(transport.AppendFrame(nil, open)))
+				testsupport.RequireNoError(t, transport.Write(transport.AppendFrame(nil, open)))
 				var batch []byte
 				for _, frame := range test.frames {
 					batch = transport.AppendFrame(batch, frame)
@@ -137,10 +138,10 @@ func TestViolationClosesOnlyItsConnection(t *testing.T) {
 				written := make(chan error, 1)
 				go func() { written <- transport.Write(append(batch, test.trailer...)) }()
 				requireCode(t, readRefusal(t, format, transport), test.expected)
-				requireSuccess(t, receiveValue(t, written))
+				testsupport.RequireNoError(t, receiveValue(t, written))
 				receiveValue(t, receiveValue(t, service.sessions).closed)
 				_, err := bystander.Do(newContext(t), &kv.Request{})
-				requireSuccess(t, err)
+				testsupport.RequireNoError(t, err)
 			})
 		}
 	})
@@ -149,13 +150,13 @@ func TestViolationClosesOnlyItsConnection(t *testing.T) {
 func TestUnknownPrefaceIsRefused(t *testing.T) {
 	runForFormats(t, func(t *testing.T, format codec.Format) {
 		conn, err := network.DialTCP(newContext(t), startServer(t, format, wire.Backend{}).address)
-		requireSuccess(t, err)
+		testsupport.RequireNoError(t, err)
 		defer conn.Close()
-		requireSuccess(t, conn.SetDeadline(time.Now().Add(testTimeout)))
+		testsupport.RequireNoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
 		_, err = io.WriteString(conn, "cutover wire protocol 3\n")
-		requireSuccess(t, err)
+		testsupport.RequireNoError(t, err)
 		reply, err := io.ReadAll(conn)
-		requireSuccess(t, err)
+		testsupport.RequireNoError(t, err)
 		if format == codec.V2 && !bytes.Contains(reply, []byte("does not speak protocol v2")) {
 			t.Fatalf("reply is %q; expected a refusal", reply)
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/fault"
 	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -64,7 +65,7 @@ func TestConcurrentCallsKeepTheirOwnData(t *testing.T) {
 				return err
 			})
 		}
-		requireSuccess(t, calls.Wait())
+		testsupport.RequireNoError(t, calls.Wait())
 		// The comparison follows all calls, so that it detects a recycled buffer.
 		for i, value := range values {
 			if !bytes.Equal(value, newPattern(sizes[i%len(sizes)], i)) {
@@ -103,7 +104,7 @@ func TestSendErrorEndsSessionAndLeavesWriteOutcomeOpen(t *testing.T) {
 		result := startCall(newContext(t), connection.Do, newPut(nil))
 		receiveValue(t, started)
 		session.sendErrors <- kv.NewError(kv.CodeLimitExceeded, "too many watches")
-		requireSuccess(t, connection.Send(&kv.SessionMessage{}))
+		testsupport.RequireNoError(t, connection.Send(&kv.SessionMessage{}))
 		_, err := connection.Receive(newContext(t))
 		requireCode(t, err, kv.CodeLimitExceeded)
 		requireCode(t, receiveValue(t, result), kv.CodeUnavailable)
@@ -131,25 +132,25 @@ func TestSessionKeepsOrderAcrossSizesAndWindows(t *testing.T) {
 		})
 		for i := range messageCount {
 			update, err := connection.Receive(newContext(t))
-			requireSuccess(t, err)
+			testsupport.RequireNoError(t, err)
 			if !bytes.Equal(update.Watches[0].Events[0].KV.Value, getPattern(i)) {
 				t.Fatalf("update %d does not echo message %d", i, i)
 			}
 		}
-		requireSuccess(t, senders.Wait())
+		testsupport.RequireNoError(t, senders.Wait())
 	})
 }
 
 func TestSlowConsumersBlockNoReply(t *testing.T) {
 	runForFormats(t, func(t *testing.T, format codec.Format) {
 		connection, session, _ := openSession(t, format, newMockService())
-		requireSuccess(t, connection.Send(&kv.SessionMessage{RequestProgress: true}))
+		testsupport.RequireNoError(t, connection.Send(&kv.SessionMessage{RequestProgress: true}))
 		// 8 updates of 64 KiB fill the window of 512 KiB.
 		for i := range 8 {
 			session.updates <- newUpdate(kv.Revision(i), make([]byte, 64<<10))
 		}
 		_, err := connection.Do(newContext(t), newPut([]byte("value")))
-		requireSuccess(t, err)
+		testsupport.RequireNoError(t, err)
 		select {
 		case session.updates <- newUpdate(8, nil):
 			t.Fatal("the server pulled an update beyond the window")
@@ -158,7 +159,7 @@ func TestSlowConsumersBlockNoReply(t *testing.T) {
 		go func() { session.updates <- newUpdate(8, nil) }()
 		for i := range kv.Revision(9) {
 			update, err := connection.Receive(newContext(t))
-			requireSuccess(t, err)
+			testsupport.RequireNoError(t, err)
 			if update.Progress != i {
 				t.Fatalf("update %d has progress %d", i, update.Progress)
 			}
@@ -180,7 +181,7 @@ func TestCancellationReachesServer(t *testing.T) {
 		}
 		receiveValue(t, serverContext.Done())
 		_, err := connection.Do(newContext(t), &kv.Request{})
-		requireSuccess(t, err)
+		testsupport.RequireNoError(t, err)
 	})
 }
 
@@ -234,7 +235,7 @@ func TestStalledPeerBlocksNoCallerPastItsContext(t *testing.T) {
 			receiveValue(t, receiveValue(t, started).Done())
 		}
 		_, err := connection.Do(newContext(t), &kv.Request{})
-		requireSuccess(t, err)
+		testsupport.RequireNoError(t, err)
 	})
 }
 
@@ -272,12 +273,12 @@ func TestSmallReplyOvertakesLargeMessages(t *testing.T) {
 		receiveValue(t, paused)
 		smallResult := startCall(newContext(t), connection.Do, &kv.Request{})
 		close(resume)
-		requireSuccess(t, receiveValue(t, smallResult))
+		testsupport.RequireNoError(t, receiveValue(t, smallResult))
 		if count := readBytes.Load(); count >= int64(len(large)) {
 			t.Errorf("the small reply followed %d bytes, at least one whole large message", count)
 		}
 		update, err := connection.Receive(newContext(t))
-		requireSuccess(t, err)
+		testsupport.RequireNoError(t, err)
 		if !bytes.Equal(getValue(receiveValue(t, largeResult)), large) || !bytes.Equal(update.Watches[0].Events[0].KV.Value, large) {
 			t.Fatal("a large message was corrupted")
 		}
@@ -290,7 +291,7 @@ func TestOversizedRequestFailsLocally(t *testing.T) {
 		_, err := connection.Do(newContext(t), newPut(make([]byte, 2<<20)))
 		requireCode(t, err, kv.CodeRequestTooLarge)
 		_, err = connection.Do(newContext(t), newPut(make([]byte, 2<<20-100)))
-		requireSuccess(t, err)
+		testsupport.RequireNoError(t, err)
 	})
 }
 
@@ -309,14 +310,14 @@ func TestInFlightLimitDelaysRequestsButNoRenewal(t *testing.T) {
 		}
 		waiting := startCall(newContext(t), connection.Do, &kv.Request{})
 		_, err := connection.Do(newContext(t), &kv.Request{Renew: &kv.RenewRequest{IDs: []kv.LeaseID{1}}})
-		requireSuccess(t, err)
+		testsupport.RequireNoError(t, err)
 		select {
 		case err := <-waiting:
 			t.Fatalf("a call past the limit ended with %v; expected it to wait", err)
 		case <-time.After(50 * time.Millisecond):
 		}
 		cancel()
-		requireSuccess(t, receiveValue(t, waiting))
+		testsupport.RequireNoError(t, receiveValue(t, waiting))
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zorvanne/cutover/client"
 	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -202,9 +203,5 @@ func NewContext(tb testing.TB) context.Context {
 // WaitUntil fails the test if condition does not hold within Timeout.
 func WaitUntil(tb testing.TB, description string, condition func() bool) {
 	tb.Helper()
-	for deadline := time.Now().Add(Timeout); !condition(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			tb.Fatalf("timed out waiting until %s", description)
-		}
-	}
+	testsupport.WaitUntil(tb, Timeout, description, condition)
 }

@@ -11,14 +11,8 @@ import (
 	"go.etcd.io/bbolt"
 
 	"github.com/zorvanne/cutover/internal/disk"
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func newFrame(id disk.ChunkID) []byte { return bytes.Repeat([]byte{byte(id)}, 3*pageSize/2) }
 
@@ -26,12 +20,12 @@ func newFrame(id disk.ChunkID) []byte { return bytes.Repeat([]byte{byte(id)}, 3*
 func newDatabaseImage(t *testing.T) (image []byte, usedPages []int) {
 	directory := t.TempDir()
 	blobs, err := openDatabase(directory)
-	requireNoError(t, err)
-	requireNoError(t, errors.Join(blobs.WriteChunk(1, newFrame(1)), blobs.WriteChunk(2, newFrame(2)), blobs.DeleteChunks([]disk.ChunkID{1})))
-	requireNoError(t, blobs.(*database).runRead(func(tx *bbolt.Tx) error {
+	testsupport.RequireNoError(t, err)
+	testsupport.RequireNoError(t, errors.Join(blobs.WriteChunk(1, newFrame(1)), blobs.WriteChunk(2, newFrame(2)), blobs.DeleteChunks([]disk.ChunkID{1})))
+	testsupport.RequireNoError(t, blobs.(*database).runRead(func(tx *bbolt.Tx) error {
 		for id := 2; id < int(tx.Size()/pageSize); id++ {
 			page, err := tx.Page(id)
-			requireNoError(t, err)
+			testsupport.RequireNoError(t, err)
 			if page.Type != "free" {
 				usedPages, id = append(usedPages, id), id+page.OverflowCount
 			}
@@ -40,7 +34,7 @@ func newDatabaseImage(t *testing.T) (image []byte, usedPages []int) {
 		image = image[:tx.Size()]
 		return err
 	}))
-	requireNoError(t, blobs.Close())
+	testsupport.RequireNoError(t, blobs.Close())
 	return image, usedPages
 }
 
@@ -50,7 +44,7 @@ func useDatabase(t *testing.T, directory string) error {
 	if err != nil {
 		return err
 	}
-	defer func() { requireNoError(t, blobs.Close()) }()
+	defer func() { testsupport.RequireNoError(t, blobs.Close()) }()
 	if _, err := blobs.ListChunks(); err != nil {
 		return err
 	}
@@ -77,7 +71,7 @@ func TestDamagedPageHeadersNeverCrashTheProcess(t *testing.T) {
 		for offset := range 48 {
 			damaged := bytes.Clone(image)
 			damaged[page*pageSize+offset] ^= 0xff
-			requireNoError(t, os.WriteFile(filepath.Join(directory, "chunks.db"), damaged, 0o600))
+			testsupport.RequireNoError(t, os.WriteFile(filepath.Join(directory, "chunks.db"), damaged, 0o600))
 			if err := useDatabase(t, directory); errors.Is(err, disk.ErrCorrupt) {
 				corruptCount++
 			} else if err != nil {
@@ -96,11 +90,11 @@ func TestDamagedMetaPageUndoesAtMostTheLastCommit(t *testing.T) {
 	for metaPage := range 2 {
 		directory, damaged := t.TempDir(), bytes.Clone(image)
 		clear(damaged[metaPage*pageSize:][:512])
-		requireNoError(t, os.WriteFile(filepath.Join(directory, "chunks.db"), damaged, 0o600))
+		testsupport.RequireNoError(t, os.WriteFile(filepath.Join(directory, "chunks.db"), damaged, 0o600))
 		blobs, err := openDatabase(directory)
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		ids, err := blobs.ListChunks()
-		requireNoError(t, errors.Join(err, blobs.Close()))
+		testsupport.RequireNoError(t, errors.Join(err, blobs.Close()))
 		chunkCounts = append(chunkCounts, len(ids))
 	}
 	// The last commit deleted one of two chunks.

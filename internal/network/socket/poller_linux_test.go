@@ -22,17 +22,12 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 // hangTimeout turns a lost wake-up into an error.
 const hangTimeout = 2 * time.Minute
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // dialLoopback returns both ends of a TCP connection.
 func dialLoopback() (client, server *net.TCPConn, err error) {
@@ -50,7 +45,7 @@ func dialLoopback() (client, server *net.TCPConn, err error) {
 
 func openPair(t *testing.T) (client, server *net.TCPConn) {
 	client, server, err := dialLoopback()
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	t.Cleanup(func() { _, _ = client.Close(), server.Close() })
 	return client, server
 }
@@ -83,18 +78,18 @@ func isPolled(c *rawConnection) bool {
 // pollConnection returns conn after a Read that has moved it to the poller and consumed nothing.
 func pollConnection(t *testing.T, conn *net.TCPConn) *rawConnection {
 	c := markClient(t, conn)
-	requireNoError(t, c.SetReadDeadline(time.Unix(1, 0)))
+	testsupport.RequireNoError(t, c.SetReadDeadline(time.Unix(1, 0)))
 	if _, err := c.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) || !isPolled(c) {
 		t.Fatalf("Read returned %v with polled=%t; expected the earlier deadline to apply to a polled socket", err, isPolled(c))
 	}
-	requireNoError(t, c.SetReadDeadline(time.Time{}))
+	testsupport.RequireNoError(t, c.SetReadDeadline(time.Time{}))
 	return c
 }
 
 // drainConnection makes the next Read of c wait for an event before its first system call.
 func drainConnection(t *testing.T, c *rawConnection, peer net.Conn) {
 	_, err := peer.Write([]byte{0})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	if count, err := c.Read(make([]byte, 2)); count != 1 || err != nil || !c.isDrained {
 		t.Fatalf("Read returned %d and %v with isDrained=%t; expected 1, nil and true", count, err, c.isDrained)
 	}
@@ -134,21 +129,21 @@ func TestPolledConnectionPassesNettest(t *testing.T) {
 func TestPolledTransferWithFullBuffers(t *testing.T) {
 	reachUnpolledLimit(t)
 	client, server := openPair(t)
-	requireNoError(t, errors.Join(client.SetWriteBuffer(128<<10), server.SetWriteBuffer(128<<10)))
+	testsupport.RequireNoError(t, errors.Join(client.SetWriteBuffer(128<<10), server.SetWriteBuffer(128<<10)))
 	first, second := pollConnection(t, client), pollConnection(t, server)
 	data, queuedBytes := generateBytes(8<<20), 0
 	for count := 1; count > 0; queuedBytes += count {
 		count = first.TryWrite(data)
 	}
-	requireNoError(t, first.SetWriteDeadline(time.Now().Add(20*time.Millisecond)))
+	testsupport.RequireNoError(t, first.SetWriteDeadline(time.Now().Add(20*time.Millisecond)))
 	count, err := first.Write(data)
 	if !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("Write to a full socket returned %v; expected a timeout", err)
 	}
-	requireNoError(t, first.SetWriteDeadline(time.Time{}))
+	testsupport.RequireNoError(t, first.SetWriteDeadline(time.Time{}))
 	_, err = io.CopyN(io.Discard, second, int64(queuedBytes+count))
-	requireNoError(t, err)
-	requireNoError(t, exchangeData(data, first, second))
+	testsupport.RequireNoError(t, err)
+	testsupport.RequireNoError(t, exchangeData(data, first, second))
 }
 
 // More sockets become ready than one poll returns, and the poller blocks between the rounds.
@@ -163,7 +158,7 @@ func TestPollerWakesEveryConnection(t *testing.T) {
 	for round := range byte(10) {
 		for _, conn := range conns {
 			_, err := conn.Write([]byte{round})
-			requireNoError(t, err)
+			testsupport.RequireNoError(t, err)
 		}
 		for _, conn := range conns {
 			if count, err := conn.Read(buffer); count != 1 || err != nil || buffer[0] != round {
@@ -183,13 +178,13 @@ func TestPolledReadReturnsEOFAfterData(t *testing.T) {
 		drainConnection(t, c, peer)
 		_, err := peer.Write([]byte("request"))
 		time.Sleep(time.Duration(iteration%2) * 3 * pollInterval)
-		requireNoError(t, errors.Join(err, peer.CloseWrite()))
+		testsupport.RequireNoError(t, errors.Join(err, peer.CloseWrite()))
 		time.Sleep(time.Duration(iteration/2%2) * 3 * pollInterval)
 		if received, err := io.ReadAll(c); string(received) != "request" || err != nil {
 			t.Fatalf("read %q with error %v; expected the request and EOF", received, err)
 		}
 		_, err = c.Write([]byte("reply"))
-		requireNoError(t, errors.Join(err, c.Close(), peer.SetReadDeadline(time.Now().Add(hangTimeout))))
+		testsupport.RequireNoError(t, errors.Join(err, c.Close(), peer.SetReadDeadline(time.Now().Add(hangTimeout))))
 		if received, err := io.ReadAll(peer); string(received) != "reply" || err != nil {
 			t.Fatalf("the half-closed peer read %q with error %v; expected the reply and EOF", received, err)
 		}
@@ -201,14 +196,14 @@ func TestPolledReadKeepsDataThatArrivesAfterTheDeadline(t *testing.T) {
 	client, peer := openPair(t)
 	c, buffer := pollConnection(t, client), make([]byte, 2)
 	drainConnection(t, c, peer)
-	requireNoError(t, c.SetReadDeadline(time.Now()))
+	testsupport.RequireNoError(t, c.SetReadDeadline(time.Now()))
 	_, err := peer.Write([]byte{1})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	time.Sleep(10 * pollInterval)
 	if count, err := c.Read(buffer); count != 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("Read after the deadline returned %d and %v; expected a timeout", count, err)
 	}
-	requireNoError(t, c.SetReadDeadline(time.Time{}))
+	testsupport.RequireNoError(t, c.SetReadDeadline(time.Time{}))
 	if count, err := c.Read(buffer); count != 1 || err != nil {
 		t.Fatalf("Read without a deadline returned %d and %v; expected 1 byte", count, err)
 	}
@@ -232,9 +227,9 @@ func TestCloseAndResetEndPolledCalls(t *testing.T) {
 		})
 		time.Sleep(time.Duration(iteration%3) * 2 * pollInterval)
 		if isReset {
-			requireNoError(t, errors.Join(peer.SetLinger(0), peer.Close()))
+			testsupport.RequireNoError(t, errors.Join(peer.SetLinger(0), peer.Close()))
 		} else {
-			requireNoError(t, c.Close())
+			testsupport.RequireNoError(t, c.Close())
 		}
 		group.Wait()
 		for _, err := range []error{readErr, writeErr} {
@@ -252,18 +247,18 @@ func TestCloseAndResetEndPolledCalls(t *testing.T) {
 func TestSwitchToThePollerWaitsForABlockedWrite(t *testing.T) {
 	reachUnpolledLimit(t)
 	client, peer := openPair(t)
-	requireNoError(t, errors.Join(client.SetWriteBuffer(128<<10), peer.SetDeadline(time.Now().Add(hangTimeout))))
+	testsupport.RequireNoError(t, errors.Join(client.SetWriteBuffer(128<<10), peer.SetDeadline(time.Now().Add(hangTimeout))))
 	c, data := markClient(t, client), generateBytes(16<<20)
 	var writer errgroup.Group
 	writer.Go(func() error { _, err := c.Write(data); return err })
 	received := make([]byte, len(data))
 	_, err := io.ReadFull(peer, received[:1])
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	if drainConnection(t, c, peer); isPolled(c) {
 		t.Fatal("the socket moved to the poller during a Write")
 	}
 	_, err = io.ReadFull(peer, received[1:])
-	requireNoError(t, errors.Join(err, writer.Wait()))
+	testsupport.RequireNoError(t, errors.Join(err, writer.Wait()))
 	// The byte of this call arrives before the switch, and the previous Read has set isDrained.
 	if drainConnection(t, c, peer); !isPolled(c) || !bytes.Equal(received, data) {
 		t.Fatalf("polled=%t; expected true, and the bytes that were sent", isPolled(c))
@@ -282,8 +277,8 @@ func TestTLSOverPolledConnections(t *testing.T) {
 	first, second := tls.Client(rawClient, clientConfig), tls.Server(pollConnection(t, server), source.TLS)
 	defer rawClient.Close()
 	MarkClient(first)
-	requireNoError(t, exchangeData(generateBytes(2<<20), first, second))
-	requireNoError(t, second.Close())
+	testsupport.RequireNoError(t, exchangeData(generateBytes(2<<20), first, second))
+	testsupport.RequireNoError(t, second.Close())
 	if _, err := first.Read(make([]byte, 1)); !errors.Is(err, io.EOF) || !isPolled(rawClient) {
 		t.Errorf("Read returned %v with polled=%t; expected EOF from a polled socket", err, isPolled(rawClient))
 	}
@@ -312,7 +307,7 @@ func (l markingListener) Accept() (net.Conn, error) {
 func TestGRPCOverPolledConnections(t *testing.T) {
 	reachUnpolledLimit(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	server, checker, accepted := grpc.NewServer(), health.NewServer(), make(chan *rawConnection, 1)
 	serviceName := string(bytes.Repeat([]byte("s"), 1<<20))
 	checker.SetServingStatus(serviceName, grpc_health_v1.HealthCheckResponse_SERVING)
@@ -320,13 +315,13 @@ func TestGRPCOverPolledConnections(t *testing.T) {
 	go func() { _ = server.Serve(markingListener{listener, accepted}) }()
 	defer server.Stop()
 	client, err := grpc.NewClient("passthrough:///"+listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
 	defer cancel()
 	for range 5 {
 		_, err := grpc_health_v1.NewHealthClient(client).Check(ctx, &grpc_health_v1.HealthCheckRequest{Service: serviceName})
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 	}
 	if !isPolled(<-accepted) {
 		t.Error("the server's connection is not polled")

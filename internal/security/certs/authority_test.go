@@ -14,16 +14,10 @@ import (
 
 	"github.com/zorvanne/cutover/internal/security"
 	"github.com/zorvanne/cutover/internal/security/certs"
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 var node = security.Identity{Role: security.RoleNode, Site: "../east wing", Name: "old"}
-
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func issueNode(root string, hosts ...string) (bool, error) {
 	authority, err := certs.OpenAuthority(root)
@@ -35,7 +29,7 @@ func issueNode(root string, hosts ...string) (bool, error) {
 
 func readNodeFile(t *testing.T, root, name string) []byte {
 	data, err := os.ReadFile(filepath.Join(certs.GetDirectory(root, node), name))
-	requireSuccess(t, err)
+	testsupport.RequireNoError(t, err)
 	return data
 }
 
@@ -56,19 +50,19 @@ func TestIssueKeepsKeyAndSignsOnlyWhenNeeded(t *testing.T) {
 		requireSigned(true)
 		time.Sleep(certs.Lifetime / 2)
 		_, err := certs.Load(root, node)
-		requireSuccess(t, err)
+		testsupport.RequireNoError(t, err)
 
 		if !bytes.Equal(key, readNodeFile(t, root, security.KeyFile)) {
 			t.Error("the key was overwritten")
 		}
 		block, _ := pem.Decode(readNodeFile(t, root, security.CertificateFile))
 		certificate, err := x509.ParseCertificate(block.Bytes)
-		requireSuccess(t, err)
-		requireSuccess(t, certificate.VerifyHostname("10.0.0.1"))
-		requireSuccess(t, certificate.VerifyHostname("etcd.example"))
+		testsupport.RequireNoError(t, err)
+		testsupport.RequireNoError(t, certificate.VerifyHostname("10.0.0.1"))
+		testsupport.RequireNoError(t, certificate.VerifyHostname("etcd.example"))
 		fileCount := 0
-		requireSuccess(t, filepath.Walk(root, func(path string, status fs.FileInfo, err error) error {
-			requireSuccess(t, err)
+		testsupport.RequireNoError(t, filepath.Walk(root, func(path string, status fs.FileInfo, err error) error {
+			testsupport.RequireNoError(t, err)
 			if status.Mode().Perm()&0o077 != 0 {
 				t.Errorf("%s has mode %v", path, status.Mode())
 			}
@@ -91,8 +85,8 @@ func TestIssueRefusesIncompleteTree(t *testing.T) {
 	} {
 		root := t.TempDir()
 		_, err := issueNode(root)
-		requireSuccess(t, err)
-		requireSuccess(t, os.RemoveAll(filepath.Join(root, removed)))
+		testsupport.RequireNoError(t, err)
+		testsupport.RequireNoError(t, os.RemoveAll(filepath.Join(root, removed)))
 		if _, err := issueNode(root); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("without %s, Issue returned %v; expected %q", removed, err, expected)
 		}

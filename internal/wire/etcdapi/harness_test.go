@@ -18,19 +18,13 @@ import (
 	"github.com/zorvanne/cutover/internal/disk/diskv1"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/store"
+	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/internal/wire/etcdapi"
 	"github.com/zorvanne/cutover/kv"
 )
 
 const testTimeout = 60 * time.Second
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func requireError(t *testing.T, err, expected error) {
 	t.Helper()
@@ -59,7 +53,7 @@ func runUntilCleanup(t *testing.T, task func(context.Context) error) {
 
 func listenOnLoopback(t *testing.T) net.Listener {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	return listener
 }
@@ -67,17 +61,17 @@ func listenOnLoopback(t *testing.T) net.Listener {
 // startNode starts a v1 cluster of one node on a real disk, and waits until it serves.
 func startNode(t *testing.T) *store.Node {
 	disk, err := diskv1.Open(t.TempDir())
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	t.Cleanup(func() { disk.Close() })
 	listener := listenOnLoopback(t)
 	node, err := store.Open(store.Config{
 		Cluster: "source", Name: "n1", Peers: []consensus.Peer{{Name: "n1", Address: listener.Addr().String()}},
 		PeerListener: listener, DialPeer: network.NewDialer(network.ClassPeer), Disk: disk, Logger: slog.New(slog.DiscardHandler),
 	})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	runUntilCleanup(t, node.Run)
 	_, err = node.Do(newContext(t), &kv.Request{GetRevision: &kv.RevisionRequest{}})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	return node
 }
 
@@ -104,7 +98,7 @@ func serveService(t *testing.T, service kv.Service, member etcdapi.Member) *fixt
 	backend := wire.Backend{RegisterGRPC: func(server *grpc.Server) { etcdapi.Register(server, service, member) }}
 	runUntilCleanup(t, func(ctx context.Context) error { return wire.Serve(ctx, codec.V1, listener, backend) })
 	client, err := clientv3.New(clientv3.Config{Endpoints: member.ClientURLs, RejectOldCluster: true, DialTimeout: testTimeout})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	t.Cleanup(func() { client.Close() })
 	return &fixture{Client: client, t: t, ctx: newContext(t)}
 }
@@ -117,21 +111,21 @@ func newFixture(t *testing.T) *fixture {
 func (f *fixture) put(key, value string, options ...clientv3.OpOption) *clientv3.PutResponse {
 	f.t.Helper()
 	response, err := f.Put(f.ctx, key, value, options...)
-	requireNoError(f.t, err)
+	testsupport.RequireNoError(f.t, err)
 	return response
 }
 
 func (f *fixture) get(key string, options ...clientv3.OpOption) *clientv3.GetResponse {
 	f.t.Helper()
 	response, err := f.Get(f.ctx, key, options...)
-	requireNoError(f.t, err)
+	testsupport.RequireNoError(f.t, err)
 	return response
 }
 
 func (f *fixture) grant(ttlSeconds int64) clientv3.LeaseID {
 	f.t.Helper()
 	response, err := f.Grant(f.ctx, ttlSeconds)
-	requireNoError(f.t, err)
+	testsupport.RequireNoError(f.t, err)
 	return response.ID
 }
 
@@ -143,25 +137,25 @@ type rawWatch struct {
 
 func (f *fixture) openRawWatch(ctx context.Context) rawWatch {
 	stream, err := pb.NewWatchClient(f.ActiveConnection()).Watch(ctx)
-	requireNoError(f.t, err)
+	testsupport.RequireNoError(f.t, err)
 	return rawWatch{f.t, stream}
 }
 
 func (w rawWatch) receiveResponse() *pb.WatchResponse {
 	w.t.Helper()
 	response, err := w.stream.Recv()
-	requireNoError(w.t, err)
+	testsupport.RequireNoError(w.t, err)
 	return response
 }
 
 func (w rawWatch) createWatch(request *pb.WatchCreateRequest) *pb.WatchResponse {
 	w.t.Helper()
-	requireNoError(w.t, w.stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}}))
+	testsupport.RequireNoError(w.t, w.stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}}))
 	response := w.receiveResponse()
 	requireEqual(w.t, "created", response.Created, true)
 	return response
 }
 
 func (w rawWatch) cancelWatch(id int64) {
-	requireNoError(w.t, w.stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: id}}}))
+	testsupport.RequireNoError(w.t, w.stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: id}}}))
 }

@@ -11,6 +11,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 func formatPairs(pairs []*mvccpb.KeyValue) string {
@@ -54,7 +56,7 @@ func TestPutRangeDelete(t *testing.T) {
 		t.Fatalf("page = %v", page)
 	}
 	deleted, err := f.Delete(f.ctx, "a", clientv3.WithRange("c"), clientv3.WithPrevKV())
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	if deleted.Deleted != 2 || deleted.Header.Revision != 6 || formatPairs(deleted.PrevKvs) != "a=3 b=2" {
 		t.Fatalf("delete response = %v", deleted)
 	}
@@ -72,7 +74,7 @@ func TestNestedTxn(t *testing.T) {
 		clientv3.OpGet("k"), clientv3.OpPut("k", "new"),
 		clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.Value("k"), "=", "new")}, nil, []clientv3.Op{clientv3.OpGet("k"), clientv3.OpDelete("x")}),
 	).Commit()
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	requireEqual(t, "succeeded", response.Succeeded, true)
 	requireEqual(t, "revision", response.Header.Revision, 3)
 	requireEqual(t, "revision before the first change", response.Responses[0].GetResponseRange().Header.Revision, 2)
@@ -88,7 +90,7 @@ func TestNestedTxn(t *testing.T) {
 		deepest = clientv3.OpTxn(nil, []clientv3.Op{deepest}, nil)
 	}
 	_, err = f.Do(f.ctx, deepest)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	requireEqual(t, "pairs", formatPairs(f.get("deep").Kvs), "deep=v")
 }
 
@@ -97,7 +99,7 @@ func TestErrorsAreEtcds(t *testing.T) {
 	f.put("k", "1")
 	f.put("k", "2")
 	_, err := f.Compact(f.ctx, 3, clientv3.WithCompactPhysical())
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	var manyOps []clientv3.Op
 	for i := range 129 {
 		manyOps = append(manyOps, clientv3.OpGet(fmt.Sprint(i)))
@@ -137,7 +139,7 @@ func TestStatusAndMemberList(t *testing.T) {
 	f := newFixture(t)
 	endpoint := f.Endpoints()[0]
 	current, err := f.Status(f.ctx, endpoint)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	requireEqual(t, "leader", current.Leader, current.Header.MemberId)
 	requireEqual(t, "code of a sync without SiteURLs", status.Code(f.Sync(f.ctx)), codes.FailedPrecondition)
 	requireEqual(t, "endpoints after a failed sync", strings.Join(f.Endpoints(), ","), endpoint)
@@ -152,6 +154,6 @@ func TestSyncKeepsEveryEndpointOfTheSite(t *testing.T) {
 	member.SiteURLs = serveService(t, node, newMember()).Endpoints()
 	f := serveService(t, node, member)
 	expected := f.Endpoints()[0] + "," + member.SiteURLs[0]
-	requireNoError(t, f.Sync(f.ctx))
+	testsupport.RequireNoError(t, f.Sync(f.ctx))
 	requireEqual(t, "endpoints after a sync", strings.Join(f.Endpoints(), ","), expected)
 }

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -21,24 +22,24 @@ func TestLeaseCalls(t *testing.T) {
 	id := f.grant(60)
 	f.put("k", "v", clientv3.WithLease(id))
 	renewed, err := f.KeepAliveOnce(f.ctx, id)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	requireEqual(t, "renewed TTL", renewed.TTL, 60)
 	inspected, err := f.TimeToLive(f.ctx, id, clientv3.WithAttachedKeys())
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	if inspected.GrantedTTL != 60 || inspected.TTL <= 0 || inspected.TTL > 60 || fmt.Sprintf("%s", inspected.Keys) != "[k]" {
 		t.Fatalf("TimeToLive = %+v", inspected)
 	}
 	listed, err := f.Leases(f.ctx)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	requireEqual(t, "leases", fmt.Sprint(listed.Leases), fmt.Sprint([]clientv3.LeaseStatus{{ID: id}}))
 	_, err = pb.NewLeaseClient(f.ActiveConnection()).LeaseGrant(f.ctx, &pb.LeaseGrantRequest{ID: int64(id), TTL: 5})
 	requireError(t, err, rpctypes.ErrGRPCLeaseExist)
 
 	_, err = f.Revoke(f.ctx, id)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	requireEqual(t, "key count", f.get("k").Count, 0)
 	inspected, err = f.TimeToLive(f.ctx, id)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	requireEqual(t, "TTL of a revoked lease", inspected.TTL, -1)
 	_, err = f.KeepAliveOnce(f.ctx, id)
 	requireError(t, err, rpctypes.ErrLeaseNotFound)
@@ -50,7 +51,7 @@ func TestOnlyUnrenewedLeaseExpires(t *testing.T) {
 	f := newFixture(t)
 	renewed, abandoned := f.grant(3), f.grant(4)
 	_, err := f.KeepAlive(f.ctx, renewed)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	f.put("renewed", "", clientv3.WithLease(renewed))
 	revision := f.put("abandoned", "", clientv3.WithLease(abandoned)).Header.Revision
 	events := receiveEvents(t, f.Watch(f.ctx, "", clientv3.WithPrefix(), clientv3.WithRev(revision+1)), 1)
@@ -64,7 +65,7 @@ func TestMutexExcludesAndTokensIncrease(t *testing.T) {
 	var group errgroup.Group
 	for range 4 {
 		session, err := concurrency.NewSession(f.Client)
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		defer session.Close()
 		group.Go(func() error {
 			for range 10 {
@@ -89,7 +90,7 @@ func TestMutexExcludesAndTokensIncrease(t *testing.T) {
 			return nil
 		})
 	}
-	requireNoError(t, group.Wait())
+	testsupport.RequireNoError(t, group.Wait())
 }
 
 // blockedRenewals holds each renewal until the test closes release.
@@ -115,10 +116,10 @@ func TestKeepalivesOverlapAndAreAnsweredInOrderAfterHalfClose(t *testing.T) {
 	service := &blockedRenewals{Service: startNode(t), started: make(chan kv.RequestID, 3), release: make(chan struct{})}
 	f := serveService(t, service, newMember())
 	stream, err := pb.NewLeaseClient(f.ActiveConnection()).LeaseKeepAlive(f.ctx)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	leases := []kv.Lease{{ID: kv.LeaseID(f.grant(50)), TTLSeconds: 50}, {ID: -1}, {ID: kv.LeaseID(f.grant(60)), TTLSeconds: 60}}
 	for index, lease := range leases {
-		requireNoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(lease.ID)}))
+		testsupport.RequireNoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(lease.ID)}))
 		select {
 		case renewalID := <-service.started:
 			requireEqual(t, "sequence of the renewal ID", renewalID.Sequence, kv.RequestSequence(index+1))
@@ -126,11 +127,11 @@ func TestKeepalivesOverlapAndAreAnsweredInOrderAfterHalfClose(t *testing.T) {
 			t.Fatalf("the renewal of lease %d waits for an earlier one", lease.ID)
 		}
 	}
-	requireNoError(t, stream.CloseSend())
+	testsupport.RequireNoError(t, stream.CloseSend())
 	close(service.release)
 	for _, lease := range leases {
 		response, err := stream.Recv()
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		requireEqual(t, "ID and TTL", [2]int64{response.ID, response.TTL}, [2]int64{int64(lease.ID), lease.TTLSeconds})
 	}
 	_, err = stream.Recv()

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/internal/wire/etcdapi"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -49,14 +50,14 @@ func TestWatchOptions(t *testing.T) {
 	}
 	f.put("k", "2")
 	_, err := f.Delete(f.ctx, "k")
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	f.put("l", "3")
 	for expected, channel := range watches {
 		requireEqual(t, "events", receiveEvents(t, channel, strings.Count(expected, "@")), expected)
 	}
 
 	_, err = f.Compact(f.ctx, 4)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	requireEqual(t, "events at the compaction revision", receiveEvents(t, f.Watch(f.ctx, "k", clientv3.WithRev(4)), 1), "DELETE k=@4")
 	compacted := <-f.Watch(f.ctx, "k", clientv3.WithRev(3))
 	requireError(t, compacted.Err(), rpctypes.ErrCompacted)
@@ -85,7 +86,7 @@ func TestWatchIDsRefusalsAndHalfClose(t *testing.T) {
 		t.Fatalf("response = %v, expected the cancellation of watch 1", response)
 	}
 	w.createWatch(&pb.WatchCreateRequest{Key: []byte("reused"), WatchId: 1})
-	requireNoError(t, w.stream.CloseSend())
+	testsupport.RequireNoError(t, w.stream.CloseSend())
 	f.put("k", "")
 	f.put("reused", "")
 	if response := w.receiveResponse(); response.WatchId != 1 || string(response.Events[0].Kv.Key) != "reused" {
@@ -103,7 +104,7 @@ func TestFragmentsSplitOneRevision(t *testing.T) {
 	w.createWatch(&pb.WatchCreateRequest{Key: []byte("k"), RangeEnd: []byte("l"), PrevKv: true, Fragment: true})
 	reassembled := f.Watch(f.ctx, "k", clientv3.WithPrefix(), clientv3.WithPrevKV(), clientv3.WithFragment())
 	_, err := f.Delete(f.ctx, "k", clientv3.WithPrefix())
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	for _, expected := range []string{"2 true", "2 true", "1 false"} {
 		response := w.receiveResponse()
 		requireEqual(t, "event count and fragment flag", fmt.Sprint(len(response.Events), response.Fragment), expected)
@@ -116,7 +117,7 @@ func TestProgressFollowsEvents(t *testing.T) {
 	f.put("k", "1")
 	channel := f.Watch(f.ctx, "k", clientv3.WithRev(1))
 	revision := f.put("other", "").Header.Revision
-	requireNoError(t, f.RequestProgress(f.ctx))
+	testsupport.RequireNoError(t, f.RequestProgress(f.ctx))
 	requireEqual(t, "events", receiveEvents(t, channel, 1), "PUT k=1@2")
 	if response := <-channel; !response.IsProgressNotify() || response.Header.Revision != revision {
 		t.Fatalf("response = %+v, expected progress at revision %d", response, revision)
@@ -190,7 +191,7 @@ func TestRequireLeader(t *testing.T) {
 	requiring := clientv3.WithRequireLeader(f.ctx)
 	ordinaryWatch, requiringWatch := f.Watch(f.ctx, "k"), f.Watch(requiring, "k")
 	keepalives, err := pb.NewLeaseClient(f.ActiveConnection()).LeaseKeepAlive(requiring)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 
 	leader.Store("")
 	response := <-requiringWatch

@@ -1,0 +1,45 @@
+// Package testsupport holds the helpers that the tests of several packages share. It imports
+// no other package of this module, so any test can import it without a cycle.
+package testsupport
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+)
+
+const pollInterval = 2 * time.Millisecond
+
+// Failer is the part of testing.TB that rapid.T also has.
+type Failer interface {
+	Helper()
+	Fatalf(format string, arguments ...any)
+}
+
+// RequireNoError fails the test and stops it if err is not nil.
+func RequireNoError(t Failer, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatalf("unexpected error: %v", err)
+	}
+}
+
+// WaitUntil polls condition until it returns true. After timeout it fails the test with description.
+func WaitUntil(t Failer, timeout time.Duration, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(timeout); !condition(); time.Sleep(pollInterval) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out after %v waiting until %s", timeout, description)
+		}
+	}
+}
+
+// RunTestsOrCommand is the TestMain of a test binary that starts itself as the cutover binary. If the first
+// argument is a subcommand, it exits with the result of runCommand, which is cli.Main. Otherwise it runs the tests.
+func RunTestsOrCommand(m *testing.M, runCommand func(arguments []string) int) {
+	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
+		os.Exit(runCommand(os.Args[1:]))
+	}
+	os.Exit(m.Run())
+}
