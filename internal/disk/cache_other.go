@@ -6,3 +6,6 @@ import "os"
 
 // DropCachedPages does nothing on this system.
 func DropCachedPages(*os.File, int64, int64) {}
+
+// ReleaseMappedPages does nothing on this system.
+func ReleaseMappedPages(uintptr, uintptr) {}

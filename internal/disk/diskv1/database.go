@@ -115,11 +115,31 @@ func (d *database) recoverCorruption(operation func() error) (err error) {
 }
 
 func (d *database) runRead(read func(*bbolt.Tx) error) error {
-	return d.recoverCorruption(func() error { return d.bolt.View(read) })
+	return d.runTransaction(func() error { return d.bolt.View(read) })
 }
 
 func (d *database) runWrite(write func(*bbolt.Tx) error) error {
-	return d.recoverCorruption(func() error { return d.bolt.Update(write) })
+	return d.runTransaction(func() error { return d.bolt.Update(write) })
+}
+
+func (d *database) runTransaction(transaction func() error) error {
+	return d.recoverCorruption(func() error {
+		if err := transaction(); err != nil {
+			return err
+		}
+		return d.releaseMapping()
+	})
+}
+
+// releaseMapping unmaps the pages that transactions have touched. Otherwise they would count as
+// resident for the life of the process, and disk.DropCachedPages would skip them when they are reused.
+func (d *database) releaseMapping() error {
+	// The transaction keeps bbolt from moving the mapping. checkPages, the first transaction,
+	// has verified that the file, and so the mapping, has at least tx.Size bytes.
+	return d.bolt.View(func(tx *bbolt.Tx) error {
+		disk.ReleaseMappedPages(d.bolt.Info().Data, uintptr(tx.Size()))
+		return nil
+	})
 }
 
 func getChunkBucketName(id disk.ChunkID) []byte {
