@@ -104,5 +104,6 @@ func serveGateway(ctx context.Context, site plan.Site, addresses plan.Bridge, po
 		return err
 	}
 	defer listener.Close()
-	return gateway.Serve(ctx, site, addresses, listener, certs.NewSiteDialer(policy.Credentials, network.NewDialer(network.ClassClient), site), target)
+	dial := certs.NewSiteDialer(policy.Credentials, network.NewDialer(network.ClassClient), site)
+	return gateway.Serve(ctx, site, addresses, listener, dial, target, newServerLogger().With("site", site.Name, "gateway", addresses.Name))
 }

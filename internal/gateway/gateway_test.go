@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"context"
+	"log/slog"
 	"net"
 	"slices"
 	"strings"
@@ -72,7 +73,7 @@ func TestShutdownFailsNoCall(t *testing.T) {
 	defer stop()
 	stopped := make(chan error, 1)
 	go func() {
-		stopped <- gateway.Serve(ctx, s.Site, s.Bridges[0], listener, network.DialTCP, s.monitor.Target)
+		stopped <- gateway.Serve(ctx, s.Site, s.Bridges[0], listener, network.DialTCP, s.monitor.Target, slog.New(slog.DiscardHandler))
 	}()
 	etcd := s.connectEtcd([]string{listener.Addr().String()})
 	watch := etcd.Watch(s.ctx, "key")

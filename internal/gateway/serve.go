@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"log/slog"
 	"net"
 	"slices"
 	"time"
@@ -25,8 +26,8 @@ const shutdownTimeout = 6 * time.Second
 
 // Serve runs the gateway of bridge on listener. When ctx ends, it lets its clients leave and returns nil.
 // It completes no handshake until it has reached a cluster, so clients use their other endpoints.
-// The caller keeps target, the client of the site's target cluster, polling.
-func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net.Listener, dial network.DialFunc, target *cluster.Client) error {
+// The caller keeps target, the client of the site's target cluster, polling. logger gets the refusals at the limit of client connections.
+func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net.Listener, dial network.DialFunc, target *cluster.Client, logger *slog.Logger) error {
 	service, err := Connect(ctx, []client.Cluster{
 		{Protocol: site.Source.Version.String(), Endpoints: site.Source.Endpoints},
 		{Protocol: site.Target.Version.String(), Endpoints: site.Target.Endpoints},
@@ -67,6 +68,7 @@ func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net
 	return wire.Serve(serveContext, codec.V1, listener, wire.Backend{
 		RegisterGRPC: func(server *grpc.Server) { etcdapi.Register(server, service, member) },
 		EtcdClients:  &etcdClients,
+		Logger:       logger,
 		Status: func() *replication.Status {
 			status := &replication.Status{Node: bridge.Name}
 			etcdClients.FillStatus(status)
