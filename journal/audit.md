@@ -134,7 +134,6 @@ Left, because a fix would change behavior, need a measurement or touch many pack
 - The dial limiter, the table of refused dials, the poller and `pacing`'s average are global to a process. The table's key is the address alone, so
   two clients whose `Config.Dial` reach different networks share a refusal for 50 ms.
 - `security/certs` imports `disk` for its durable file writes, and `scenario` imports `history`.
-- The costs in `docs/protocols.md` were measured before the poller existed.
 - Many private methods are a bare verb whose receiver is the noun, such as `mailbox.push`.
 
 ## The lazy indexes, one mirroring bridge and the changed tests

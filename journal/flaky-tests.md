@@ -31,6 +31,22 @@ fetch and the leader's receipt of the acknowledgement was ahead of the follower,
 Ignoring offers until the acknowledgement is sent would miss those in flight. An offer now names the entry before the leader's first, the oldest state
 that its log continues. The pin keeps that at or below the fetched checkpoint. The test then passed 142 runs of 142.
 
+## The lost Close frame
+
+`TestViolationClosesOnlyItsConnection` lost the Close frame once, at a load average near 300. A server closed 250 ms after it *queued* the frame.
+With each write delayed by 400 ms, the client got EOF instead of its error on all three transports. The server also stopped reading, so a
+client that was still writing got a reset.
+
+| Option | Verdict |
+|---|---|
+| A longer fixed delay | Not built: every refused client would hold a descriptor that long. |
+| Start the delay when the write returns | Not built: grpc-go's `SendMsg` returns before it writes, and the kernel may still hold the frame. |
+| Discard input until the client closes, for at most 5 s | Kept. Our client closes when it reads the frame, so a descriptor is held for one round trip. |
+| Also half-close the socket | Not built: it would have to pass through TLS, the poller and the fault injection, and only helps peers that ignore the frame. |
+
+A peer that never closes now holds its descriptor for 5 s, and a stall of over 5 s can still lose the frame. The test's raw client is such a peer, so its cases
+now all run at once; its frames and assertions are unchanged.
+
 ## Faults of the tests
 
 | Test | Cause | Change |
@@ -56,8 +72,6 @@ connections, and a channel cannot leave its bubble.
 
 ## Not fixed
 
-- `TestViolationClosesOnlyItsConnection` lost the Close frame once, at a load average near 300. A server closes 250 ms after it queues the frame,
-  and grpc-go writes it later. A longer delay would hold the descriptors of refused clients longer.
 - In `TestDifferential` the stock etcd reset its connection once in 46 runs. Its log was lost; the test now reports an exit with the log.
 - Two limits of the fault matrix depend on the machine. They are unchanged.
 

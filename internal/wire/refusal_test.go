@@ -3,7 +3,9 @@ package wire_test
 import (
 	"bytes"
 	"io"
+	"net"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -91,6 +93,7 @@ func readRefusal(t *testing.T, format codec.Format, transport mux.Transport) err
 }
 
 func TestViolationClosesOnlyItsConnection(t *testing.T) {
+	t.Parallel()
 	runForFormats(t, func(t *testing.T, format codec.Format) {
 		newFrame := func(frameType mux.FrameType, method mux.Method, id mux.CallID, remaining uint64, payload []byte) mux.Frame {
 			return mux.Frame{Header: mux.Header{Type: frameType, Method: method, ID: id}, Remaining: remaining, Payload: payload}
@@ -122,9 +125,11 @@ func TestViolationClosesOnlyItsConnection(t *testing.T) {
 			"unearned credit":       {frames: []mux.Frame{newFrame(mux.FrameCredit, 0, 0, 0, format.Append(nil, &struct{ Bytes int64 }{9}))}, expected: kv.CodeInvalidRequest},
 			"invalid framing":       {trailer: garbage, expected: kv.CodeInvalidRequest},
 		}
+		// Each case waits for the server's close timeout, so all run at once, which t.Parallel would limit.
+		var subtests sync.WaitGroup
+		defer subtests.Wait()
 		for name, test := range cases {
-			t.Run(name, func(t *testing.T) {
-				t.Parallel()
+			runCase := func(t *testing.T) {
 				service := newMockService()
 				holdPuts(service, 8192)
 				bystander, _, server := openSession(t, format, service)
@@ -142,12 +147,56 @@ func TestViolationClosesOnlyItsConnection(t *testing.T) {
 				receiveValue(t, receiveValue(t, service.sessions).closed)
 				_, err := bystander.Do(newContext(t), &kv.Request{})
 				testsupport.RequireNoError(t, err)
-			})
+			}
+			subtests.Go(func() { t.Run(name, runCase) })
 		}
 	})
 }
 
+// slowWriteListener delays each write of its connections, as a lack of CPU delays the goroutine that makes it.
+type slowWriteListener struct{ net.Listener }
+
+func (l slowWriteListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return slowWriteConnection{conn}, err
+}
+
+type slowWriteConnection struct{ net.Conn }
+
+func (c slowWriteConnection) Write(data []byte) (int, error) {
+	time.Sleep(400 * time.Millisecond)
+	return c.Conn.Write(data)
+}
+
+func TestRefusalSurvivesADelayedWrite(t *testing.T) {
+	t.Parallel()
+	runForFormats(t, func(t *testing.T, format codec.Format) {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		testsupport.RequireNoError(t, err)
+		if strings.Contains(t.Name(), grpcVariant) {
+			listener = rewritingListener{listener}
+		}
+		service := newMockService()
+		service.openErr = kv.NewError(kv.CodeLimitExceeded, "the mock service refuses every session")
+		serveListener(t, format, slowWriteListener{listener}, wire.Backend{Service: service})
+		_, err = wire.DialSession(newContext(t), format, listener.Addr().String(), kv.Hello{}, nil)
+		requireCode(t, err, kv.CodeLimitExceeded)
+	})
+}
+
+func TestClientThatWritesBeforeItReadsGetsItsRefusal(t *testing.T) {
+	t.Parallel()
+	transport := dialTransport(t, codec.V2, startServer(t, codec.V2, wire.Backend{}).address)
+	// The first frame is refused, and the others exceed the buffers of both sockets.
+	frame := mux.Frame{Header: mux.Header{Type: mux.FrameSession}, Payload: make([]byte, mux.MaxFragmentBytes)}
+	for range 512 {
+		testsupport.RequireNoError(t, transport.Write(transport.AppendFrame(nil, frame)))
+	}
+	requireCode(t, readRefusal(t, codec.V2, transport), kv.CodeInvalidRequest)
+}
+
 func TestUnknownPrefaceIsRefused(t *testing.T) {
+	t.Parallel()
 	runForFormats(t, func(t *testing.T, format codec.Format) {
 		conn, err := network.DialTCP(newContext(t), startServer(t, format, wire.Backend{}).address)
 		testsupport.RequireNoError(t, err)

@@ -3,6 +3,7 @@ package mux
 import (
 	"context"
 	"errors"
+	"io"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,8 +17,8 @@ import (
 )
 
 const (
-	// closeDelay is the time that a client has to read FrameClose before its connection is closed.
-	closeDelay = 250 * time.Millisecond
+	// closeTimeout is the time that a client has to read FrameClose and close its connection.
+	closeTimeout = 5 * time.Second
 	// maxCloseMessageBytes keeps FrameClose within maxControlBytes.
 	maxCloseMessageBytes = 1 << 10
 	refusalLogInterval   = time.Second
@@ -56,21 +57,50 @@ func (s *Server) Close() {
 func (s *Server) Serve(transport Transport, peer Peer) {
 	c := &serverConnection{server: s, transport: transport, peer: peer, calls: map[CallID]*serverCall{}}
 	c.outbox.initialize(transport, c.recordSent)
-	c.handshakeTimer = time.AfterFunc(HandshakeTimeout, transport.Close)
-	err := c.readMessages()
-	c.handshakeTimer.Stop()
-	if _, refused := errors.AsType[*kv.Error](err); refused || errors.Is(err, ErrMalformed) {
+	c.closeTimer = time.AfterFunc(HandshakeTimeout, transport.Close)
+	defer c.closeTimer.Stop()
+	if err := c.readMessages(); isRefusal(err) {
 		c.abortConnection(err)
-		time.Sleep(closeDelay)
-	}
-	c.cancelWork()
-	transport.Close()
-	c.outbox.close()
-	if c.session != nil {
-		c.session.close()
-		s.ReleaseClient()
+		c.closeSession()
+		c.discardInput()
+		c.closeTransport()
+	} else {
+		c.cancelWork()
+		c.closeTransport()
+		c.closeSession()
 	}
 	c.outbox.flushes.Wait()
+}
+
+// isRefusal distinguishes an error that the client is told from a failure of the transport.
+func isRefusal(err error) bool {
+	_, refused := errors.AsType[*kv.Error](err)
+	return refused || errors.Is(err, ErrMalformed)
+}
+
+func (c *serverConnection) closeTransport() {
+	c.transport.Close()
+	c.outbox.close()
+}
+
+func (c *serverConnection) closeSession() {
+	if c.session != nil {
+		c.session.close()
+		c.server.ReleaseClient()
+	}
+}
+
+// discardInput reads until the client or closeTimer closes the connection. Only the client's close shows that FrameClose
+// has arrived: the outbox, grpc-go or the kernel may still hold it, and input to a closed socket resets the connection.
+func (c *serverConnection) discardInput() {
+	var err error
+	for err == nil {
+		_, err = c.transport.ReadFrame()
+	}
+	if isRefusal(err) && c.peer.Conn != nil {
+		// The transport cannot read past invalid framing, so none of the connection's later bytes are needed.
+		_, _ = io.Copy(io.Discard, c.peer.Conn)
+	}
 }
 
 type serverConnection struct {
@@ -79,10 +109,12 @@ type serverConnection struct {
 	peer      Peer
 	outbox    outbox
 
+	// closeTimer closes the transport after HandshakeTimeout without FrameOpen, or closeTimeout after FrameClose.
+	closeTimer *time.Timer
+
 	// Only the read loop sets these.
-	handshakeTimer *time.Timer
-	opened         bool
-	session        *serverSession
+	opened  bool
+	session *serverSession
 
 	// usedSlots counts the calls of each method whose reply has not left the outbox.
 	usedSlots  [methodCount]atomic.Int64
@@ -147,7 +179,7 @@ func (c *serverConnection) handleMessage(header Header, body payload) error {
 }
 
 func (c *serverConnection) openConnection(body payload) error {
-	c.handshakeTimer.Stop()
+	c.closeTimer.Stop()
 	var request opening
 	if err := c.server.format.Unmarshal(body.joinBlocks(), &request); err != nil {
 		return NewMalformedError("cannot decode the open frame: %v", err)
@@ -203,7 +235,7 @@ func (c *serverConnection) cancelWork() bool {
 	return calls != nil
 }
 
-// abortConnection tells the client the cause, and closes the transport after closeDelay.
+// abortConnection tells the client the cause, and closes the transport after closeTimeout at the latest.
 func (c *serverConnection) abortConnection(cause error) {
 	if !c.cancelWork() {
 		return
@@ -216,7 +248,7 @@ func (c *serverConnection) abortConnection(cause error) {
 	last := encodeMessage(c.server.format, Header{Type: FrameClose}, &reason)
 	last.priority = true
 	c.outbox.sendMessage(last)
-	time.AfterFunc(closeDelay, c.transport.Close)
+	c.closeTimer.Reset(closeTimeout)
 }
 
 // serverCall is a call whose handler has not returned.
