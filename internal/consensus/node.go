@@ -174,6 +174,17 @@ func (n *Node) GetState() State {
 	return state
 }
 
+// ListConnectedPeers returns the sorted names of the peers that have answered within silenceTimeout on an open connection.
+func (n *Node) ListConnectedPeers() []string {
+	var names []string
+	for _, peer := range listOthers(n.members.self, len(n.members.peers)) {
+		if n.transport.links[linkKey{peer, purposeControl}].isConnected.Load() {
+			names = append(names, n.members.getPeer(peer).Name)
+		}
+	}
+	return names
+}
+
 // SuspendPacing trades CPU for latency: for duration, the loop acts on each input at once.
 func (n *Node) SuspendPacing(duration time.Duration) {
 	n.unpacedUntil.Store(new(time.Now().Add(duration)))

@@ -1,7 +1,9 @@
 package orchestrator_test
 
 import (
+	"context"
 	"encoding/json"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -78,6 +80,32 @@ func TestLostClustersAreRecovered(t *testing.T) {
 	restart()
 	p.waitForStatus("a reattach", func(status core.SiteStatus) bool { return status.Mode == "sync" })
 	p.runSteps("rollback all")
+	p.checkWrites()
+}
+
+func TestRetireIsRefusedUntilAnUnobservedNodeStops(t *testing.T) {
+	p := startTopology(t)
+	p.runSteps("run")
+	// Only the orchestrator loses the node: the plan of the next step has a listener that never answers as its endpoint.
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	source := &p.Plan.Sites[0].Source
+	source.Endpoints = append([]string{listener.Addr().String()}, source.Endpoints[1:]...)
+	p.waitUntil(func(ctx context.Context) error {
+		progress, err := p.api.RunStep(ctx, p.Plan.Sites[0].Name, core.Step{Action: core.ActionRetire}, nil)
+		if err == nil {
+			t.Fatalf("retire ended with %q, expected a refusal", progress.Message)
+		}
+		if progress.Outcome == core.OutcomeRefused && strings.Contains(progress.Message, source.Endpoints[0]) {
+			return nil
+		}
+		return err
+	})
+	defer p.Select(0, testbed.RoleSource)[:1].Pause()()
+	p.runSteps("retire")
 	p.checkWrites()
 }
 

@@ -277,4 +277,6 @@ type Status struct {
 
 	// MirroringBridge names the bridge that is reading this node's changes, if there is one.
 	MirroringBridge string `json:"mirroring_bridge"`
+	// ConnectedPeers names the other nodes of this cluster that have answered this node within the last second.
+	ConnectedPeers []string `json:"connected_peers"`
 }

@@ -118,6 +118,10 @@ func (t *tick) runRetire() {
 		return
 	}
 	gate := t.checkRetire()
+	if uncounted := t.source.describeUncountedNodes(); gate == nil && uncounted != "" {
+		t.reportActivity("waiting up to %s because %s", clientFailoverDuration, uncounted)
+		return
+	}
 	if gate == nil && t.measureCondition("retire gate", t.task.serial) < retireGateDuration {
 		t.reportActivity("confirming that no client depends on cluster %s", t.source.Name)
 		return

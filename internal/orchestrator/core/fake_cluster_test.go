@@ -44,6 +44,12 @@ type fakeCluster struct {
 	writeLatency                                   time.Duration
 	// pollErr is the error of each poll.
 	pollErr error
+	// The last hiddenNodeCount nodes answer no poll. They run unless they are among the last deadNodeCount.
+	hiddenNodeCount int
+	// clientNodeIndex is the node that has every session.
+	clientNodeIndex int
+	// unplannedNodes names running nodes that have no endpoint in the plan.
+	unplannedNodes []string
 }
 
 func (c *fakeCluster) isAvailable(now time.Time) bool {
@@ -245,7 +251,7 @@ func (s *fakeSite) pollNodes(now time.Time, elapsed time.Duration, refresh bool)
 			views[index].Address = address
 			views[index].Age += elapsed
 			views[index].Err = cluster.pollErr
-			if refresh && !cluster.down && !cluster.hidden && index < len(views)-cluster.deadNodeCount {
+			if refresh && !cluster.down && !cluster.hidden && index < len(views)-max(cluster.deadNodeCount, cluster.hiddenNodeCount) {
 				views[index].Status, views[index].Age = s.getStatus(cluster, index, now), 0
 			}
 		}
@@ -264,7 +270,13 @@ func (s *fakeSite) getStatus(c *fakeCluster, index int, now time.Time) *replicat
 		KeyCount: 1, LeaseCount: 60, DataBytes: 1 << 20, FreeDiskBytes: c.freeDiskBytes, PinnedSeed: c.pinnedSeed,
 		ExpiredLeaseCount: c.expiredLeaseCount, FailedRequestCount: c.failedCount,
 	}
-	if index == 0 {
+	status.ConnectedPeers = slices.Clone(c.unplannedNodes)
+	for peer := range len(c.Endpoints) - c.deadNodeCount {
+		if peer != index {
+			status.ConnectedPeers = append(status.ConnectedPeers, fmt.Sprint("n", peer))
+		}
+	}
+	if index == c.clientNodeIndex {
 		if status.UnmanagedClients = c.unmanagedClients; len(c.unmanagedClients) > 0 {
 			status.UnmanagedHosts = []replication.HostClients{{Host: "127.0.0.1", ConnectionCount: int64(len(c.unmanagedClients))}}
 		}

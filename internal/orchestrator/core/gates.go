@@ -146,7 +146,7 @@ func (f *siteFacts) checkGroup(group string) *refusal {
 	return refusePermanently("cutover status", "group %q has no clients and is not one of the plan's groups (%s)", group, formatList(f.site.ListGroups()))
 }
 
-// checkClientCounts passes if the clients of cluster can be counted, or it is lost to the primary too.
+// checkClientCounts passes if a quorum of cluster reports its clients, or it is lost to the primary too.
 func (f *siteFacts) checkClientCounts(cluster *clusterFacts) *refusal {
 	if cluster.hasQuorum() || f.isStandalone() || f.primary.getContactAge() > StallTimeout {
 		return nil
@@ -175,7 +175,7 @@ func (f *siteFacts) checkRetire() *refusal {
 	if f.isMismatched() {
 		return f.checkVerified()
 	}
-	return nil
+	return f.source.checkNodesObserved()
 }
 
 // checkSeed is the gate of a seed, which erases the standby.

@@ -155,6 +155,7 @@ func (m *Machine) beginTick(input Input) *tick {
 	sourceElecting, targetElecting := t.isElecting(t.source), t.isElecting(t.target)
 	t.electing = sourceElecting || targetElecting
 	t.source.isRewound, t.target.isRewound = t.detectRewind(t.source), t.detectRewind(t.target)
+	t.source.uncountedNodes, t.target.uncountedNodes = t.detectUncountedNodes(t.source), t.detectUncountedNodes(t.target)
 	t.standbyLead = t.measureStandbyLead()
 	return t
 }

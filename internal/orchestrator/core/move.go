@@ -84,14 +84,21 @@ func (t *tick) runMove(group string, destination *clusterFacts) {
 }
 
 func (t *tick) completeMove(group string, destination *clusterFacts) {
-	if failed := t.checkClientCounts(t.getOtherCluster(destination)); failed != nil {
+	origin := t.getOtherCluster(destination)
+	if failed := t.checkClientCounts(origin); failed != nil {
 		t.blockTask(failed)
 		return
 	}
 	// An update of the step that this one interrupted may still change the route.
-	if t.record.Operation.TaskStarted || t.routeSender.isQuiet(t.now) {
-		t.finishTask("%q is on %s", group, destination.Name)
+	if !t.record.Operation.TaskStarted && !t.routeSender.isQuiet(t.now) {
+		return
 	}
+	// The fence also applies to uncounted clients, and one node must not block a rollback.
+	if uncounted := origin.describeUncountedNodes(); uncounted != "" && !t.isStandalone() {
+		t.finishTask("%q is routed to %s, but %s", group, destination.Name, uncounted)
+		return
+	}
+	t.finishTask("%q is on %s", group, destination.Name)
 }
 
 func (t *tick) waitForDrain(group string, origin *clusterFacts) {

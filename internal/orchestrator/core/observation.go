@@ -51,6 +51,8 @@ type clusterFacts struct {
 	latest *replication.Status
 	// isRewound is true if the cluster lacks changes that it once acknowledged. Only a tick sets it.
 	isRewound bool
+	// uncountedNodes may have clients that no status in fresh shows. Only a tick sets it.
+	uncountedNodes []uncountedNode
 }
 
 func summarizeCluster(cluster plan.Cluster, role Role, views []NodeView) *clusterFacts {
@@ -223,9 +225,10 @@ func (c *clusterFacts) listUnmanagedClients() []string {
 	return slices.Compact(addresses)
 }
 
-// hasClients reports whether a responsive client of any kind uses the cluster.
-func (c *clusterFacts) hasClients() bool {
-	return len(c.listActiveGroups()) > 0 || countEtcdConnections(c.fresh) > 0
+// hasClients reports whether a responsive client of any kind uses the node that reported status.
+func hasClients(status *replication.Status) bool {
+	return slices.ContainsFunc(status.Groups, func(clients replication.GroupClients) bool { return clients.ActiveCount > 0 }) ||
+		countEtcdConnections([]*replication.Status{status}) > 0
 }
 
 // describeGroups lists the groups with responsive clients that depend on the cluster.

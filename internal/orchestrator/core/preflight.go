@@ -109,6 +109,9 @@ func (f *siteFacts) listChecks() (checks []Check, firstFailure *refusal) {
 	if clients := f.describeDependentEtcdClients(); len(clients) > 0 {
 		addWarning("etcd clients", "these must be pointed at the gateways before retire: %s", formatList(clients))
 	}
+	if failed := f.source.checkNodesObserved(); failed != nil {
+		addWarning("clients", "retire will be refused while %s", failed.reason)
+	}
 	var moving replication.GroupClients
 	for _, group := range f.site.ListGroups() {
 		clients := f.source.sumClients(group)

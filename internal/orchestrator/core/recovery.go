@@ -199,7 +199,7 @@ func (t *tick) recoverSyncMode() {
 	reason := fmt.Sprintf("cluster %s has confirmed nothing for %s", t.source.Name, roundDuration(stall))
 	operation := t.record.Operation
 	isRollingBack := operation != nil && operation.Step.getPriority() >= Step{Action: ActionRollback, Group: plan.AllGroups}.getPriority()
-	if canForce && (isRollingBack || t.source.hasClients()) {
+	if canForce && (isRollingBack || t.source.mayHaveClients()) {
 		t.forceRollback(epoch, reason+", and is healthy and still needed")
 		return
 	}

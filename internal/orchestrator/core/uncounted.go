@@ -1,0 +1,110 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/replication"
+)
+
+const (
+	// clientFailoverDuration is how long the clients of a stopped node get to appear on another one. It covers
+	// the client library's silence timeout with all its increments (3.1 s), and dials of other silent nodes.
+	clientFailoverDuration = 5 * time.Second
+	// peerDisconnectDuration exceeds the time for which Status.ConnectedPeers lists a node that has stopped.
+	peerDisconnectDuration = 2 * time.Second
+)
+
+// uncountedNode is a node without a fresh status that is running, or stopped less than clientFailoverDuration
+// ago. A client may have a session on that node alone, so a quorum of statuses does not count it.
+type uncountedNode struct {
+	NodeView
+	// downtime is for how long neither the orchestrator nor a peer has been in contact with the node.
+	downtime time.Duration
+}
+
+// listUnobservedPeers returns the sorted names of the nodes that are connected to a peer but have no fresh status.
+func (c *clusterFacts) listUnobservedPeers() []string {
+	var names []string
+	for _, status := range c.fresh {
+		names = append(names, status.ConnectedPeers...)
+	}
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool {
+		return slices.ContainsFunc(c.fresh, func(status *replication.Status) bool { return status.Node == name })
+	})
+}
+
+// checkNodesObserved fails if a running node has no fresh status.
+func (c *clusterFacts) checkNodesObserved() *refusal {
+	names := c.listUnobservedPeers()
+	if len(names) == 0 {
+		return nil
+	}
+	var problems []string
+	for _, view := range c.views {
+		if !c.isFresh(view) {
+			problems = append(problems, c.describeNodeProblem(view))
+		}
+	}
+	if c.hasUnplannedNode() {
+		problems = append(problems, "the plan's endpoints omit a node")
+	}
+	return refuseTemporarily("make each named node reachable at an endpoint of the plan, or stop it",
+		"the clients of cluster %s cannot be counted: its nodes are connected to %s, for which there is no status (%s)",
+		c.Name, formatList(quoteAll(names)), formatList(problems))
+}
+
+// hasUnplannedNode reports whether more nodes run unobserved than the plan has endpoints without a fresh status.
+func (c *clusterFacts) hasUnplannedNode() bool {
+	return len(c.listUnobservedPeers()) > len(c.views)-len(c.fresh)
+}
+
+// detectUncountedNodes must be called in every tick, because it measures each node's downtime.
+func (t *tick) detectUncountedNodes(cluster *clusterFacts) []uncountedNode {
+	var nodes []uncountedNode
+	for _, view := range cluster.views {
+		if cluster.isFresh(view) {
+			continue
+		}
+		// Only a status gives the node name of an endpoint. Without one, it may be any unobserved peer.
+		isRunning := slices.ContainsFunc(cluster.listUnobservedPeers(), func(name string) bool {
+			return view.Status == nil || cluster.describeMismatch(view) != "" || view.Status.Node == name
+		})
+		node := uncountedNode{NodeView: view}
+		if !isRunning {
+			node.downtime = t.measureCondition("downtime of "+view.Address, 0)
+		}
+		if node.downtime < clientFailoverDuration {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// wasUnused reports whether the node's last status shows no client, and the node may have stopped right after it.
+func (n uncountedNode) wasUnused() bool {
+	return n.Status != nil && n.Age-n.downtime <= peerDisconnectDuration && !hasClients(n.Status)
+}
+
+// mayHaveClients reports whether a responsive client of any kind uses the cluster, or may do so through an uncounted node.
+func (c *clusterFacts) mayHaveClients() bool {
+	return slices.ContainsFunc(c.fresh, hasClients) || c.hasUnplannedNode() ||
+		slices.ContainsFunc(c.uncountedNodes, func(node uncountedNode) bool { return !node.wasUnused() })
+}
+
+// describeUncountedNodes names the endpoints of the uncounted nodes, or returns "" if every client is counted.
+func (c *clusterFacts) describeUncountedNodes() string {
+	if failed := c.checkNodesObserved(); failed != nil {
+		return failed.reason
+	}
+	if len(c.uncountedNodes) == 0 {
+		return ""
+	}
+	var addresses []string
+	for _, node := range c.uncountedNodes {
+		addresses = append(addresses, node.Address)
+	}
+	return fmt.Sprintf("clients of cluster %s may still be reconnecting from %s, for which there is no status", c.Name, formatList(addresses))
+}
