@@ -59,6 +59,38 @@ after 250 ms. This was found by reading the node's probe code, not by a test; th
 The last row is the one exception to "decide n+1 only after n is applied" besides the forced rollback. Without it such a
 site could never retire. It is safe because the target executes both and stays primary in either order.
 
+## Clients of a node that gives no status
+
+A wrong guess: that a quorum of statuses is enough for every gate. It is for replicated state, but sessions are local to a node.
+The audit replaced one source endpoint in the orchestrator's plan with a silent listener. Retire finished in 4 of 4 runs with a
+client still on that node, and the client failed once the source stopped. With the node paused or partitioned the retire was refused,
+but only because the client's 900 ms silence timeout beat 500 ms of status age plus the 500 ms gate.
+
+| Option | Why not, or why |
+|---|---|
+| Require every node's status | One dead node blocks retire for ever. |
+| Keep using the last status | A node may never have answered, or gain clients later, and a dead node's clients never leave. |
+| Replicate the session counts | It could list the hidden clients, but adds log or peer traffic for one gate. |
+| Ask the Raft leader which nodes it hears | Fails if the hidden node is the leader, in an election, and without a quorum. |
+| **Every node reports its connected peers** | Chosen. The peer transport already keeps that flag, with a 1 s keepalive timeout, so it adds no message. |
+
+Only the last was built. A node that nobody reaches counts as empty after 5 s, measured from when its peers lose it and not from its
+last status, which may be much older. The 5 s are the client's longest silence timeout outside an overload, 3.1 s, plus dials; they are
+not tuned by measurement.
+
+| User of the counts | With an uncounted node | Why |
+|---|---|---|
+| Retire | Refuses if it runs, waits if it has just stopped | Irreversible, and not urgent. |
+| Detach or forced rollback | Forced rollback, unless a recent last status was empty | It cannot wait. Without the exception, a site that loses power machine by machine, bridges first, would get the writes back although no client uses it. |
+| Move and its fence | Unchanged timing; the result names the node | The fence redirects uncounted clients too. Blocking would let one node interrupt `rollback all` at its first group. |
+
+Afterwards the same probe's retire finished in 0 of 16 runs (4 with the silent listener, 8 paused, 4 partitioned). In the simulation
+all seven link failures with a missing status resume writes within the existing 850 ms.
+
+What remains: a source that is cut off from both the orchestrator and the target cannot be told from a lost one. A client that needs
+more than 5 s to leave a dead node, such as an etcd client with one connection and no keepalive, counts as offline. Nodes of an earlier
+release report no peers, so they get only the wait.
+
 ## Measurements
 
 One run each, on a 32-core machine shared with other work (load average about 100), so these are not best figures.
