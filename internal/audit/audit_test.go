@@ -17,24 +17,23 @@ import (
 	"testing"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc"
-
-	"github.com/zorvanne/cutover/client"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/internal/security"
+	"github.com/zorvanne/cutover/internal/security/certs"
 	"github.com/zorvanne/cutover/internal/testbed"
 	"github.com/zorvanne/cutover/kv"
 )
 
 var (
 	firstSeed = flag.Uint64("audit-seed", 1, "seed of the first run")
-	runCount  = flag.Uint64("audit-runs", 1, "number of runs, with consecutive seeds")
+	runCount  = flag.Uint64("audit-runs", 2, "number of runs, with consecutive seeds")
 
 	groups       = []string{"group_1", "group_2"}
 	stepSeed     = core.Step{Action: core.ActionSeed}
 	stepMoveAll  = core.Step{Action: core.ActionMove, Group: plan.AllGroups}
 	stepPromote  = core.Step{Action: core.ActionPromote}
+	stepRetire   = core.Step{Action: core.ActionRetire}
 	stepRollback = core.Step{Action: core.ActionRollback, Group: plan.AllGroups}
 )
 
@@ -48,12 +47,15 @@ const (
 )
 
 type auditRun struct {
-	t        *testing.T
-	seed     uint64
-	testbed  *testbed.Testbed
-	monitor  *testbed.Monitor
-	recorder *recorder
-	actors   []*actor
+	t      *testing.T
+	seed   uint64
+	binary string
+	// certsDirectory is empty without TLS.
+	certsDirectory string
+	testbed        *testbed.Testbed
+	monitor        *testbed.Monitor
+	recorder       *recorder
+	actors         []*actor
 	// faultMutex is held for reading during each fault.
 	faultMutex sync.RWMutex
 }
@@ -66,10 +68,12 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*runCount; seed++ {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			t.Parallel()
-			r := &auditRun{t: t, seed: seed, recorder: &recorder{startedAt: time.Now()}}
-			r.startTopology(binary)
+			r := &auditRun{t: t, seed: seed, binary: binary, recorder: &recorder{startedAt: time.Now()}}
+			r.startTopology()
+			bridgeRestarts := []func(context.Context) error{r.replaceBridge(0), r.replaceBridge(1)}
+			r.requireSuccess(r.monitor.WaitUntilReady(t.Context()))
 			r.connectActors()
-			r.recordMigration()
+			r.recordMigration(bridgeRestarts)
 			t.Log(summarizeRecord(&r.recorder.record))
 			violations := checkRecord(&r.recorder.record)
 			for _, found := range violations[:min(20, len(violations))] {
@@ -78,6 +82,13 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		})
 	}
 }
+
+// The seed selects the variants of a run, so that seeds 1 and 2 have each both ways. If no etcd client lists the source, a cut link can cause a detach.
+func (r *auditRun) listsSource() bool { return r.seed%2 == 1 }
+func (r *auditRun) usesTLS() bool     { return r.seed%4 >= 2 }
+func (r *auditRun) losesSource() bool { return r.seed%5 == 2 || r.seed%5 == 3 }
+
+func (r *auditRun) getSite() plan.Site { return r.testbed.Plan.Sites[0] }
 
 func (r *auditRun) requireSuccess(err error) {
 	r.t.Helper()
@@ -91,7 +102,7 @@ func (r *auditRun) logEvent(format string, arguments ...any) {
 	r.t.Logf("%5.1fs %s", r.recorder.getTime().Seconds(), fmt.Sprintf(format, arguments...))
 }
 
-func (r *auditRun) startTopology(binary string) {
+func (r *auditRun) startTopology() {
 	directory, err := os.MkdirTemp("", fmt.Sprint("audit-", r.seed, "-"))
 	r.requireSuccess(err)
 	r.t.Cleanup(func() {
@@ -106,51 +117,19 @@ func (r *auditRun) startTopology(binary string) {
 	})
 	// The gates are wide, so that steps run during faults.
 	settings := plan.Settings{Gates: plan.Gates{MaxLag: time.Second, MaxErrorRate: 1e6, MaxLeaseExpiryRate: 1e6}}
-	r.testbed, err = testbed.Start(testbed.Config{Binary: binary, Directory: directory, SiteCount: 1, Groups: groups, Settings: settings}, func(err error) { r.t.Error(err) })
+	r.testbed, err = testbed.Start(testbed.Config{Binary: r.binary, Directory: directory, SiteCount: 1, Groups: groups, Settings: settings, TLS: r.usesTLS()}, func(err error) { r.t.Error(err) })
 	r.requireSuccess(err)
-	r.monitor = testbed.StartMonitor(r.testbed.Plan, nil)
+	var operator *security.Credentials
+	if r.usesTLS() {
+		r.certsDirectory = filepath.Join(directory, testbed.CertsDirectory)
+		operator, err = certs.Load(r.certsDirectory, certs.DefaultOperator)
+		r.requireSuccess(err)
+	}
+	r.monitor = testbed.StartMonitor(r.testbed.Plan, operator)
 	r.t.Cleanup(func() {
 		r.monitor.Close()
 		r.requireSuccess(r.testbed.Close())
 	})
-	r.requireSuccess(r.monitor.WaitUntilReady(r.t.Context()))
-}
-
-func (r *auditRun) connectActors() {
-	ctx, cancel := context.WithTimeout(r.t.Context(), progressTimeout)
-	defer cancel()
-	site := r.testbed.Plan.Sites[0]
-	clusters := []client.Cluster{{Protocol: "v1", Endpoints: site.Source.Endpoints}, {Protocol: "v2", Endpoints: site.Target.Endpoints}}
-	for index := range libraryCount {
-		gate := &connectionGate{}
-		library, err := client.New(ctx, client.Config{Group: groups[index%len(groups)], Clusters: clusters, Dial: gate.dialAddress})
-		r.requireSuccess(err)
-		r.t.Cleanup(library.Close)
-		r.actors = append(r.actors, &actor{name: fmt.Sprint("library-", index), driver: libraryDriver{library}, isLibrary: true, gate: gate, recorder: r.recorder})
-	}
-	for index := range stockCount {
-		// With an even seed no etcd client lists the source, which permits a detach.
-		endpoints := site.ListGateways()
-		if index > 0 && r.seed%2 == 1 {
-			endpoints = slices.Concat(site.Source.Endpoints, endpoints)
-		}
-		gate := &connectionGate{}
-		stock, err := clientv3.New(clientv3.Config{Endpoints: endpoints, DialOptions: []grpc.DialOption{grpc.WithContextDialer(gate.dialAddress)}})
-		r.requireSuccess(err)
-		r.t.Cleanup(func() { _ = stock.Close() })
-		r.actors = append(r.actors, &actor{name: fmt.Sprint("stock-", index), driver: stockDriver{stock}, gate: gate, recorder: r.recorder})
-	}
-	for _, a := range []*actor{r.actors[libraryCount-1], r.actors[libraryCount+stockCount-1]} {
-		a.name, a.isStalled = "stalled_"+a.name, true
-	}
-	for index := range fillerKeyCount {
-		revision, err := r.actors[0].driver.(libraryDriver).Put(ctx, fmt.Sprint("/filler/", index), make([]byte, fillerValueBytes))
-		r.requireSuccess(err)
-		r.recorder.record.FirstRevision = int64(revision) + 1
-	}
-	for _, a := range r.actors {
-		r.requireSuccess(a.createLongLease(ctx))
-	}
 }
 
 // startGroup returns a function that starts a goroutine, and one that cancels and awaits them all.
@@ -165,7 +144,7 @@ func (r *auditRun) startGroup(stream uint64) (start func(func(context.Context, *
 	return start, func() { cancel(); group.Wait() }
 }
 
-func (r *auditRun) recordMigration() {
+func (r *auditRun) recordMigration(bridgeRestarts []func(context.Context) error) {
 	ctx, random := r.t.Context(), rand.New(rand.NewPCG(r.seed, 0))
 	startWatch, stopWatches := r.startGroup(1)
 	defer stopWatches()
@@ -175,15 +154,19 @@ func (r *auditRun) recordMigration() {
 	defer stopFaults()
 	for _, a := range r.actors {
 		startWatch(func(ctx context.Context, _ *rand.Rand) { a.followRevisions(ctx) })
-		for _, run := range []func(context.Context, *rand.Rand){a.runRequests, a.runRequests, a.runReads, a.runShortWatches, a.runLocks, a.runShortLeases} {
+		for _, run := range []func(context.Context, *rand.Rand){
+			a.runRequests, a.runRequests, a.runReads, a.runRangeReads, a.runShortWatches, a.runLocks, a.runTryLocks, a.runElections, a.runObservers, a.runShortLeases,
+		} {
 			startLoad(run)
+		}
+		if a.isLibrary {
+			startLoad(a.runCancelledLocks)
 		}
 	}
 	startLoad(r.runCompactions)
-	for _, step := range []core.Step{stepSeed, stepMoveAll, stepPromote, stepRollback} {
-		r.completeSteps(ctx, stepSeed, step)
-		sleepFor(ctx, 500*time.Millisecond)
-	}
+	stopUnauthorizedClients := r.startUnauthorizedClients()
+	defer stopUnauthorizedClients()
+	r.migrateWithoutFaults(ctx, random, bridgeRestarts)
 	r.recorder.hasFaults.Store(true)
 	startFaults(r.runClientStalls)
 	for _, damagesDisks := range []bool{true, false} {
@@ -199,39 +182,41 @@ func (r *auditRun) recordMigration() {
 	}
 	r.completeSteps(ctx, stepSeed, moves[random.IntN(len(moves))], stepPromote)
 	r.destroyTarget(ctx, random)
-	r.completeSteps(ctx, stepSeed, stepMoveAll, stepPromote, core.Step{Action: core.ActionRetire})
+	stopUnauthorizedClients()
+	if r.recordRetireRefusals(ctx, random) {
+		if r.losesSource() {
+			r.loseSource(ctx, random)
+			r.completeSteps(ctx, stepMoveAll, stepRetire)
+		} else {
+			r.completeSteps(ctx, stepSeed, stepMoveAll, stepPromote, stepRetire)
+		}
+	}
 	stopFaults()
+	r.recordRefusal(ctx, stepRollback, "retired")
 	r.testbed.Select(0, testbed.RoleSource).Terminate()
 	sleepFor(ctx, 2*time.Second)
 	stopLoad()
 	r.recordFinalState(ctx)
 }
 
-// completeSteps runs steps during faults. If they keep failing, they must succeed without faults.
-func (r *auditRun) completeSteps(ctx context.Context, steps ...core.Step) {
-	if r.retrySteps(ctx, faultyAttemptTimeout, steps...) != nil {
-		r.faultMutex.Lock()
-		defer r.faultMutex.Unlock()
-		r.logEvent("faults are suspended")
-		r.requireSuccess(r.retrySteps(ctx, progressTimeout, steps...))
-	}
-}
-
-// retrySteps runs steps in order, and starts again from the first after a refusal or an interruption.
-func (r *auditRun) retrySteps(ctx context.Context, timeout time.Duration, steps ...core.Step) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	for index := 0; index < len(steps); index++ {
-		progress, err := r.monitor.Orchestrator.RunStep(ctx, r.testbed.Plan.Sites[0].Name, steps[index], nil)
-		r.logEvent("step %s: %s: %s", steps[index], progress.Outcome, progress.Message)
-		if err != nil {
-			if sleepFor(ctx, 200*time.Millisecond); ctx.Err() != nil {
-				return fmt.Errorf("steps %v did not finish in %s: %w", steps, timeout, err)
+// migrateWithoutFaults migrates and rolls back while the bridges are restarted one at a time. No call of any client may fail.
+func (r *auditRun) migrateWithoutFaults(ctx context.Context, random *rand.Rand, bridgeRestarts []func(context.Context) error) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	r.completeSteps(ctx, stepSeed)
+	r.recordRefusal(ctx, stepRetire, "still the primary")
+	group.Go(func() {
+		for _, restart := range bridgeRestarts {
+			sleepFor(ctx, drawDuration(random, 2*time.Second))
+			if err := restart(ctx); err != nil {
+				r.t.Error(err)
 			}
-			index = -1
 		}
+	})
+	for _, step := range []core.Step{stepMoveAll, stepPromote, stepRollback} {
+		r.completeSteps(ctx, stepSeed, step)
+		sleepFor(ctx, 500*time.Millisecond)
 	}
-	return nil
 }
 
 func (r *auditRun) getWatchedRevision() int64 {
@@ -244,9 +229,10 @@ func (r *auditRun) getWatchedRevision() int64 {
 
 func (r *auditRun) runCompactions(ctx context.Context, random *rand.Rand) {
 	for ; ctx.Err() == nil; sleepFor(ctx, drawDuration(random, 8*time.Second)) {
-		revision := r.getWatchedRevision()
-		r.recorder.updateRecord(func(r *record) { r.CompactionRevision = max(r.CompactionRevision, revision) })
-		_ = r.actors[0].driver.(libraryDriver).Compact(ctx, kv.Revision(revision)) // A repeated revision is an error.
+		compaction := compactionRecord{Revision: r.getWatchedRevision(), Start: r.recorder.getTime()}
+		err := r.actors[0].driver.(libraryDriver).Compact(ctx, kv.Revision(compaction.Revision)) // A repeated revision is an error.
+		compaction.End, compaction.IsAcknowledged = r.recorder.getTime(), err == nil
+		r.recorder.updateRecord(func(r *record) { r.Compactions = append(r.Compactions, compaction) })
 	}
 }
 
@@ -268,15 +254,20 @@ func (r *auditRun) recordFinalState(ctx context.Context) {
 		})
 	}
 	var final operation
-	waitUntil("the abandoned leases have expired", func() bool {
+	waitUntil("the abandoned leases have expired and the locks are free", func() bool {
 		final = r.actors[0].recordOperation(operation{Kind: kindRead, Key: rootPrefix}, 0)
-		return !slices.ContainsFunc(final.Entries, func(e entry) bool { return strings.HasPrefix(e.Key, leasePrefix) || strings.HasPrefix(e.Key, lockName) })
+		return !slices.ContainsFunc(final.Entries, func(e entry) bool {
+			return strings.HasPrefix(e.Key, leasePrefix) || strings.HasPrefix(e.Key, lockPrefix)
+		})
 	})
 	r.recorder.updateRecord(func(r *record) { r.FinalRevision, r.FinalEntries = final.Revision, final.Entries })
 	waitUntil("every watch has the final revision", func() bool { return r.getWatchedRevision() >= final.Revision })
-	records, err := r.monitor.Orchestrator.GetAudit(ctx, r.testbed.Plan.Sites[0].Name)
+	records, err := r.monitor.Orchestrator.GetAudit(ctx, r.getSite().Name)
 	r.requireSuccess(err)
 	for _, decision := range records {
+		r.recorder.updateRecord(func(r *record) {
+			r.AuditLog = append(r.AuditLog, stepResult{decision.Step, string(decision.Outcome), decision.Identity})
+		})
 		if decision.Outcome == core.OutcomeDecided {
 			r.t.Logf("decision at %.1fs: %s: %s", decision.Time.Sub(r.recorder.startedAt).Seconds(), decision.Step, decision.Message)
 		}

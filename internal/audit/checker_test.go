@@ -6,6 +6,8 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
+	"path"
 	"slices"
 	"sort"
 	"strconv"
@@ -24,6 +26,8 @@ type checker struct {
 	revisions  map[int64][]entry
 	// versions holds each key's events in revision order.
 	versions map[string][]entry
+	// keys lists the keys of versions in order.
+	keys []string
 	// valueRevisions holds the revisions at which each value was put.
 	valueRevisions map[string][]int64
 	firstSeenAt    map[int64]time.Duration
@@ -36,11 +40,14 @@ func checkRecord(r *record) []violation {
 	}
 	c.mergeWatches()
 	c.replayRevisions()
+	c.resolveStockConflicts()
 	c.checkOperations()
 	c.checkOrder()
 	c.checkWatches()
 	c.checkLocks()
+	c.checkObservers()
 	c.checkLeases()
+	c.checkSteps()
 	return c.violations
 }
 
@@ -82,14 +89,15 @@ func (c *checker) replayRevisions() {
 			c.require(event.Version == previous.Version+1 && event.CreateRevision == cmp.Or(previous.CreateRevision, revision),
 				"P1 version chain", "%+v follows %+v", event, previous)
 			c.valueRevisions[event.Value] = append(c.valueRevisions[event.Value], revision)
-			switch number, previousNumber := parseNumber(event.Value), parseNumber(previous.Value); event.Key {
-			case counterKey:
+			switch number, previousNumber := parseNumber(event.Value), parseNumber(previous.Value); {
+			case event.Key == counterKey:
 				c.require(number == previousNumber+1, "P6 counter", "%+v follows %+v", event, previous)
-			case resourceKey:
+			case strings.HasPrefix(event.Key, resourcePrefix):
 				c.require(number >= previousNumber, "P4 fenced resource", "%+v follows %+v", event, previous)
 			}
 		}
 	}
+	c.keys = slices.Sorted(maps.Keys(c.versions))
 	expected := c.listEntries(rootPrefix, c.FinalRevision)
 	c.require(slices.Equal(c.FinalEntries, expected), "P1 final state", "the target holds %+v, expected %+v", c.FinalEntries, expected)
 }
@@ -112,15 +120,17 @@ func (c *checker) getEntry(key string, revision int64) entry {
 }
 
 func (c *checker) listEntries(prefix string, revision int64) (entries []entry) {
-	for key := range c.versions {
-		if strings.HasPrefix(key, prefix) {
-			if found := c.getEntry(key, revision); found.Version > 0 {
-				entries = append(entries, found)
-			}
+	for index, _ := slices.BinarySearch(c.keys, prefix); index < len(c.keys) && strings.HasPrefix(c.keys[index], prefix); index++ {
+		if found := c.getEntry(c.keys[index], revision); found.Version > 0 {
+			entries = append(entries, found)
 		}
 	}
-	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.Key, b.Key) })
 	return entries
+}
+
+// mayBeCompacted reports whether a compaction past revision had been sent by time at.
+func (c *checker) mayBeCompacted(revision int64, at time.Duration) bool {
+	return slices.ContainsFunc(c.Compactions, func(sent compactionRecord) bool { return sent.Revision > revision && sent.Start <= at })
 }
 
 // evaluateCondition reports whether o has an effect if it executes on the state at revision.
@@ -128,33 +138,43 @@ func (c *checker) evaluateCondition(o *operation, revision int64) bool {
 	switch o.Kind {
 	case kindCompareAndSwap:
 		return c.getEntry(o.Key, revision).ModRevision == o.ExpectedRevision
-	case kindGuardedPut:
+	case kindGuardedPut, kindProclaim:
 		return c.getEntry(o.GuardKey, revision).CreateRevision == o.ExpectedRevision
 	case kindDelete:
 		return c.getEntry(o.Key, revision).Version > 0
+	case kindTryLock:
+		return !slices.ContainsFunc(c.listEntries(path.Dir(o.Key)+"/", revision), func(contender entry) bool { return contender.Key != o.Key })
 	}
-	return o.Kind == kindPut
+	return true
 }
 
 func (c *checker) checkOperations() {
 	claimed, unknownDeleteCounts := map[int64]bool{}, map[string]int{}
 	for i := range c.Operations {
 		o := &c.Operations[i]
-		c.require(!o.MustSucceed || o.Outcome == outcomeAcknowledged, "P5 progress", "%+v", o)
+		c.require(!o.MustSucceed || o.Outcome == outcomeAcknowledged || o.Outcome == outcomeCompacted, "P5 progress", "%+v", o)
+		c.require(o.Outcome != outcomeFutureRevision, "P2 monotonic", "%+v, but its client had seen that revision", o)
 		c.require(o.Revision <= c.FinalRevision, "P1 acknowledged write", "%+v is past final revision %d", o, c.FinalRevision)
 		var executions []int64
 		if o.Value != "" {
 			executions = c.valueRevisions[o.Value]
 		}
 		c.require(len(executions) <= 1, "P6 at most once", "%+v executed at %v", o, executions)
+		c.require(!o.IsUnauthorized || o.Outcome != outcomeAcknowledged && len(executions) == 0, "authorization", "%+v executed at %v", o, executions)
 		switch {
-		case o.Outcome == outcomeUnknown:
+		case o.Outcome == outcomeUnknown || o.Kind == kindWatchStart:
 			if o.Kind == kindDelete {
 				unknownDeleteCounts[o.Key]++
 			}
+		case o.Outcome == outcomeCompacted:
+			c.require(o.ReadRevision > 0 && c.mayBeCompacted(o.ReadRevision, o.End), "compaction", "%+v, but no compaction had passed that revision", o)
 		case o.isRead():
-			expected := c.listEntries(o.Key, o.Revision)
-			c.require(slices.Equal(o.Entries, expected), "read result", "%+v, expected %+v", o, expected)
+			c.checkRead(o)
+		case o.Kind == kindRevoke:
+			c.require(c.getEntry(o.Key, o.Revision).Version == 0, "revocation", "%+v left its key", o)
+		case o.Kind == kindTransaction && o.HadEffect:
+			c.checkTransaction(o)
+			executions = []int64{o.Revision}
 		case o.HadEffect:
 			events := c.revisions[o.Revision]
 			c.require(len(events) == 1 && events[0].Key == o.Key && events[0].Value == o.Value && !claimed[o.Revision],
@@ -166,6 +186,8 @@ func (c *checker) checkOperations() {
 		}
 		for _, revision := range executions {
 			claimed[revision] = true
+			c.require(o.Kind != kindTransaction || len(c.revisions[revision]) == 2 && slices.Equal(c.valueRevisions[o.Value+copySuffix], executions),
+				"transaction", "%+v, but revision %d is %+v", o, revision, c.revisions[revision])
 			c.require(c.evaluateCondition(o, revision-1), "condition", "%+v executed at %d, where its condition was false", o, revision)
 		}
 	}
@@ -179,6 +201,25 @@ func (c *checker) checkOperations() {
 			}
 		}
 	}
+}
+
+func (c *checker) checkRead(o *operation) {
+	expected := c.listEntries(o.Key, o.Revision)
+	if o.Kind == kindLeaderRead && len(expected) > 0 {
+		expected = []entry{c.getHolder(electionName, o.Revision)}
+	}
+	c.require(slices.Equal(o.Entries, expected), "read result", "%+v, expected %+v", o, expected)
+	for _, compaction := range c.Compactions {
+		isCompacted := compaction.IsAcknowledged && compaction.End < o.Start && compaction.Revision > o.Revision
+		c.require(o.Kind != kindHistoricalRead || !isCompacted, "compaction", "%+v succeeded after %+v", o, compaction)
+	}
+}
+
+// checkTransaction compares the reply, which after a retry is a recorded one, with the revisions around o.
+func (c *checker) checkTransaction(o *operation) {
+	c.require(slices.Contains(c.valueRevisions[o.Value], o.Revision), "P1 acknowledged write", "%+v, but that revision is %+v", o, c.revisions[o.Revision])
+	expected := append([]entry{c.getEntry(o.Key, o.Revision-1)}, c.listEntries(o.Key, o.Revision)...)
+	c.require(slices.Equal(o.Entries, expected), "transaction", "%+v, expected %+v", o, expected)
 }
 
 // observation says that a client knew revision at a time.
@@ -216,7 +257,7 @@ func (c *checker) checkOrder() {
 			stateRevision--
 		case o.Outcome == outcomeUnknown && o.Value != "" && len(executions) > 0:
 			stateRevision = executions[0] - 1
-		case o.Outcome != outcomeAcknowledged:
+		case o.Outcome != outcomeAcknowledged || o.Kind == kindSerializableRead || o.Kind == kindHistoricalRead:
 			continue
 		}
 		c.require(stateRevision >= floors[o.Client], "P2 monotonic", "%+v, after its client saw revision %d", o, floors[o.Client])
@@ -230,14 +271,21 @@ func (c *checker) checkWatches() {
 		name := fmt.Sprintf("watch of %s on %s from %d", watch.Client, watch.Prefix, watch.StartRevision)
 		c.require(watch.Error == "", "P3 explicit end", "%s ended with %s", name, watch.Error)
 		var received, expected []entry
+		var receivedAt []time.Duration
 		last := watch.StartRevision - 1
 		for _, batch := range watch.Batches {
 			c.require(batch.Events[0].ModRevision > last, "P3 whole revisions", "%s: a batch starts at %d after revision %d", name, batch.Events[0].ModRevision, last)
 			last = batch.Events[len(batch.Events)-1].ModRevision
 			received = append(received, batch.Events...)
+			receivedAt = append(receivedAt, slices.Repeat([]time.Duration{batch.ReceivedAt}, len(batch.Events))...)
 		}
 		last = max(last, watch.Cursor)
-		c.require(!watch.IsCompacted || last < c.CompactionRevision, "P3 explicit end", "%s was compacted at %d, but no compaction passed %d", name, last, c.CompactionRevision)
+		c.require(!watch.IsCompacted || c.mayBeCompacted(last, math.MaxInt64), "P3 explicit end", "%s was compacted at %d, but no compaction passed that", name, last)
+		for index, previous := range watch.Previous[:min(len(watch.Previous), len(received))] {
+			event := received[index]
+			isDiscarded := previous.Version == 0 && c.mayBeCompacted(event.ModRevision-1, receivedAt[index])
+			c.require(isDiscarded || previous == c.getEntry(event.Key, event.ModRevision-1), "P3 previous version", "%s received %+v as previous to %+v", name, previous, event)
+		}
 		for revision := watch.StartRevision; revision <= last; revision++ {
 			for _, event := range slices.SortedFunc(slices.Values(c.revisions[revision]), func(a, b entry) int { return cmp.Compare(a.Key, b.Key) }) {
 				if strings.HasPrefix(event.Key, watch.Prefix) {
@@ -249,15 +297,6 @@ func (c *checker) checkWatches() {
 			received, expected = received[1:], expected[1:]
 		}
 		c.require(len(received)+len(expected) == 0, "P3 exactly once", "%s received %+v, expected %+v", name, received[:min(1, len(received))], expected[:min(1, len(expected))])
-	}
-}
-
-func (c *checker) checkLocks() {
-	var previous lockHold
-	for _, hold := range slices.SortedFunc(slices.Values(c.Holds), func(a, b lockHold) int { return cmp.Compare(a.Start, b.Start) }) {
-		c.require(hold.Start >= previous.End, "P4 one holder", "%+v overlaps %+v", hold, previous)
-		c.require(hold.Token > previous.Token, "P4 token order", "%+v follows %+v", hold, previous)
-		previous = hold
 	}
 }
 
@@ -274,39 +313,14 @@ func (c *checker) checkLeases() {
 	}
 }
 
-// isCoveredByP5 reports whether o met no fault, or one covered fault. A fault counts until its process has had time to recover.
-func isCoveredByP5(r *record, o *operation) bool {
-	const recoveryTime = 2 * time.Second
-	faults := slices.DeleteFunc(slices.Clone(r.Faults), func(f faultRecord) bool { return f.Start > o.End || f.End+recoveryTime < o.Start })
-	return len(faults) == 0 || len(faults) == 1 && faults[0].IsCovered
-}
-
-// summarizeRecord returns the size of r and the longest wait of each kind of client and request.
-func summarizeRecord(r *record) string {
-	longest, outcomeCounts := map[string]operation{}, map[outcome]int{}
-	for _, o := range r.Operations {
-		outcomeCounts[o.Outcome]++
-		name, _, _ := strings.Cut(o.Client, "-")
-		if o.isRead() {
-			name += " " + string(o.Kind)
-		} else {
-			name += " write"
-		}
-		names := []string{name}
-		if strings.HasPrefix(name, "library") && isCoveredByP5(r, &o) {
-			names = append(names, "with at most one fault, library")
-		}
-		for _, name := range names {
-			if previous := longest[name]; o.End-o.Start > previous.End-previous.Start {
-				longest[name] = o
-			}
-		}
+func (c *checker) checkSteps() {
+	for _, refusal := range c.Refusals {
+		c.require(refusal.IsRefused && strings.Contains(refusal.Message, refusal.ExpectedText), "refusal", "%+v", refusal)
 	}
-	summary := fmt.Sprintf("requests %v, %d revisions, %d watches, %d lock holds, %d leases; longest waits:",
-		outcomeCounts, r.FinalRevision, len(r.Watches), len(r.Holds), len(r.Leases))
-	for _, name := range slices.Sorted(maps.Keys(longest)) {
-		o := longest[name]
-		summary += fmt.Sprintf(" %s %.2fs (at %.1fs);", name, (o.End - o.Start).Seconds(), o.Start.Seconds())
+	remaining := c.AuditLog
+	for number, step := range c.Steps {
+		index := slices.Index(remaining, step)
+		c.require(index >= 0, "audit log", "step %d, %+v, is not among the remaining records %+v", number, step, remaining)
+		remaining = remaining[index+1:]
 	}
-	return summary
 }

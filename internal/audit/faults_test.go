@@ -4,12 +4,17 @@ package audit_test
 
 import (
 	"context"
+	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/fault"
+	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/scenario"
 	"github.com/zorvanne/cutover/internal/testbed"
@@ -39,6 +44,9 @@ func (r *auditRun) interruptProcesses(ctx context.Context, random *rand.Rand, du
 	}
 	target, choice := targets[random.IntN(len(targets))], random.IntN(5)
 	processes := r.testbed.ResolveTarget(ctx, r.monitor, target, rand.New(rand.NewPCG(random.Uint64(), 0)))
+	if len(processes) == 0 {
+		return // The source is lost.
+	}
 	defer r.recorder.beginFault(len(processes) == 1 || target == scenario.TargetClusterLink)()
 	var action string
 	var undo func()
@@ -101,13 +109,7 @@ func (r *auditRun) destroyTarget(ctx context.Context, random *rand.Rand) {
 	nodes := r.testbed.Select(0, testbed.RoleTarget)
 	restart := nodes.Kill()
 	heal()
-	var latest replication.Configuration
-	for _, node := range r.monitor.Sites[0].Target.GetView().Nodes {
-		if node.Status != nil && node.Status.Control.Configuration.Epoch > latest.Epoch {
-			latest = node.Status.Control.Configuration
-		}
-	}
-	if latest.Mode == replication.ModeSync {
+	if latest := r.getTargetConfiguration(); latest.Mode == replication.ModeSync {
 		r.logEvent("fault: destroy the target at epoch %d", latest.Epoch)
 		r.requireSuccess(nodes.EraseDisks())
 	}
@@ -117,8 +119,71 @@ func (r *auditRun) destroyTarget(ctx context.Context, random *rand.Rand) {
 	r.requireSuccess(r.retrySteps(ctx, progressTimeout, stepRollback))
 }
 
+func (r *auditRun) getTargetConfiguration() (latest replication.Configuration) {
+	for _, node := range r.monitor.Sites[0].Target.GetView().Nodes {
+		if node.Status != nil && node.Status.Control.Configuration.Epoch > latest.Epoch {
+			latest = node.Status.Control.Configuration
+		}
+	}
+	return latest
+}
+
+// loseSource ends the source permanently after a promote, while clients use it. No other fault
+// runs until the detach, because after a rollback the loss of the source is outside the promises.
+func (r *auditRun) loseSource(ctx context.Context, random *rand.Rand) {
+	r.faultMutex.Lock()
+	defer r.faultMutex.Unlock()
+	r.requireSuccess(r.monitor.WaitUntilReady(ctx))
+	r.requireSuccess(r.retrySteps(ctx, progressTimeout, stepSeed, core.Step{Action: core.ActionRollback, Group: groups[1]}, stepPromote))
+	sleepFor(ctx, drawDuration(random, time.Second))
+	defer r.recorder.beginFault(true)()
+	nodes := r.testbed.Select(0, testbed.RoleSource)
+	defer nodes.Terminate()
+	isSilent := random.IntN(2) == 0
+	r.logEvent("fault: lose the source, silently: %t", isSilent)
+	if isSilent {
+		nodes.Pause()
+	} else {
+		nodes.Terminate()
+	}
+	r.requireSuccess(testbed.WaitUntil(ctx, progressTimeout, func(context.Context) error {
+		if latest := r.getTargetConfiguration(); latest.Primary != r.getSite().Target.Name || latest.Mode != replication.ModeAsync {
+			return fmt.Errorf("the target has configuration %+v, expected a detach", latest)
+		}
+		return nil
+	}))
+}
+
+// replaceBridge runs bridge index as a child of the audit, because the testbed sends no SIGTERM.
+// restart sends it, waits for the exit, and returns the bridge to the testbed.
+func (r *auditRun) replaceBridge(index int) (restart func(context.Context) error) {
+	process := r.testbed.Select(0, testbed.RoleBridge)[index]
+	startInTestbed := testbed.Processes{process}.Kill()
+	child, err := testbed.StartChild(r.binary, process.Arguments, process.LogPath, func(output io.Reader) { _, _ = io.Copy(io.Discard, output) })
+	r.requireSuccess(err)
+	r.t.Cleanup(child.Kill)
+	return func(ctx context.Context) error {
+		r.logEvent("SIGTERM to %s", process.Name)
+		child.SendSignal(syscall.SIGTERM)
+		select {
+		case <-child.Exited():
+		case <-time.After(progressTimeout):
+			return fmt.Errorf("%s still runs %s after SIGTERM", process.Name, progressTimeout)
+		}
+		r.logEvent("%s has exited", process.Name)
+		startInTestbed()
+		if exit := child.DescribeExit(process.Name); !strings.Contains(exit.Error(), "(exit status 0)") {
+			return exit
+		}
+		return r.monitor.WaitUntilReady(ctx)
+	}
+}
+
 // connectionGate stalls all connections of one client, in both directions.
-type connectionGate struct{ stalledUntil atomic.Pointer[time.Time] }
+type connectionGate struct {
+	dialer       net.Dialer
+	stalledUntil atomic.Pointer[time.Time]
+}
 
 type gatedConnection struct {
 	net.Conn
@@ -126,7 +191,7 @@ type gatedConnection struct {
 }
 
 func (g *connectionGate) dialAddress(ctx context.Context, address string) (net.Conn, error) {
-	connection, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
+	connection, err := g.dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

@@ -18,6 +18,8 @@ const (
 	shortTTL     = 2 * time.Second
 	longTTL      = 15 * time.Second
 	hotKeyCount  = 3
+	// A paged read lasts long enough for a move, an epoch change or a fault to fall between its pages.
+	pageSize, pageInterval = 2, 100 * time.Millisecond
 )
 
 // actor is one client and the load on it.
@@ -25,6 +27,8 @@ type actor struct {
 	name      string
 	driver    driver
 	isLibrary bool
+	// localReadKind is the client's read that needs no quorum.
+	localReadKind operationKind
 	// isStalled makes runClientStalls close gate.
 	isStalled bool
 	gate      *connectionGate
@@ -52,6 +56,10 @@ func (a *actor) createValue(number int64) string {
 
 // recordOperation executes o. A timeout of 0 selects the client's default.
 func (a *actor) recordOperation(o operation, timeout time.Duration) operation {
+	return a.recordCall(context.Background(), a.driver, o, timeout)
+}
+
+func (a *actor) recordCall(ctx context.Context, target executor, o operation, timeout time.Duration) operation {
 	// The library retries through every fault, and an etcd client may fail only because of one.
 	isReliable := func() bool { return a.isLibrary || !a.recorder.hasFaults.Load() }
 	hasDefaultTimeout := timeout == 0
@@ -60,16 +68,16 @@ func (a *actor) recordOperation(o operation, timeout time.Duration) operation {
 			timeout = progressTimeout
 		}
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	o.Client, o.Outcome, o.Start = a.name, outcomeUnknown, a.recorder.getTime()
-	if err := a.driver.executeOperation(ctx, &o); err != nil {
+	if err := target.executeOperation(ctx, &o); err != nil {
 		o.Error = err.Error()
 	} else {
 		o.Outcome = outcomeAcknowledged
 	}
 	o.End = a.recorder.getTime()
-	// A put with a lease is rejected if the lease has expired.
+	// An operation that needs a lease is rejected if the lease has expired.
 	o.MustSucceed = o.MustSucceed || hasDefaultTimeout && isReliable() && o.Lease == 0
 	a.recorder.updateRecord(func(r *record) { r.Operations = append(r.Operations, o) })
 	return o
@@ -82,7 +90,7 @@ func (a *actor) runRequests(ctx context.Context, random *rand.Rand) {
 			timeout = 1 + drawDuration(random, 10*time.Millisecond) // It expires while the request is in flight.
 		}
 		key := fmt.Sprint(dataPrefix, random.IntN(hotKeyCount))
-		switch choice := random.IntN(8); {
+		switch choice := random.IntN(9); {
 		case choice < 2:
 			a.recordOperation(operation{Kind: kindPut, Key: key, Value: a.createValue(0)}, timeout)
 		case choice == 2:
@@ -91,10 +99,12 @@ func (a *actor) runRequests(ctx context.Context, random *rand.Rand) {
 			a.incrementValue(key, timeout)
 		case choice == 4:
 			a.incrementValue(counterKey, timeout)
-		case choice == 5 || !a.isLibrary:
+		case choice == 5:
+			a.recordOperation(operation{Kind: kindTransaction, Key: transactionKey, Value: a.createValue(0)}, timeout)
+		case choice == 6:
 			a.recordOperation(operation{Kind: kindRead, Key: dataPrefix}, timeout)
 		default:
-			a.recordOperation(operation{Kind: kindMonotonicRead, Key: dataPrefix}, timeout)
+			a.recordOperation(operation{Kind: a.localReadKind, Key: dataPrefix}, timeout)
 		}
 	}
 }
@@ -103,10 +113,28 @@ func (a *actor) runRequests(ctx context.Context, random *rand.Rand) {
 func (a *actor) runReads(ctx context.Context, random *rand.Rand) {
 	for ; ctx.Err() == nil; sleepFor(ctx, drawDuration(random, 60*time.Millisecond)) {
 		kind := kindRead
-		if a.isLibrary && random.IntN(2) == 0 {
-			kind = kindMonotonicRead
+		if random.IntN(2) == 0 {
+			kind = a.localReadKind
 		}
 		a.recordOperation(operation{Kind: kind, Key: dataPrefix}, 200*time.Millisecond)
+	}
+}
+
+// runRangeReads reads in pages, and at past revisions on both sides of the compaction revision.
+func (a *actor) runRangeReads(ctx context.Context, random *rand.Rand) {
+	for ; ctx.Err() == nil; sleepFor(ctx, drawDuration(random, 100*time.Millisecond)) {
+		if read := a.recordOperation(operation{Kind: kindPagedRead, Key: dataPrefix}, 0); read.Outcome == outcomeAcknowledged {
+			revision := max(a.recorder.record.FirstRevision, read.Revision-random.Int64N(1000))
+			a.recordOperation(operation{Kind: kindHistoricalRead, Key: dataPrefix, ReadRevision: revision}, 0)
+		}
+	}
+}
+
+// runUnauthorizedRequests is the load of a client that lacks a client certificate.
+func (a *actor) runUnauthorizedRequests(ctx context.Context, random *rand.Rand) {
+	for ; ctx.Err() == nil; sleepFor(ctx, drawDuration(random, 2*time.Second)) {
+		a.recordOperation(operation{Kind: kindPut, Key: dataPrefix + a.name, Value: a.createValue(0), IsUnauthorized: true}, 200*time.Millisecond)
+		a.recordOperation(operation{Kind: kindRead, Key: dataPrefix, IsUnauthorized: true}, 200*time.Millisecond)
 	}
 }
 
@@ -117,9 +145,17 @@ func (a *actor) incrementValue(key string, timeout time.Duration) {
 	}
 }
 
-func (a *actor) recordWatch(ctx context.Context, prefix string, startRevision int64, onRevision func(int64)) {
-	watch := watchRecord{Client: a.name, Prefix: prefix, StartRevision: startRevision}
-	a.driver.runWatch(ctx, &watch, func(events []entry) {
+func (a *actor) recordWatch(ctx context.Context, watch watchRecord, onRevision func(int64)) {
+	watch.Client = a.name
+	isFromNow, createdAt := watch.StartRevision == 0, a.recorder.getTime()
+	a.driver.runWatch(ctx, &watch, func() {
+		start := operation{Client: a.name, Kind: kindWatchStart, Start: createdAt, End: a.recorder.getTime(), Outcome: outcomeAcknowledged, Revision: watch.StartRevision - 1}
+		a.recorder.updateRecord(func(r *record) { r.Operations = append(r.Operations, start) })
+	}, func(events []entry) {
+		// After a broken connection, clientv3 resumes a watch from now that has received nothing one revision early.
+		if isFromNow && !a.isLibrary && a.recorder.hasFaults.Load() && len(watch.Batches) == 0 && watch.Cursor == 0 && events[0].ModRevision == watch.StartRevision-1 {
+			watch.StartRevision--
+		}
 		watch.Batches = append(watch.Batches, eventBatch{a.recorder.getTime(), events})
 		onRevision(events[len(events)-1].ModRevision)
 	})
@@ -128,43 +164,24 @@ func (a *actor) recordWatch(ctx context.Context, prefix string, startRevision in
 
 // followRevisions watches every key. The compactions stay behind watchedRevision, so it never has to resync.
 func (a *actor) followRevisions(ctx context.Context) {
-	a.recordWatch(ctx, rootPrefix, a.recorder.record.FirstRevision, a.watchedRevision.Store)
+	a.recordWatch(ctx, watchRecord{Prefix: rootPrefix, StartRevision: a.recorder.record.FirstRevision}, a.watchedRevision.Store)
 }
 
-// runShortWatches starts slow watches in the past and the future, on busy and idle keys.
+// runShortWatches starts slow watches now, in the past and in the future, on busy and idle keys.
 func (a *actor) runShortWatches(ctx context.Context, random *rand.Rand) {
-	prefixes := []string{dataPrefix, counterKey, leasePrefix, lockName}
+	prefixes := []string{dataPrefix, counterKey, leasePrefix, busyLockName}
 	for ctx.Err() == nil {
 		watchCtx, cancel := context.WithTimeout(ctx, drawDuration(random, 8*time.Second))
-		startRevision := max(a.recorder.record.FirstRevision, a.watchedRevision.Load()+50-random.Int64N(600))
-		a.recordWatch(watchCtx, prefixes[random.IntN(len(prefixes))], startRevision, func(int64) { sleepFor(watchCtx, drawDuration(random, 100*time.Millisecond)) })
+		watch := watchRecord{Prefix: prefixes[random.IntN(len(prefixes))], WithPrevious: random.IntN(2) == 0}
+		if random.IntN(4) > 0 {
+			watch.StartRevision = max(a.recorder.record.FirstRevision, a.watchedRevision.Load()+50-random.Int64N(600))
+		}
+		a.recordWatch(watchCtx, watch, func(int64) { sleepFor(watchCtx, drawDuration(random, 100*time.Millisecond)) })
 		cancel()
 	}
 }
 
-func (a *actor) runLocks(ctx context.Context, random *rand.Rand) {
-	for ; ctx.Err() == nil; sleepFor(ctx, drawDuration(random, 500*time.Millisecond)) {
-		lockCtx, cancel := context.WithTimeout(ctx, 2*stockTimeout)
-		hold := lockHold{Client: a.name}
-		validUntil := a.driver.holdLock(lockCtx, random.IntN(40) == 0, func(key string, token int64) {
-			hold.Token, hold.Start = token, a.recorder.getTime()
-			sleepFor(ctx, drawDuration(random, 40*time.Millisecond))
-			write := operation{Kind: kindGuardedPut, Key: resourceKey, Value: a.createValue(token), GuardKey: key, ExpectedRevision: token}
-			if write = a.recordOperation(write, 0); write.HadEffect {
-				hold.End = write.Start
-			}
-		})
-		cancel()
-		if !validUntil.IsZero() {
-			hold.End = validUntil.Sub(a.recorder.startedAt)
-		}
-		if hold.End > hold.Start {
-			a.recorder.updateRecord(func(r *record) { r.Holds = append(r.Holds, hold) })
-		}
-	}
-}
-
-// runShortLeases renews each lease a few times, some of them after the TTL, and abandons it.
+// runShortLeases renews each lease a few times, some of them after the TTL, and abandons or revokes it.
 func (a *actor) runShortLeases(ctx context.Context, random *rand.Rand) {
 	for index := 0; ctx.Err() == nil; index++ {
 		leaseCtx, cancel := context.WithTimeout(ctx, 2*stockTimeout)
@@ -176,6 +193,9 @@ func (a *actor) runShortLeases(ctx context.Context, random *rand.Rand) {
 				if sentAt := a.recorder.getTime(); a.driver.renewLease(leaseCtx, id) == nil {
 					lease.ValidUntil = sentAt + shortTTL
 				}
+			}
+			if random.IntN(4) == 0 {
+				lease.ValidUntil = min(lease.ValidUntil, a.recordOperation(operation{Kind: kindRevoke, Key: lease.Key, Lease: id}, 0).Start)
 			}
 			a.recorder.updateRecord(func(r *record) { r.Leases = append(r.Leases, lease) })
 		}

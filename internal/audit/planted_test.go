@@ -3,6 +3,7 @@
 package audit_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 )
@@ -17,16 +18,46 @@ const (
 	monotonicReadIndex
 	unknownPutIndex
 	guardedPutIndex
+	transactionIndex
+	pagedReadIndex
+	historicalReadIndex
+	compactedReadIndex
+	serializableReadIndex
+	watchStartIndex
+	revokeIndex
+	tryLockIndex
+	conflictIndex
+	stockConflictIndex
+	proclaimIndex
+	leaderReadIndex
+	unauthorizedPutIndex
+)
+
+const (
+	lockKey, resourceKey    = busyLockName + "/1", resourcePrefix + "busy"
+	leaderKey, candidateKey = electionName + "/2", electionName + "/1"
+	// nextRevision follows the last revision of createValidRecord.
+	nextRevision = 17
 )
 
 func createValidRecord() *record {
-	const key, lockKey, deadKey, keptKey = dataPrefix + "0", lockName + "/1", leasePrefix + "1", rootPrefix + "kept/1"
+	const key, deadKey, keptKey = dataPrefix + "0", leasePrefix + "1", rootPrefix + "kept/1"
 	events := []entry{
 		{key, "0 put", 2, 2, 1}, {counterKey, "1 swap", 3, 3, 1}, {key, "", 0, 4, 0}, {key, "0 unknown", 5, 5, 1}, {lockKey, "", 6, 6, 1},
 		{resourceKey, "6 guarded", 7, 7, 1}, {deadKey, "0 dead", 8, 8, 1}, {keptKey, "0 kept", 9, 9, 1}, {deadKey, "", 0, 10, 0},
+		{transactionKey, "0 both", 11, 11, 1}, {transactionKey + copySuffix, "0 both" + copySuffix, 11, 11, 1}, {lockKey, "", 0, 12, 0},
+		{leaderKey, "0 leader", 13, 13, 1}, {candidateKey, "", 14, 14, 1}, {leaderKey, "13 proclaimed", 13, 15, 2}, {candidateKey, "", 0, 16, 0}, {leaderKey, "", 0, 16, 0},
+	}
+	// These operations span all the others, so real time does not order them.
+	createConcurrent := func(o operation) operation {
+		o.Client, o.End, o.Outcome = "d", 50, cmp.Or(o.Outcome, outcomeAcknowledged)
+		return o
 	}
 	newWatch := func() watchRecord {
-		return watchRecord{Client: "watcher", Prefix: rootPrefix, StartRevision: 2, Cursor: 10, Batches: []eventBatch{{100, slices.Clone(events)}}}
+		return watchRecord{
+			Client: "watcher", Prefix: rootPrefix, StartRevision: 2, Cursor: nextRevision - 1, Batches: []eventBatch{{100, slices.Clone(events)}},
+			Previous: []entry{{}, {}, events[0]},
+		}
 	}
 	return &record{
 		Operations: []operation{
@@ -38,13 +69,31 @@ func createValidRecord() *record {
 			{Client: "b", Kind: kindMonotonicRead, Key: resourceKey, Start: 7, End: 8, Outcome: outcomeAcknowledged, Revision: 3},
 			{Client: "a", Kind: kindPut, Key: key, Value: "0 unknown", Start: 9, End: 10, Outcome: outcomeUnknown},
 			{Client: "a", Kind: kindGuardedPut, Key: resourceKey, Value: "6 guarded", GuardKey: lockKey, ExpectedRevision: 6, Start: 11, End: 12, Outcome: outcomeAcknowledged, Revision: 7, HadEffect: true},
+			createConcurrent(operation{Kind: kindTransaction, Key: transactionKey, Value: "0 both", Revision: 11, HadEffect: true, Entries: []entry{{}, events[9], events[10]}}),
+			createConcurrent(operation{Kind: kindPagedRead, Key: dataPrefix, Revision: 3, Entries: []entry{events[0], events[1]}}),
+			createConcurrent(operation{Kind: kindHistoricalRead, Key: counterKey, Start: 20, ReadRevision: 2, Revision: 2}),
+			createConcurrent(operation{Kind: kindHistoricalRead, Key: counterKey, ReadRevision: 2, Outcome: outcomeCompacted}),
+			createConcurrent(operation{Kind: kindSerializableRead, Key: counterKey, Start: 20, Revision: 2}),
+			createConcurrent(operation{Kind: kindWatchStart, Start: 20, Revision: 7}),
+			createConcurrent(operation{Kind: kindRevoke, Key: deadKey, Revision: 10}),
+			createConcurrent(operation{Kind: kindTryLock, Key: lockKey, Revision: 6, HadEffect: true}),
+			createConcurrent(operation{Kind: kindTryLock, Key: busyLockName + "/2", Revision: 6}),
+			createConcurrent(operation{Kind: kindTryLock, Key: candidateKey}),
+			createConcurrent(operation{Kind: kindProclaim, Key: leaderKey, Value: "13 proclaimed", GuardKey: leaderKey, ExpectedRevision: 13, Revision: 15, HadEffect: true}),
+			createConcurrent(operation{Kind: kindLeaderRead, Key: electionName + "/", Revision: 14, Entries: []entry{events[12]}}),
+			createConcurrent(operation{Kind: kindPut, Key: key, Value: "0 unauthorized", IsUnauthorized: true, Outcome: outcomeUnknown}),
 		},
 		Watches:       []watchRecord{newWatch(), newWatch()},
-		Holds:         []lockHold{{"a", 6, 10, 20}, {"b", 11, 21, 30}},
+		Holds:         []lockHold{{"a", busyLockName, 6, 10, 20}, {"b", busyLockName, 11, 21, 30}, {"d", electionName, 13, 15, 25}},
+		Observers:     []observerRecord{{"a", []entry{events[12], events[14]}}},
+		Compactions:   []compactionRecord{{3, 30, 31, true}},
+		Refusals:      []refusalRecord{{"retire", "billing", true, "1 of group billing"}},
+		Steps:         []stepResult{{"promote", "done", operatorIdentity}, {"retire", "refused", operatorIdentity}},
+		AuditLog:      []stepResult{{"promote", "done", operatorIdentity}, {"promote", "decided", ""}, {"retire", "refused", operatorIdentity}},
 		Leases:        []leaseRecord{{"a", deadKey, 90, true}, {"a", keptKey, 0, false}},
 		FirstRevision: 2,
-		FinalRevision: 10,
-		FinalEntries:  []entry{events[3], events[1], events[5], events[7], events[4]},
+		FinalRevision: nextRevision - 1,
+		FinalEntries:  []entry{events[3], events[1], events[5], events[9], events[10], events[7]},
 	}
 }
 
@@ -66,10 +115,10 @@ func TestCheckerRejectsPlantedViolations(t *testing.T) {
 		plant      func(*record)
 	}{
 		{"lost write", "P1 acknowledged write", func(r *record) { r.Operations[putIndex].Value = "0 lost" }},
-		{"write past the final state", "P1 acknowledged write", func(r *record) { r.Operations[readIndex].Revision = 11 }},
+		{"write past the final state", "P1 acknowledged write", func(r *record) { r.Operations[readIndex].Revision = nextRevision }},
 		{"two histories", "P1 one history", func(r *record) { r.Watches[1].Batches[0].Events[0].Value = "0 other" }},
 		{"missing revision", "P1 no gap", func(r *record) { r.FinalRevision++ }},
-		{"skipped version", "P1 version chain", func(r *record) { appendEvent(r, entry{lockName + "/1", "", 6, 11, 3}) }},
+		{"skipped version", "P1 version chain", func(r *record) { appendEvent(r, entry{resourceKey, "6 skipped", 7, nextRevision, 3}) }},
 		{"key missing on the target", "P1 final state", func(r *record) { r.FinalEntries = r.FinalEntries[1:] }},
 		{"monotonic read goes back", "P2 monotonic", func(r *record) { r.Operations[monotonicReadIndex].Revision = 2 }},
 		{"read older than an event", "P2 monotonic", func(r *record) { r.Watches[0].Client, r.Watches[0].Batches[0].ReceivedAt = "b", 6 }},
@@ -87,15 +136,59 @@ func TestCheckerRejectsPlantedViolations(t *testing.T) {
 		{"compacted without a compaction", "P3 explicit end", func(r *record) { r.Watches[1].IsCompacted = true }},
 		{"two holders", "P4 one holder", func(r *record) { r.Holds[1].Start = 19 }},
 		{"repeated token", "P4 token order", func(r *record) { r.Holds[1].Token = 6 }},
-		{"write with an old token", "P4 fenced resource", func(r *record) { appendEvent(r, entry{resourceKey, "5 old", 7, 11, 2}) }},
+		{"write with an old token", "P4 fenced resource", func(r *record) { appendEvent(r, entry{resourceKey, "5 old", 7, nextRevision, 2}) }},
 		{"failed request", "P5 progress", func(r *record) { r.Operations[putIndex].Outcome = outcomeUnknown }},
-		{"retry executed twice", "P6 at most once", func(r *record) { appendEvent(r, entry{dataPrefix + "0", "0 unknown", 5, 11, 2}) }},
+		{"retry executed twice", "P6 at most once", func(r *record) { appendEvent(r, entry{dataPrefix + "0", "0 unknown", 5, nextRevision, 2}) }},
 		{"rejected write executed", "P6 no effect", func(r *record) { r.Operations[unknownPutIndex].Outcome = outcomeRejected }},
-		{"delete executed twice", "P6 no extra write", func(r *record) { appendEvent(r, entry{r.Operations[deleteIndex].Key, "", 0, 11, 0}) }},
-		{"lost increment", "P6 counter", func(r *record) { appendEvent(r, entry{counterKey, "1 again", 3, 11, 2}) }},
+		{"delete executed twice", "P6 no extra write", func(r *record) { appendEvent(r, entry{r.Operations[deleteIndex].Key, "", 0, nextRevision, 0}) }},
+		{"lost increment", "P6 counter", func(r *record) { appendEvent(r, entry{counterKey, "1 again", 3, nextRevision, 2}) }},
 		{"early expiry", "P7 no early expiry", func(r *record) { r.Leases[0].ValidUntil = 101 }},
 		{"renewed lease expires", "P7 renewed lease", func(r *record) { r.Leases[0].IsAbandoned = false }},
 		{"dead lease survives", "P7 dead lease", func(r *record) { r.Leases[1].IsAbandoned = true }},
+		{"half of a transaction", "transaction", func(r *record) {
+			r.Operations[transactionIndex] = operation{Kind: kindTransaction, Key: transactionKey, Value: "0 both", Outcome: outcomeUnknown}
+			editEvents(r, func(events []entry) []entry { return slices.Delete(events, 10, 11) })
+		}},
+		{"reply from a second execution", "transaction", func(r *record) { r.Operations[transactionIndex].Entries[0] = r.Operations[transactionIndex].Entries[1] }},
+		{"lost transaction", "P1 acknowledged write", func(r *record) { r.Operations[transactionIndex].Value = "0 lost" }},
+		{"revision split between batches", "P3 whole revisions", func(r *record) {
+			events := r.Watches[1].Batches[0].Events
+			r.Watches[1].Batches = []eventBatch{{100, events[:10]}, {101, events[10:]}}
+		}},
+		{"incorrect previous version", "P3 previous version", func(r *record) { r.Watches[1].Previous[2].Value = "0 other" }},
+		{"previous version missing without a compaction", "P3 previous version", func(r *record) { r.Watches[1].Previous[2] = entry{} }},
+		{"watch from now starts in the past", "linearizable", func(r *record) { r.Operations[watchStartIndex].Revision = 6 }},
+		{"pages of two revisions", "read result", func(r *record) { r.Operations[pagedReadIndex].Revision = 2 }},
+		{"read of a compacted revision", "compaction", func(r *record) { r.Operations[historicalReadIndex].Start = 32 }},
+		{"compacted read at the compaction revision", "compaction", func(r *record) { r.Operations[compactedReadIndex].ReadRevision = 3 }},
+		{"compacted read before the compaction", "compaction", func(r *record) { r.Operations[compactedReadIndex].End = 29 }},
+		{"seen revision is in the future", "P2 monotonic", func(r *record) { r.Operations[compactedReadIndex].Outcome = outcomeFutureRevision }},
+		{"stale read on a gateway", "linearizable", func(r *record) { r.Operations[serializableReadIndex].Kind = kindGatewayRead }},
+		{"revocation leaves a key", "revocation", func(r *record) { r.Operations[revokeIndex].Revision = 9 }},
+		{"TryLock acquires a held lock", "condition", func(r *record) {
+			r.Operations[tryLockIndex].Key, r.Operations[tryLockIndex].Revision = candidateKey, 14
+		}},
+		{"conflict on a free lock", "condition", func(r *record) { r.Operations[conflictIndex].Revision = 5 }},
+		{"etcd conflict on a free lock", "condition", func(r *record) { r.Operations[stockConflictIndex].Key = lockKey }},
+		{"conflict writes a key", "conflict writes nothing", func(r *record) {
+			r.Operations[conflictIndex].Key, r.Operations[conflictIndex].Revision = candidateKey, 14
+		}},
+		{"waiter acts as the holder", "P4 arrival order", func(r *record) {
+			r.Operations[proclaimIndex].GuardKey, r.Operations[proclaimIndex].ExpectedRevision = candidateKey, 14
+		}},
+		{"two leaders", "P4 one holder", func(r *record) { r.Holds[0].Name = electionName }},
+		{"deposed leader proclaims", "condition", func(r *record) { r.Operations[proclaimIndex].ExpectedRevision = 12 }},
+		{"leader read returns a waiter", "read result", func(r *record) { r.Operations[leaderReadIndex].Entries[0] = entry{candidateKey, "", 14, 14, 1} }},
+		{"observer yields a waiter", "observed leader", func(r *record) { r.Observers[0].Leaders[1] = entry{candidateKey, "", 14, 14, 1} }},
+		{"observer yields an unwritten value", "observed leader", func(r *record) { r.Observers[0].Leaders[1].Value = "13 other" }},
+		{"observer goes back", "observed order", func(r *record) { slices.Reverse(r.Observers[0].Leaders) }},
+		{"cancelled acquisition leaves a key", "no ownerless key", func(r *record) { appendEvent(r, entry{cancelledLockName + "/1", "", nextRevision, nextRevision, 1}) }},
+		{"unauthorized write executed", "authorization", func(r *record) { r.Operations[unauthorizedPutIndex].Value = "0 unknown" }},
+		{"unauthorized read answered", "authorization", func(r *record) { r.Operations[readIndex].IsUnauthorized = true }},
+		{"retire with a dependent client", "refusal", func(r *record) { r.Refusals[0].IsRefused = false }},
+		{"refusal does not list the client", "refusal", func(r *record) { r.Refusals[0].Message = "no leader" }},
+		{"refused step is not logged", "audit log", func(r *record) { r.AuditLog = r.AuditLog[:2] }},
+		{"step is logged without an identity", "audit log", func(r *record) { r.AuditLog[0].Identity = "" }},
 	} {
 		r := createValidRecord()
 		planted.plant(r)

@@ -3,18 +3,31 @@
 package audit_test
 
 import (
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
 const (
-	rootPrefix  = "/audit/"
-	dataPrefix  = rootPrefix + "data/"
-	leasePrefix = rootPrefix + "lease/"
-	lockName    = rootPrefix + "lock"
-	counterKey  = dataPrefix + "counter"
-	resourceKey = dataPrefix + "resource"
+	rootPrefix     = "/audit/"
+	dataPrefix     = rootPrefix + "data/"
+	leasePrefix    = rootPrefix + "lease/"
+	counterKey     = dataPrefix + "counter"
+	transactionKey = dataPrefix + "transaction"
+	// resourcePrefix has one key for each lock, which its holders write.
+	resourcePrefix = dataPrefix + "resource/"
+
+	lockPrefix = rootPrefix + "lock/"
+	// busyLockName nearly always has waiters, and idleLockName is often free.
+	busyLockName = lockPrefix + "busy"
+	idleLockName = lockPrefix + "idle"
+	electionName = lockPrefix + "election"
+	// cancelledLockName is acquired with short timeouts and with leases that never expire.
+	cancelledLockName = lockPrefix + "cancelled"
+
+	// copySuffix ends the second key and value of a transaction.
+	copySuffix = "-copy"
 )
 
 type operationKind string
@@ -26,6 +39,23 @@ const (
 	kindDelete         operationKind = "delete"
 	kindRead           operationKind = "linearizable read"
 	kindMonotonicRead  operationKind = "monotonic read"
+	// kindTransaction puts Key and a copy, and returns the previous version of Key and then both new ones.
+	kindTransaction operationKind = "transaction"
+	// kindRevoke ends Lease, to which Key may be attached.
+	kindRevoke           operationKind = "revoke"
+	kindSerializableRead operationKind = "serializable read"
+	// kindGatewayRead is a serializable read that only a gateway can receive, so it is linearizable.
+	kindGatewayRead    operationKind = "gateway read"
+	kindHistoricalRead operationKind = "historical read"
+	kindPagedRead      operationKind = "paged read"
+	kindLeaderRead     operationKind = "leader read"
+	// kindWatchStart is the creation of a watch from now, which starts after Revision.
+	kindWatchStart operationKind = "watch start"
+	// In the remaining kinds, Key is the contender's. The Revision of an acquisition is its fencing token.
+	kindLock     operationKind = "lock"
+	kindTryLock  operationKind = "try lock"
+	kindCampaign operationKind = "campaign"
+	kindProclaim operationKind = "proclaim"
 )
 
 type outcome string
@@ -34,7 +64,9 @@ const (
 	outcomeAcknowledged outcome = "acknowledged"
 	outcomeUnknown      outcome = "unknown"
 	// outcomeRejected is an error that promises no effect.
-	outcomeRejected outcome = "rejected"
+	outcomeRejected       outcome = "rejected"
+	outcomeCompacted      outcome = "compacted"
+	outcomeFutureRevision outcome = "future revision"
 )
 
 // entry is one version of a key. Version 0 is a deletion.
@@ -50,11 +82,15 @@ type operation struct {
 	// Key is a prefix for a read. Value is unique in the run.
 	Key, Value string
 	Lease      int64
-	// ExpectedRevision is the mod revision of Key for a compare-and-swap, and the create revision of GuardKey for a guarded put.
+	// ExpectedRevision is the mod revision of Key for a compare-and-swap, and the create revision of GuardKey for a guarded put or a proclaim.
 	ExpectedRevision int64
 	GuardKey         string
 	// MustSucceed is set if the client promises to retry through every injected fault.
 	MustSucceed bool
+	// IsUnauthorized is set if the client lacks a client certificate.
+	IsUnauthorized bool
+	// ReadRevision is the revision of a historical read, and a lower bound on that of a paged read.
+	ReadRevision int64
 
 	Start, End time.Duration
 	Outcome    outcome
@@ -65,7 +101,11 @@ type operation struct {
 	Entries   []entry
 }
 
-func (o *operation) isRead() bool { return o.Kind == kindRead || o.Kind == kindMonotonicRead }
+func (o *operation) isRead() bool { return strings.HasSuffix(string(o.Kind), " read") }
+
+func (o *operation) isAcquisition() bool {
+	return o.Kind == kindLock || o.Kind == kindTryLock || o.Kind == kindCampaign
+}
 
 type eventBatch struct {
 	ReceivedAt time.Duration
@@ -76,6 +116,9 @@ type watchRecord struct {
 	Client, Prefix string
 	StartRevision  int64
 	Batches        []eventBatch
+	// WithPrevious requests Previous: for each event, the version that it replaced, or a zero entry.
+	WithPrevious bool
+	Previous     []entry
 	// Cursor is the revision through which the watch must have delivered every event.
 	Cursor      int64
 	IsCompacted bool
@@ -84,14 +127,36 @@ type watchRecord struct {
 
 // lockHold is an interval in which Client was entitled to act as the holder.
 type lockHold struct {
-	Client     string
-	Token      int64
-	Start, End time.Duration
+	Client, Name string
+	Token        int64
+	Start, End   time.Duration
+}
+
+// observerRecord lists what one observer of the election received.
+type observerRecord struct {
+	Client  string
+	Leaders []entry
+}
+
+type compactionRecord struct {
+	Revision       int64
+	Start, End     time.Duration
+	IsAcknowledged bool
+}
+
+// stepResult is an operator's step as its caller or the orchestrator's audit log reports it.
+type stepResult struct{ Step, Outcome, Identity string }
+
+// refusalRecord is a step that must be refused with a message that contains ExpectedText.
+type refusalRecord struct {
+	Step, ExpectedText string
+	IsRefused          bool
+	Message            string
 }
 
 type leaseRecord struct {
 	Client, Key string
-	// ValidUntil is the send time of the last confirmed grant or renewal, plus the TTL.
+	// ValidUntil is the send time of the last confirmed grant or renewal, plus the TTL, or else of a revocation.
 	ValidUntil time.Duration
 	// IsAbandoned is false if the holder renewed the lease to the end of the run.
 	IsAbandoned bool
@@ -111,8 +176,11 @@ type record struct {
 	Holds         []lockHold
 	Leases        []leaseRecord
 	Faults        []faultRecord
-	// CompactionRevision is the highest revision for which a compaction was sent.
-	CompactionRevision int64
+	Observers     []observerRecord
+	Compactions   []compactionRecord
+	Refusals      []refusalRecord
+	// Steps lists the steps whose outcome reached their caller.
+	Steps, AuditLog []stepResult
 	// FinalRevision and FinalEntries are read from the target after the source is gone.
 	FinalRevision int64
 	FinalEntries  []entry

@@ -3,11 +3,14 @@
 package audit_test
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 )
@@ -16,10 +19,58 @@ import (
 type stockDriver struct{ *clientv3.Client }
 
 func convertStockEntry(keyValue *mvccpb.KeyValue) entry {
+	if keyValue == nil {
+		return entry{}
+	}
 	return entry{string(keyValue.Key), string(keyValue.Value), keyValue.CreateRevision, keyValue.ModRevision, keyValue.Version}
 }
 
+func convertStockEntries(keyValues []*mvccpb.KeyValue) (entries []entry) {
+	for _, keyValue := range keyValues {
+		entries = append(entries, convertStockEntry(keyValue))
+	}
+	return entries
+}
+
 func (d stockDriver) executeOperation(ctx context.Context, o *operation) error {
+	if !o.isRead() {
+		return d.executeWrite(ctx, o)
+	}
+	err := d.readRange(ctx, o)
+	if errors.Is(err, rpctypes.ErrCompacted) {
+		o.Outcome = outcomeCompacted
+	} else if errors.Is(err, rpctypes.ErrFutureRev) {
+		o.Outcome = outcomeFutureRevision
+	}
+	return err
+}
+
+// readRange reads later pages at the revision of the first, as kube-apiserver does.
+func (d stockDriver) readRange(ctx context.Context, o *operation) error {
+	options := []clientv3.OpOption{clientv3.WithRange(clientv3.GetPrefixRangeEnd(o.Key))}
+	switch o.Kind {
+	case kindSerializableRead, kindGatewayRead:
+		options = append(options, clientv3.WithSerializable())
+	case kindLeaderRead:
+		options = clientv3.WithFirstCreate()
+	case kindPagedRead:
+		options = append(options, clientv3.WithLimit(pageSize))
+	}
+	for key := o.Key; ; sleepFor(ctx, pageInterval) {
+		page, err := d.Get(ctx, key, append(options, clientv3.WithRev(o.ReadRevision))...)
+		if err != nil {
+			return err
+		}
+		o.ReadRevision, o.Entries = cmp.Or(o.ReadRevision, page.Header.Revision), append(o.Entries, convertStockEntries(page.Kvs)...)
+		if o.Kind != kindPagedRead || !page.More {
+			o.Revision = o.ReadRevision
+			return nil
+		}
+		key = o.Entries[len(o.Entries)-1].Key + "\x00"
+	}
+}
+
+func (d stockDriver) executeWrite(ctx context.Context, o *operation) error {
 	op := clientv3.OpPut(o.Key, o.Value, clientv3.WithLease(clientv3.LeaseID(o.Lease)))
 	switch o.Kind {
 	case kindCompareAndSwap:
@@ -28,8 +79,16 @@ func (d stockDriver) executeOperation(ctx context.Context, o *operation) error {
 		op = clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(o.GuardKey), "=", o.ExpectedRevision)}, []clientv3.Op{op}, nil)
 	case kindDelete:
 		op = clientv3.OpDelete(o.Key)
-	case kindRead:
-		op = clientv3.OpGet(o.Key, clientv3.WithPrefix())
+	case kindTransaction:
+		op = clientv3.OpTxn(nil, []clientv3.Op{
+			clientv3.OpPut(o.Key, o.Value, clientv3.WithPrevKV()), clientv3.OpPut(o.Key+copySuffix, o.Value+copySuffix), clientv3.OpGet(o.Key, clientv3.WithPrefix()),
+		}, nil)
+	case kindRevoke:
+		response, err := d.Revoke(ctx, clientv3.LeaseID(o.Lease))
+		if err == nil {
+			o.Revision = response.Header.Revision
+		}
+		return err
 	}
 	response, err := d.Do(ctx, op)
 	switch {
@@ -39,23 +98,32 @@ func (d stockDriver) executeOperation(ctx context.Context, o *operation) error {
 		o.Revision, o.HadEffect = response.Put().Header.Revision, true
 	case response.Txn() != nil:
 		o.Revision, o.HadEffect = response.Txn().Header.Revision, response.Txn().Succeeded
+		if results := response.Txn().Responses; o.Kind == kindTransaction {
+			o.Entries = append([]entry{convertStockEntry(results[0].GetResponsePut().PrevKv)}, convertStockEntries(results[2].GetResponseRange().Kvs)...)
+		}
 	case response.Del() != nil:
 		o.Revision, o.HadEffect = response.Del().Header.Revision, response.Del().Deleted > 0
-	default:
-		o.Revision = response.Get().Header.Revision
-		for _, keyValue := range response.Get().Kvs {
-			o.Entries = append(o.Entries, convertStockEntry(keyValue))
-		}
 	}
 	return nil
 }
 
-func (d stockDriver) runWatch(ctx context.Context, watch *watchRecord, deliver func([]entry)) {
+func (d stockDriver) runWatch(ctx context.Context, watch *watchRecord, onStart func(), deliver func([]entry)) {
+	options := []clientv3.OpOption{clientv3.WithPrefix(), clientv3.WithRev(watch.StartRevision), clientv3.WithProgressNotify(), clientv3.WithCreatedNotify()}
+	if watch.WithPrevious {
+		options = append(options, clientv3.WithPrevKV())
+	}
 	var err error
-	for response := range d.Watch(ctx, watch.Prefix, clientv3.WithPrefix(), clientv3.WithRev(watch.StartRevision), clientv3.WithProgressNotify()) {
+	for response := range d.Watch(ctx, watch.Prefix, options...) {
+		if response.Created && watch.StartRevision == 0 {
+			watch.StartRevision = response.Header.Revision + 1
+			onStart()
+		}
 		var entries []entry
 		for _, event := range response.Events {
 			entries = append(entries, convertStockEntry(event.Kv))
+			if watch.WithPrevious {
+				watch.Previous = append(watch.Previous, convertStockEntry(event.PrevKv))
+			}
 		}
 		if len(entries) > 0 {
 			deliver(entries)
@@ -100,26 +168,78 @@ func (d stockDriver) keepLease(ctx context.Context, ttl time.Duration) (int64, e
 	return id, nil
 }
 
-// holdLock returns a zero time: etcd's Mutex guarantees exclusion only to a guarded write.
-func (d stockDriver) holdLock(ctx context.Context, abandon bool, use func(key string, token int64)) (validUntil time.Time) {
-	id, err := d.grantLease(ctx, shortTTL)
+func (d stockDriver) createSession(ctx context.Context, ttl time.Duration) (*concurrency.Session, error) {
+	id, err := d.grantLease(ctx, ttl)
 	if err != nil {
-		return validUntil
+		return nil, err
 	}
-	session, err := concurrency.NewSession(d.Client, concurrency.WithLease(clientv3.LeaseID(id)))
-	if err != nil {
-		return validUntil
-	}
-	defer session.Orphan()
-	mutex := concurrency.NewMutex(session, lockName)
-	if mutex.Lock(ctx) != nil {
-		return validUntil
-	}
-	if response, err := d.Get(ctx, mutex.Key()); err == nil && len(response.Kvs) == 1 {
-		use(mutex.Key(), response.Kvs[0].CreateRevision)
-	}
-	if !abandon {
-		_ = mutex.Unlock(ctx) // After an error the lease expires.
-	}
-	return validUntil
+	return concurrency.NewSession(d.Client, concurrency.WithLease(clientv3.LeaseID(id)))
 }
+
+func (d stockDriver) observeLeaders(ctx context.Context) (leaders []entry) {
+	session, err := d.createSession(ctx, shortTTL)
+	if err != nil {
+		return nil
+	}
+	session.Orphan() // Observe uses only the session's client.
+	for response := range concurrency.NewElection(session, electionName).Observe(ctx) {
+		leaders = append(leaders, convertStockEntries(response.Kvs)...)
+	}
+	return leaders
+}
+
+// stockContender uses either mutex or election. Releasing the other sends nothing.
+type stockContender struct {
+	key      string
+	session  *concurrency.Session
+	mutex    *concurrency.Mutex
+	election *concurrency.Election
+}
+
+func (d stockDriver) createContender(ctx context.Context, name string, ttl time.Duration) (contender, error) {
+	session, err := d.createSession(ctx, ttl)
+	if err != nil {
+		return nil, err
+	}
+	return stockContender{fmt.Sprintf("%s/%x", name, session.Lease()), session, concurrency.NewMutex(session, name), concurrency.NewElection(session, name)}, nil
+}
+
+// executeOperation leaves the Revision of a conflict at 0, because etcd's TryLock does not return it.
+func (c stockContender) executeOperation(ctx context.Context, o *operation) (err error) {
+	switch o.Kind {
+	case kindLock:
+		err = c.mutex.Lock(ctx)
+	case kindTryLock:
+		err = c.mutex.TryLock(ctx)
+	case kindCampaign:
+		err = c.election.Campaign(ctx, o.Value)
+	case kindProclaim:
+		err = c.election.Proclaim(ctx, o.Value)
+	}
+	switch {
+	case errors.Is(err, concurrency.ErrLocked):
+		return nil
+	case errors.Is(err, concurrency.ErrElectionNotLeader):
+		o.Outcome = outcomeRejected
+	case err != nil:
+	case o.Kind == kindCampaign || o.Kind == kindProclaim:
+		o.Revision, o.HadEffect = c.election.Header().Revision, true
+	default:
+		guard := c.mutex.IsOwner()
+		o.Revision, o.HadEffect = guard.GetCompare().GetCreateRevision(), true
+	}
+	return err
+}
+
+func (c stockContender) getKey() string { return c.key }
+
+// getDeadline returns a zero time: etcd's recipes guarantee exclusion only to a guarded write.
+func (stockContender) getDeadline() time.Time { return time.Time{} }
+
+// releaseKey ignores errors, because the lease expires after one.
+func (c stockContender) releaseKey(ctx context.Context) {
+	_ = c.mutex.Unlock(ctx)
+	_ = c.election.Resign(ctx)
+}
+
+func (c stockContender) abandonLease() { c.session.Orphan() }

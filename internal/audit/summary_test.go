@@ -1,0 +1,62 @@
+//go:build faults
+
+package audit_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// isCoveredByP5 reports whether o met no fault, or one covered fault. A fault counts until its process has had time to recover.
+func isCoveredByP5(r *record, o *operation) bool {
+	const recoveryTime = 2 * time.Second
+	faults := slices.DeleteFunc(slices.Clone(r.Faults), func(f faultRecord) bool { return f.Start > o.End || f.End+recoveryTime < o.Start })
+	return len(faults) == 0 || len(faults) == 1 && faults[0].IsCovered
+}
+
+// summarizeRecord returns the size of r and the longest wait of each kind of client and request.
+func summarizeRecord(r *record) string {
+	longest, outcomeCounts := map[string]operation{}, map[outcome]int{}
+	for _, o := range r.Operations {
+		outcomeCounts[o.Outcome]++
+		if o.isAcquisition() || o.Kind == kindPagedRead || o.IsUnauthorized {
+			continue // Their duration is not that of one request.
+		}
+		name, _, _ := strings.Cut(o.Client, "-")
+		if o.isRead() {
+			name += " read"
+		} else {
+			name += " write"
+		}
+		names := []string{name}
+		if strings.HasPrefix(name, "library") && isCoveredByP5(r, &o) {
+			names = append(names, "with at most one fault, library")
+		}
+		for _, name := range names {
+			if previous := longest[name]; o.End-o.Start > previous.End-previous.Start {
+				longest[name] = o
+			}
+		}
+	}
+	summary := fmt.Sprintf("requests %v, acknowledged %v, %d revisions, %d watches, %d lock holds, %d leases; longest waits:",
+		outcomeCounts, countAcknowledgedKinds(r), r.FinalRevision, len(r.Watches), len(r.Holds), len(r.Leases))
+	for _, name := range slices.Sorted(maps.Keys(longest)) {
+		o := longest[name]
+		summary += fmt.Sprintf(" %s %.2fs (at %.1fs);", name, (o.End - o.Start).Seconds(), o.Start.Seconds())
+	}
+	return summary
+}
+
+// countAcknowledgedKinds returns the number of acknowledged operations of each kind.
+func countAcknowledgedKinds(r *record) map[operationKind]int {
+	counts := map[operationKind]int{}
+	for _, o := range r.Operations {
+		if o.Outcome == outcomeAcknowledged {
+			counts[o.Kind]++
+		}
+	}
+	return counts
+}
