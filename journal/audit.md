@@ -14,14 +14,16 @@ A seed fixes the random choices, not the timing. A failed run keeps its logs and
 
 ## One run
 
-Fifteen real processes, six library clients and four stock clientv3 clients, for about a minute. With an odd seed, three
-etcd clients list the source and the gateways; with an even seed all list only the gateways, which permits a detach.
+Fifteen real processes, six library clients and four stock clientv3 clients, for about 80 s. With an odd seed, three
+etcd clients list the source and the gateways; with an even seed all list only the gateways, which permits a detach. Seeds that are 2 or 3
+modulo 4 use mutual TLS, and those that are 2 or 3 modulo 5 lose the source before retire. The default is seeds 1 and 2.
 
 - **Load:** about 500 requests a second: puts, deletes, compare-and-swap and a counter on four hot keys; linearizable and monotonic
   reads; some timeouts so short that the outcome is unknown; a watch on everything for each client, and slow watches that start in the
-  past or future; compactions; 2 s leases that are renewed late and abandoned; one lease that each client keeps; one lock for both kinds of client.
-- **Steps:** a migration and rollback without faults. Then 30 s of seed, move, promote, rollback and cancel. Then the link is cut
-  and the target destroyed in sync mode. Then seed, move, promote and retire; the source is killed, and the final state is read.
+  past or future; compactions; 2 s leases that are renewed late and abandoned; one lease that each client keeps; two-key transactions; paged, historical and
+  serializable reads; watches from now and with previous versions; revocations; two locks and an election that both kinds of client share; cancelled acquisitions.
+- **Steps:** a migration and rollback without faults, while each bridge gets SIGTERM. Then 30 s of seed, move, promote, rollback and cancel. Then the link is cut
+  and the target destroyed in sync mode. Then seed, move, promote, two retires that must be refused, and one that must finish; the source is killed, and the final state is read.
 - **Faults,** two at a time, up to 2.5 s each: kill, pause or partition a leader, a follower, a bridge, the orchestrator's leader or a whole cluster;
   cut the link; erase or corrupt a minority of the disks, or restore an old copy of one. Two clients are also stalled, for up to 4 s.
 
@@ -31,7 +33,7 @@ That needs no search, however many outcomes are unknown, and it covers several k
 
 ## Can it fail?
 
-`TestCheckerRejectsPlantedViolations` plants 31 violations in a valid record, at least one for each rule. The whole run was also tried against
+`TestCheckerRejectsPlantedViolations` plants 63 violations in a valid record, at least one for each rule. The whole run was also tried against
 six broken builds, once each, with seed 1:
 
 | Removed or changed | Violations | Rules among the first 20 |
@@ -68,7 +70,17 @@ They come from the README, `docs/guarantees.md`, `architecture.md`, `client.md`,
 | A write is acknowledged after a quorum's fsync; power loss and torn writes are survived | read: SIGKILL keeps the page cache | no mismatch |
 | A dead lease ends about 0.6 s after its TTL; a lock is reported lost before it can expire | the second by P4; the delay is not measured | held |
 | Dedup eviction gives an unknown outcome; a digest mismatch stops a standby; the retention limit breaks the link; a seed refuses a foreign keyspace | read in `internal/state`, apart from the eviction table; never reached at this size | no mismatch |
-| Clock steps, a source that is lost for good before retire, the measured waits at higher loads, elections, `TryLock`, paged ranges, `cutover kv`, routing timers, connection counts, drain pacing, `retire` refusing dependent clients, `AutoSyncInterval`, a gateway's SIGTERM, version refusal, a full or stalled disk, disk use | not audited; they rely on other tests | |
+| `TryLock` succeeds only on a free lock, and the library's writes nothing on conflict; locks go in arrival order; a cancelled acquisition leaves no key | the contenders at each reply's revision; the final state | held in seeds 1 and 2 |
+| An election has one leader; `Proclaim` is fenced; leader reads and observers return only leaders, in order | as P4; the oldest contender at each revision | the same |
+| All pages have one revision; a compaction applies to reads at once, and no earlier | state at that revision; the times of the compactions | the same |
+| A transaction is atomic, and a retry gets the same reply; previous versions are exact; a revocation deletes its key | the revisions around each reply or event | the same |
+| A watch from now and a gateway's serializable read are linearizable | real-time order | the same |
+| A gateway's SIGTERM fails no call; `AutoSyncInterval` finds the gateways | no call may fail; that client outlives the source | the same |
+| A source that is lost after the promote is detached, and the site retires without it | P1 to P7 | held in seed 2 |
+| With TLS all of this holds, and a client with no certificate or an operator's gets nothing | none of their calls is answered or executed | the same |
+| The audit log has each step, outcome and identity; retire is refused before the promote, and rollback after retire | the steps as their caller saw them | held in seeds 1 and 2 |
+| `retire` refuses while a responsive client remains on the source, and lists it | a source-only client of each kind, while a leader is killed | held there; **broken** in finding 4 |
+| Clock steps, the measured waits at higher loads, `cutover kv`, routing timers, connection counts, drain pacing, version refusal, a full or stalled disk, disk use, a restored cluster, several sites, `async_reverse_mirror`, `run` and its gates, `pause`, the limits, other certificate roles | not audited; they rely on other tests | |
 
 ## Results
 
@@ -97,6 +109,9 @@ The last three rows hold 364 promotes, 253 rollbacks, 91 forced rollbacks, 25 de
    allowed any minority of corrupt disks without that exception, and now states it.
 3. **The first version of the audit was too weak.** Seeds of 40 small keys ended before a fault could hit them, and no lock holder was ever cut off.
    It now writes 12 MiB first, and stalls clients.
+4. **`retire` ignores the library clients of a source node that the orchestrator cannot reach.** `checkClientCounts` accepts a quorum of answers, but a library
+   client has a session on only one node. With that node's address replaced by a silent listener in the step's plan, 8 of 8 retires finished. With the
+   node paused or cut off from everything, the client moved to another node in time, and 18 of 18 were refused.
 
 ## The code against what it relies on
 
