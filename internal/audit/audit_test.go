@@ -60,11 +60,16 @@ type auditRun struct {
 	faultMutex sync.RWMutex
 }
 
-func TestPromisesHoldUnderFaults(t *testing.T) {
+func buildBinary(t *testing.T) string {
 	binary := filepath.Join(t.TempDir(), "cutover")
 	if output, err := exec.Command("go", "build", "-o", binary, "../../cmd/cutover").CombinedOutput(); err != nil {
 		t.Fatalf("go build: %v\n%s", err, output)
 	}
+	return binary
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	binary := buildBinary(t)
 	for seed := *firstSeed; seed < *firstSeed+*runCount; seed++ {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			t.Parallel()
