@@ -47,8 +47,10 @@ six broken builds, once each, with seed 1:
 
 ## Promises
 
-They come from the README, `docs/guarantees.md`, `architecture.md`, `client.md`, `etcd-clients.md` and `node-recovery.md`.
-"Held" means no violation in the runs under Results. "Read" means that only the code was compared with the text.
+They come from the README, `docs/guarantees.md`, `architecture.md`, `client.md`, `etcd-clients.md`, `node-recovery.md`,
+`bench.md`, `checker.md`, `disk-formats.md`, `monitoring.md`, `protocols.md` and `testing.md`.
+"Held" means no violation in the runs under Results. "Read" means that only the code was compared with the text. "Tried once" means one
+run of the binary at `0fc9788`, which the audit does not repeat.
 
 | Promise | Check | Found |
 |---|---|---|
@@ -70,21 +72,38 @@ They come from the README, `docs/guarantees.md`, `architecture.md`, `client.md`,
 | A write is acknowledged after a quorum's fsync; power loss and torn writes are survived | read: SIGKILL keeps the page cache | no mismatch |
 | A dead lease ends about 0.6 s after its TTL; a lock is reported lost before it can expire | the second by P4; the delay is not measured | held |
 | Dedup eviction gives an unknown outcome; a digest mismatch stops a standby; the retention limit breaks the link; a seed refuses a foreign keyspace | read in `internal/state`, apart from the eviction table; never reached at this size | no mismatch |
-| `TryLock` succeeds only on a free lock, and the library's writes nothing on conflict; locks go in arrival order; a cancelled acquisition leaves no key | the contenders at each reply's revision; the final state | held in seeds 1 and 2 |
-| An election has one leader; `Proclaim` is fenced; leader reads and observers return only leaders, in order | as P4; the oldest contender at each revision | the same |
-| All pages have one revision; a compaction applies to reads at once, and no earlier | state at that revision; the times of the compactions | the same |
-| A transaction is atomic, and a retry gets the same reply; previous versions are exact; a revocation deletes its key | the revisions around each reply or event | the same |
-| A watch from now and a gateway's serializable read are linearizable | real-time order | the same |
-| A gateway's SIGTERM fails no call; `AutoSyncInterval` finds the gateways | no call may fail; that client outlives the source | the same |
-| A source that is lost after the promote is detached, and the site retires without it | P1 to P7 | held in seed 2 |
-| With TLS all of this holds, and a client with no certificate or an operator's gets nothing | none of their calls is answered or executed | the same |
-| The audit log has each step, outcome and identity; retire is refused before the promote, and rollback after retire | the steps as their caller saw them | held in seeds 1 and 2 |
-| `retire` refuses while a responsive client remains on the source, and lists it | a source-only client of each kind, while a leader is killed | held there; **broken** in finding 4 |
+| `TryLock` succeeds only on a free lock, and the library's writes nothing on conflict; locks go in arrival order; a cancelled acquisition leaves no key | the contenders at each reply's revision; the final state | held |
+| An election has one leader; `Proclaim` is fenced; leader reads and observers return only leaders, in order | as P4; the oldest contender at each revision | held |
+| All pages have one revision; a compaction applies to reads at once, and no earlier | state at that revision; the times of the compactions | held |
+| A transaction is atomic, and a retry gets the same reply; previous versions are exact; a revocation deletes its key | the revisions around each reply or event | held |
+| A watch from now and a gateway's serializable read are linearizable | real-time order | held |
+| A gateway's SIGTERM fails no call; `AutoSyncInterval` finds the gateways | no call may fail; that client outlives the source | held |
+| A source that is lost after the promote is detached, and the site retires without it | P1 to P7 | held |
+| With TLS all of this holds, and a client with no certificate or an operator's gets nothing | none of their calls is answered or executed | held |
+| The audit log has each step, outcome and identity; retire is refused before the promote, and rollback after retire | the steps as their caller saw them | held |
+| `retire` refuses while a responsive client remains on the source, and lists it | a source-only client of each kind, while a leader is killed | held there; broken in finding 4, which is fixed |
+| A running source node without a status blocks `retire`, is named by a move, and makes a cut link a forced rollback | `TestDecisionsAllowForAClientOnAnUnobservedNode` | held for a follower; the rollback is **broken** for the leader, in finding 5 |
+| A data directory of another version or role, one in use, and one with foreign files are refused; the last is not modified | tried once | held |
+| `/livez` and `/readyz` of each role; every orchestrator replica exports the site's state, epoch, blocked writes and rollback availability | tried once: promoted, source without a quorum, retired, target without a quorum | held |
+| Every log line is JSON | tried once, on 138 lines | held |
+| A v1 port answers a v2 client with `SETTINGS` and a close; a malformed frame gets Close, and the server closes after 5 s | tried once, on a plain socket | held |
+| `check` repeats the verdict of `bench`; a missing, truncated or corrupt shard is an error; the HTML report has no script; node data is removed | tried once, on a passing run | held |
+| The rules and figures of the scenario checker; the simulation and mutations; byte formats, disk pacing, slots, priorities and pings; the dashboard and other metrics | not audited; reading the scenario checker would end this one's independence | |
 | Clock steps, the measured waits at higher loads, `cutover kv`, routing timers, connection counts, drain pacing, version refusal, a full or stalled disk, disk use, a restored cluster, several sites, `async_reverse_mirror`, `run` and its gates, `pause`, the limits, other certificate roles | not audited; they rely on other tests | |
 
 ## Results
 
 At `e246bac`, seeds 701 to 709 ran five at a time on 32 cores with the data on disk. All passed, with 354,249 acknowledged requests and a longest library write of 2.2 s.
+
+With TLS, elections and the end of the migration, each seed ran once, on a machine at a load average of 45 to 135. No run failed.
+The race detector covers the audit and the client library, not the servers. The waits above 2 s were not traced; other tests shared those cores.
+
+| Commit | Seeds | Cores, runs at once | Acknowledged requests | Faults | Longest library write | Longest library wait with at most one covered fault |
+|---|---|---|---|---|---|---|
+| `0fc9788` | 801 to 809 | 6, 3 | 210,165 | 305 | 6.7 s | 1.6 s |
+| `0fc9788`, with `-race` | 810 to 813 | 4, 2 | 78,571 | 127 | 4.2 s | 0.9 s |
+| `0fc9788` | 1 to 4 | 2, 2 | 52,840 | 112 | 10.2 s | 5.5 s |
+| `8448f61` | 821 to 828 | 6, 4 | 168,218 | 259 | 8.4 s | 2.5 s |
 
 The earlier runs: three to seven at once on eight cores that other work shared, with the data in memory. The longest waits include the
 loss of the primary's whole cluster and overlapping faults, and in the first two rows a load average above 200.
@@ -109,9 +128,21 @@ The last three rows hold 364 promotes, 253 rollbacks, 91 forced rollbacks, 25 de
    allowed any minority of corrupt disks without that exception, and now states it.
 3. **The first version of the audit was too weak.** Seeds of 40 small keys ended before a fault could hit them, and no lock holder was ever cut off.
    It now writes 12 MiB first, and stalls clients.
-4. **`retire` ignores the library clients of a source node that the orchestrator cannot reach.** `checkClientCounts` accepts a quorum of answers, but a library
+4. **`retire` ignored the clients of a source node that the orchestrator could not reach.** `checkClientCounts` accepted a quorum of answers, but a library
    client has a session on only one node. With that node's address replaced by a silent listener in the step's plan, 8 of 8 retires finished. With the
    node paused or cut off from everything, the client moved to another node in time, and 18 of 18 were refused.
+   `39527f1` [fixed it](orchestrator.md#clients-of-a-node-that-gives-no-status). A model that did not write the fix ran the cases below once before it and once after.
+   The client knew only the unobserved node. Retire and the cut link ran with a library client and with an etcd client, with the same results.
+
+   | Unobserved node | Event | Before | After |
+   |---|---|---|---|
+   | follower or leader | `retire` | finished | refused, and names the node |
+   | follower or leader | move of the client's group | reported the group on the target | finishes, and names the node |
+   | follower | cut link | detach; the client cannot write | forced rollback in under 0.9 s; the client writes |
+   | leader | cut link | detach; the client cannot write | unchanged: finding 5 |
+5. **There is no forced rollback while the orchestrator cannot reach the source's leader.** The manual requires only the status of a quorum, but `canForceRollback`
+   requires the leader's. At `8448f61`, with four of five statuses, a cut link caused a detach after 3 s in 5 of 5 runs, and a killed target caused no recovery
+   in 3 of 3. A client of the source could not write until the link or the target returned. It takes two faults.
 
 ## The code against what it relies on
 
