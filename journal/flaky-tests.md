@@ -45,7 +45,10 @@ client that was still writing got a reset.
 | Also half-close the socket | Not built: it would have to pass through TLS, the poller and the fault injection, and only helps peers that ignore the frame. |
 
 A peer that never closes now holds its descriptor for 5 s, and a stall of over 5 s can still lose the frame. The test's raw client is such a peer, so its cases
-now all run at once; its frames and assertions are unchanged.
+now all run at once; its frames and assertions are unchanged. It passed 288 runs of 288 under the race detector, with 12 processes on two cores.
+
+The new test of a client that is still writing failed 1 of 96 such runs: it had not written its 16 MiB within the 5 s. It now writes 1 MiB through a small send buffer,
+which fails 10 of 10 runs on the old server and passed 192 of 192 on the new one.
 
 ## Faults of the tests
 

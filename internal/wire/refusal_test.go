@@ -186,10 +186,15 @@ func TestRefusalSurvivesADelayedWrite(t *testing.T) {
 
 func TestClientThatWritesBeforeItReadsGetsItsRefusal(t *testing.T) {
 	t.Parallel()
-	transport := dialTransport(t, codec.V2, startServer(t, codec.V2, wire.Backend{}).address)
+	conn, err := net.Dial("tcp", startServer(t, codec.V2, wire.Backend{}).address)
+	testsupport.RequireNoError(t, err)
+	defer conn.Close()
+	testsupport.RequireNoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
+	testsupport.RequireNoError(t, conn.(*net.TCPConn).SetWriteBuffer(64<<10))
+	transport := wirev2.NewClientTransport(conn)
 	// The first frame is refused, and the others exceed the buffers of both sockets.
 	frame := mux.Frame{Header: mux.Header{Type: mux.FrameSession}, Payload: make([]byte, mux.MaxFragmentBytes)}
-	for range 512 {
+	for range 32 {
 		testsupport.RequireNoError(t, transport.Write(transport.AppendFrame(nil, frame)))
 	}
 	requireCode(t, readRefusal(t, codec.V2, transport), kv.CodeInvalidRequest)
