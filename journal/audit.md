@@ -82,7 +82,7 @@ run of the binary at `0fc9788`, which the audit does not repeat.
 | With TLS all of this holds, and a client with no certificate or an operator's gets nothing | none of their calls is answered or executed | held |
 | The audit log has each step, outcome and identity; retire is refused before the promote, and rollback after retire | the steps as their caller saw them | held |
 | `retire` refuses while a responsive client remains on the source, and lists it | a source-only client of each kind, while a leader is killed | held there; broken in finding 4, which is fixed |
-| A running source node without a status blocks `retire`, is named by a move, and makes a cut link a forced rollback | `TestDecisionsAllowForAClientOnAnUnobservedNode` | held for a follower; the rollback is **broken** for the leader, in finding 5 |
+| A running source node without a status blocks `retire`, is named by a move, and makes a cut link a forced rollback; a killed target still causes one | `TestDecisionsAllowForAClientOnAnUnobservedNode` | held for a follower; broken for the leader in finding 5, which is fixed |
 | A data directory of another version or role, one in use, and one with foreign files are refused; the last is not modified | tried once | held |
 | `/livez` and `/readyz` of each role; every orchestrator replica exports the site's state, epoch, blocked writes and rollback availability | tried once: promoted, source without a quorum, retired, target without a quorum | held |
 | Every log line is JSON | tried once, on 138 lines | held |
@@ -140,9 +140,11 @@ The last three rows hold 364 promotes, 253 rollbacks, 91 forced rollbacks, 25 de
    | follower or leader | move of the client's group | reported the group on the target | finishes, and names the node |
    | follower | cut link | detach; the client cannot write | forced rollback in under 0.9 s; the client writes |
    | leader | cut link | detach; the client cannot write | unchanged: finding 5 |
-5. **There is no forced rollback while the orchestrator cannot reach the source's leader.** The manual requires only the status of a quorum, but `canForceRollback`
-   requires the leader's. At `8448f61`, with four of five statuses, a cut link caused a detach after 3 s in 5 of 5 runs, and a killed target caused no recovery
+5. **There was no forced rollback while the orchestrator could not reach the source's leader.** The manual requires only the status of a quorum, but `canForceRollback`
+   required the leader's. At `8448f61`, with four of five statuses, a cut link caused a detach after 3 s in 5 of 5 runs, and a killed target caused no recovery
    in 3 of 3. A client of the source could not write until the link or the target returned. It takes two faults.
+   [The fix](orchestrator.md#a-leader-that-gives-no-status) accepts the followers' report of their leader. The model that wrote it ran both cases once before it, when
+   the client's put timed out after 10 s, and once after, when it was acknowledged. It also extended the test to the leader and to a killed target, with the same assertions and timeouts.
 
 ## The code against what it relies on
 

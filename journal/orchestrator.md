@@ -91,6 +91,44 @@ What remains: a source that is cut off from both the orchestrator and the target
 more than 5 s to leave a dead node, such as an etcd client with one connection and no keepalive, counts as offline. Nodes of an earlier
 release report no peers, so they get only the wait.
 
+## A leader that gives no status
+
+A wrong guess: that a quorum of statuses without a leader's means an election. If only the orchestrator could not reach the leader,
+the cluster counted as electing for ever ([audit](audit.md), finding 5). For the source that forbade every forced rollback. For the
+target it forbade a detach, and for either it refused every step that needs that cluster.
+
+| Option | Why not, or why |
+|---|---|
+| Require only a quorum in `canForceRollback` | It would roll back to a source that cannot elect, where a detach resumes writes, and fixes no other decision. |
+| Accept any one follower's `Leader` | A follower names a stopped leader until its election timeout, and one in a minority names a deposed one. |
+| Relay the leader's status through followers | Exact, but a new message in both peer protocols. |
+| **Connected followers of the highest term that form a quorum with the leader** | Chosen. Statuses already hold `Leader`, `Term` and `ConnectedPeers`, and `cluster.Client` already prefers such followers to a silent node. |
+
+Only the last was built. A follower's state is committed, but may be old. Against the ordering rules:
+
+| Decision | With an old state |
+|---|---|
+| Epoch n is applied; the source has applied the sync epoch | Both are lower bounds, so they are only seen later. |
+| A transition, seed or route update | The cluster checks its epoch, seed id or group epoch at apply. |
+| A rewound standby; a target without its data | A false positive causes a seed of an async standby, a detach or a forced rollback. None loses an acknowledged write. |
+| Adoption | Unsafe: nothing validates it, and an old epoch would let the next one get a second configuration. It still needs the leader's status. |
+| Cancel after a restore | Followers that apply later than the standby look restored. It waits 3 s instead of 1 s; requiring the leader would leave a real restore undetected. |
+
+A stopped leader also has no status while its followers still name it. So the first second without the status counts as an
+election, and the 0.65 s timeout needs both leaders' statuses. Removing either rule alone makes a simulated election of 1.8 s cause a
+recovery. The lease expiry gate read only the leader's counter and would have seen none; it now falls back to the most advanced follower's.
+
+Longest write gap in simulated time, the same with the source's, the target's or both leaders unobserved:
+
+| Fault | Gap |
+|---|---|
+| Target restarts empty | 340 ms |
+| Target refuses connections | 460 ms |
+| Either cluster silent; target lost in a promote | 880 ms |
+| Link cut; link cut in a rollback | 1,060 ms; 1,080 ms |
+
+What remains: a bridge mirrors only while it reaches both leaders. Nodes of a release without `ConnectedPeers` still need the leader's status.
+
 ## Measurements
 
 One run each, on a 32-core machine shared with other work (load average about 100), so these are not best figures.

@@ -4,7 +4,6 @@ package audit_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -14,15 +13,21 @@ import (
 
 	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/fault"
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/testbed"
 )
 
 // An unobserved node is one that clients and peers reach, and the orchestrator does not.
 func TestDecisionsAllowForAClientOnAnUnobservedNode(t *testing.T) {
 	binary := buildBinary(t)
+	t.Run("follower", func(t *testing.T) { checkDecisionsWithUnobservedNode(t, binary, false) })
+	t.Run("leader", func(t *testing.T) { checkDecisionsWithUnobservedNode(t, binary, true) })
+}
+
+func checkDecisionsWithUnobservedNode(t *testing.T, binary string, isLeader bool) {
 	t.Run("retire is refused until the node stops", func(t *testing.T) {
 		r := startPromotedSite(t, binary)
-		index := r.findSourceFollower()
+		index := r.findSourceNode(isLeader)
 		node := r.testbed.Select(0, testbed.RoleSource)[index]
 		dependent := r.connectUnobservedClient(index)
 		if !r.recordRefusal(t.Context(), stepRetire, node.Name) || !strings.Contains(r.recorder.record.Refusals[0].Message, node.Name) {
@@ -34,19 +39,31 @@ func TestDecisionsAllowForAClientOnAnUnobservedNode(t *testing.T) {
 	})
 	t.Run("a cut link causes no detach", func(t *testing.T) {
 		r := startPromotedSite(t, binary)
-		dependent := r.connectUnobservedClient(r.findSourceFollower())
+		dependent := r.connectUnobservedClient(r.findSourceNode(isLeader))
 		syncEpoch := r.getTargetConfiguration().Epoch
 		defer r.testbed.Select(0, testbed.RoleBridge).Partition(fault.ClassLink)()
-		r.requireSuccess(testbed.WaitUntil(t.Context(), progressTimeout, func(context.Context) error {
-			if slices.ContainsFunc(r.monitor.Sites[0].Source.GetView().Nodes, func(node cluster.NodeView) bool {
-				return node.Status != nil && node.Status.Control.Configuration.Epoch > syncEpoch && node.Status.Control.IsPrimary(r.getSite().Source.Name)
-			}) {
-				return nil
-			}
-			return fmt.Errorf("the target has configuration %+v, expected a forced rollback", r.getTargetConfiguration())
-		}))
+		r.waitForForcedRollback(syncEpoch)
 		r.requirePut(dependent)
 	})
+	t.Run("a killed target causes a forced rollback", func(t *testing.T) {
+		r := startPromotedSite(t, binary)
+		dependent := r.connectUnobservedClient(r.findSourceNode(isLeader))
+		syncEpoch := r.getTargetConfiguration().Epoch
+		defer r.testbed.Select(0, testbed.RoleTarget).Kill()()
+		r.waitForForcedRollback(syncEpoch)
+		r.requirePut(dependent)
+	})
+}
+
+func (r *auditRun) waitForForcedRollback(syncEpoch replication.Epoch) {
+	r.requireSuccess(testbed.WaitUntil(r.t.Context(), progressTimeout, func(context.Context) error {
+		if slices.ContainsFunc(r.monitor.Sites[0].Source.GetView().Nodes, func(node cluster.NodeView) bool {
+			return node.Status != nil && node.Status.Control.Configuration.Epoch > syncEpoch && node.Status.Control.IsPrimary(r.getSite().Source.Name)
+		}) {
+			return nil
+		}
+		return fmt.Errorf("the target has configuration %+v, expected a forced rollback", r.getTargetConfiguration())
+	}))
 }
 
 func startPromotedSite(t *testing.T, binary string) *auditRun {
@@ -57,11 +74,11 @@ func startPromotedSite(t *testing.T, binary string) *auditRun {
 	return r
 }
 
-func (r *auditRun) findSourceFollower() (index int) {
+func (r *auditRun) findSourceNode(isLeader bool) (index int) {
 	r.requireSuccess(testbed.WaitUntil(r.t.Context(), progressTimeout, func(context.Context) error {
-		index = slices.IndexFunc(r.monitor.Sites[0].Source.GetView().Nodes, func(node cluster.NodeView) bool { return node.Status != nil && !node.Status.IsLeader })
+		index = slices.IndexFunc(r.monitor.Sites[0].Source.GetView().Nodes, func(node cluster.NodeView) bool { return node.Status != nil && node.Status.IsLeader == isLeader })
 		if index < 0 {
-			return errors.New("no source node reports that it is a follower")
+			return fmt.Errorf("no source node reports IsLeader %v", isLeader)
 		}
 		return nil
 	}))

@@ -12,18 +12,23 @@ func (t *tick) needsAdoption() bool {
 
 // checkAdoption passes if the observed configuration is certainly the newest.
 // One cluster proves that only as an async or standalone primary: from sync mode,
-// either cluster can advance without the other.
+// either cluster can advance without the other. No cluster validates an adoption, so it needs
+// the leader's own status: the followers may not have applied the newest epoch.
 func (t *tick) checkAdoption() *refusal {
 	observed := t.getObservedConfiguration()
 	for _, cluster := range []*clusterFacts{t.source, t.target} {
 		isSolePrimary := observed.Mode != replication.ModeSync && observed.Primary == cluster.Name
-		if isSolePrimary && cluster.isHealthy() && cluster.getEpoch() == observed.Epoch {
+		if isSolePrimary && cluster.isLeaderObserved() && cluster.getEpoch() == observed.Epoch {
 			return nil
 		}
 	}
 	for _, cluster := range []*clusterFacts{t.source, t.target} {
 		if failed := cluster.checkHealth(); failed != nil {
 			return refuseTemporarily(failed.next, "the site's current epoch cannot be determined: %s", failed.reason)
+		}
+		if !cluster.isLeaderObserved() {
+			return refuseTemporarily("make that node reachable at an endpoint of the plan, or stop it",
+				"the site's current epoch cannot be determined: there is no status for %q, the leader of cluster %s", cluster.leaderName, cluster.Name)
 		}
 	}
 	if observed.Primary != t.source.Name && observed.Primary != t.target.Name {

@@ -50,6 +50,8 @@ type fakeCluster struct {
 	clientNodeIndex int
 	// unplannedNodes names running nodes that have no endpoint in the plan.
 	unplannedNodes []string
+	// modifyStatus, if not nil, alters each status before it is reported.
+	modifyStatus func(*replication.Status)
 }
 
 func (c *fakeCluster) isAvailable(now time.Time) bool {
@@ -270,6 +272,9 @@ func (s *fakeSite) getStatus(c *fakeCluster, index int, now time.Time) *replicat
 		KeyCount: 1, LeaseCount: 60, DataBytes: 1 << 20, FreeDiskBytes: c.freeDiskBytes, PinnedSeed: c.pinnedSeed,
 		ExpiredLeaseCount: c.expiredLeaseCount, FailedRequestCount: c.failedCount,
 	}
+	if c.isAvailable(now) {
+		status.Leader = fmt.Sprint("n", c.leaderIndex)
+	}
 	status.ConnectedPeers = slices.Clone(c.unplannedNodes)
 	for peer := range len(c.Endpoints) - c.deadNodeCount {
 		if peer != index {
@@ -284,6 +289,9 @@ func (s *fakeSite) getStatus(c *fakeCluster, index int, now time.Time) *replicat
 			count := s.countClients(c, group, now)
 			status.Groups = append(status.Groups, replication.GroupClients{Group: group, ActiveCount: count, WatchCount: 10 * count})
 		}
+	}
+	if c.modifyStatus != nil {
+		c.modifyStatus(status)
 	}
 	return status
 }

@@ -55,7 +55,7 @@ func (c *clusterFacts) checkHealth() *refusal {
 		return refuseTemporarily(commandStatus, "cluster %s has %d of %d nodes ready and needs %d (%s)",
 			c.Name, c.countVoters(), len(c.Endpoints), c.getQuorumSize(), problem)
 	}
-	if c.leader == nil {
+	if c.leaderName == "" {
 		return refuseTemporarily(commandStatus, "cluster %s has no leader", c.Name)
 	}
 	return nil

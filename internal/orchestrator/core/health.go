@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -56,7 +57,7 @@ func (r *rateTracker) addSample(now time.Time, facts *siteFacts) {
 				continue
 			}
 			latest.errorCount += max(0, current.errorCount-previous.errorCount)
-			if view.Status == facts.primary.leader { // Every node applies each expiry.
+			if view.Status == cmp.Or(facts.primary.leader, facts.primary.latest) { // Every node applies each expiry.
 				latest.expiryCount += max(0, current.expiryCount-previous.expiryCount)
 			}
 		}

@@ -45,9 +45,13 @@ type clusterFacts struct {
 	views []NodeView
 	// fresh holds the recent statuses of the nodes that match the plan's name and version.
 	fresh []*replication.Status
-	// leader is nil during an election.
+	// term is the highest Raft term in fresh.
+	term uint64
+	// leaderName names the leader of term. It is empty during an election.
+	leaderName string
+	// leader is nil during an election, and if only followers report the leader.
 	leader *replication.Status
-	// latest is the most advanced of fresh, or a zero Status.
+	// latest is the most advanced of fresh, or a zero Status. It is committed state, but may not be the newest.
 	latest *replication.Status
 	// isRewound is true if the cluster lacks changes that it once acknowledged. Only a tick sets it.
 	isRewound bool
@@ -57,16 +61,15 @@ type clusterFacts struct {
 
 func summarizeCluster(cluster plan.Cluster, role Role, views []NodeView) *clusterFacts {
 	facts := &clusterFacts{Cluster: cluster, role: role, views: views, latest: &replication.Status{}}
-	var highestTerm uint64
 	for _, view := range views {
 		if facts.isFresh(view) {
 			facts.fresh = append(facts.fresh, view.Status)
-			highestTerm = max(highestTerm, view.Status.Term)
+			facts.term = max(facts.term, view.Status.Term)
 		}
 	}
 	for index, status := range facts.fresh {
-		if status.IsLeader && status.Term == highestTerm {
-			facts.leader = status
+		if status.IsLeader && status.Term == facts.term {
+			facts.leader, facts.leaderName = status, status.Node
 		}
 		order := cmp.Or(
 			cmp.Compare(status.Control.Configuration.Epoch, facts.getEpoch()),
@@ -76,7 +79,24 @@ func summarizeCluster(cluster plan.Cluster, role Role, views []NodeView) *cluste
 			facts.latest = status
 		}
 	}
+	if facts.leader == nil {
+		facts.leaderName = facts.findUnobservedLeader()
+	}
 	return facts
+}
+
+// findUnobservedLeader returns the name of a node without a fresh status that forms
+// a quorum with the voters that follow it in c.term and are connected to it, or "".
+func (c *clusterFacts) findUnobservedLeader() string {
+	for _, name := range c.listUnobservedPeers() {
+		followerCount := c.countNodes(func(status *replication.Status) bool {
+			return !status.Recovering && status.Term == c.term && status.Leader == name && slices.Contains(status.ConnectedPeers, name)
+		})
+		if followerCount+1 >= c.getQuorumSize() {
+			return name
+		}
+	}
+	return ""
 }
 
 func (c *clusterFacts) isFresh(view NodeView) bool {
@@ -144,7 +164,11 @@ func (c *clusterFacts) countVoters() int {
 
 func (c *clusterFacts) hasQuorum() bool { return c.countVoters() >= c.getQuorumSize() }
 
-func (c *clusterFacts) isHealthy() bool { return c.leader != nil && c.hasQuorum() }
+// isHealthy reports whether the cluster can execute a command. Followers forward it to an unobserved leader.
+func (c *clusterFacts) isHealthy() bool { return c.leaderName != "" && c.hasQuorum() }
+
+// isLeaderObserved reports whether the cluster is healthy and its leader has a fresh status.
+func (c *clusterFacts) isLeaderObserved() bool { return c.leader != nil && c.hasQuorum() }
 
 // getContactAge returns the time since any node last heard from the other cluster's
 // quorum, or 0 if no node can tell.

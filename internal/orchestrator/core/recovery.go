@@ -17,7 +17,7 @@ const (
 	lostQuorumStallTimeout = 800 * time.Millisecond
 	// refusedStallTimeout replaces that if the cluster's nodes refuse connections: they have exited, and are not merely slow.
 	refusedStallTimeout = 400 * time.Millisecond
-	// silentLinkStallTimeout replaces StallTimeout if both clusters have a leader and neither hears from the other.
+	// silentLinkStallTimeout replaces StallTimeout if both leaders answer and neither cluster hears from the other.
 	// A slow disk or a backlog delays changes, but not that contact; see journal/link-failover.md.
 	silentLinkStallTimeout = 650 * time.Millisecond
 	// extendedStallTimeout replaces StallTimeout during an election, and where no write is blocked.
@@ -29,6 +29,8 @@ const (
 	maxStandbyLead = 2 * maxStatusAge
 	// electionSettlePeriod is the time that a new leader gets to clear its backlog.
 	electionSettlePeriod = 500 * time.Millisecond
+	// unobservedLeaderSettlePeriod is for how long followers may list a stopped leader in Status.ConnectedPeers.
+	unobservedLeaderSettlePeriod = time.Second
 )
 
 // isElecting reports whether cluster has a quorum that is about to make progress again.
@@ -36,7 +38,10 @@ func (t *tick) isElecting(cluster *clusterFacts) bool {
 	if !cluster.isHealthy() {
 		return cluster.hasQuorum()
 	}
-	return t.measureCondition("leader of "+string(cluster.Name), cluster.leader.Term) < electionSettlePeriod
+	if !cluster.isLeaderObserved() {
+		return t.measureCondition("unobserved leader of "+string(cluster.Name), cluster.term) < unobservedLeaderSettlePeriod
+	}
+	return t.measureCondition("leader of "+string(cluster.Name), cluster.term) < electionSettlePeriod
 }
 
 // detectRewind reports whether cluster stays behind what it acknowledged to the other one,
@@ -76,7 +81,7 @@ func (t *tick) isOverdue(name string, stall time.Duration) bool {
 		if t.source.isRefusing() || t.target.isRefusing() {
 			timeout = refusedStallTimeout
 		}
-	} else if t.source.isHealthy() && t.target.isHealthy() &&
+	} else if t.source.isLeaderObserved() && t.target.isLeaderObserved() &&
 		min(t.source.getContactAge(), t.target.getContactAge()) >= min(stall, silentLinkStallTimeout)-confirmationPeriod/2 {
 		timeout = silentLinkStallTimeout
 	}
@@ -110,7 +115,10 @@ func (t *tick) recoverWrites() {
 	case t.record.Applied && t.configuration.Mode == replication.ModeSync:
 		t.recoverSyncMode()
 	case t.record.Applied && t.primary == t.source && t.standbyLead >= maxStandbyLead:
-		t.cancelAfterRestore()
+		// Followers may apply a change later than the standby does.
+		if t.source.isLeaderObserved() || t.standbyLead >= extendedStallTimeout {
+			t.cancelAfterRestore()
+		}
 	}
 }
 

@@ -197,13 +197,10 @@ func (c *clusterFacts) describeCluster() ClusterStatus {
 		Name: c.Name, Version: c.Version.String(), Healthy: c.isHealthy(), Phase: c.getPhase().String(), Epoch: c.getEpoch(),
 		ReadyNodeCount: c.countVoters(), NodeCount: len(c.Endpoints), WriteLatency: c.getWriteLatency(),
 		Revision: c.latest.Released.Revision, KeyCount: c.latest.KeyCount, LeaseCount: c.latest.LeaseCount,
-		UnmanagedClients: c.listUnmanagedClients(),
+		Leader: c.leaderName, UnmanagedClients: c.listUnmanagedClients(),
 	}
 	if len(c.fresh) == 0 {
 		status.Phase = "unknown"
-	}
-	if c.leader != nil {
-		status.Leader = c.leader.Node
 	}
 	for _, view := range c.views {
 		if problem := c.describeNodeProblem(view); problem != "" {
