@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -49,5 +50,44 @@ func TestBacklogWaitsUnsentAndAdmitsRenewals(t *testing.T) {
 	_, err = c.Do(ctx, &kv.Request{Renew: &kv.RenewRequest{IDs: []kv.LeaseID{lease.GetID()}}})
 	testsupport.RequireNoError(t, err)
 	c.Close()
+	calls.Wait()
+}
+
+func TestOverdueWriteHoldsLaterWritesOnly(t *testing.T) {
+	ctx, site, c := startSiteAndClient(t)
+	lease, err := c.Grant(ctx, time.Hour)
+	testsupport.RequireNoError(t, err)
+	resumed := make(chan struct{})
+	site.SetInterceptor(func(ctx context.Context, _ *clienttest.Node, request *kv.Request, execute executeFunc) (*kv.Response, error) {
+		if request.Op.Put != nil {
+			select {
+			case <-resumed:
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		}
+		return execute()
+	})
+	var calls sync.WaitGroup
+	putKey := func() {
+		if _, err := c.Put(ctx, "key", nil); err != nil {
+			t.Errorf("a delayed put returned %v", err)
+		}
+	}
+	calls.Go(putKey)
+	clienttest.WaitUntil(t, "a further put times out unsent", func() bool {
+		shortContext, cancel := context.WithTimeout(ctx, 20*time.Millisecond)
+		defer cancel()
+		// The limit counts the puts that are active when it is set, so each attempt adds one that stays.
+		calls.Go(putKey)
+		_, err := c.Put(shortContext, "key", nil)
+		return !errors.Is(err, kv.ErrUnknownOutcome) && strings.Contains(err.Error(), "overdue")
+	})
+	calls.Go(putKey)
+	_, _, err = c.Get(ctx, "key")
+	testsupport.RequireNoError(t, err)
+	_, err = c.Do(ctx, &kv.Request{Renew: &kv.RenewRequest{IDs: []kv.LeaseID{lease.GetID()}}})
+	testsupport.RequireNoError(t, err)
+	close(resumed)
 	calls.Wait()
 }

@@ -19,9 +19,6 @@ const (
 	// The retry delay follows a refusal from a node that is still connected.
 	minRetryDelay = 4 * time.Millisecond
 	maxRetryDelay = 250 * time.Millisecond
-	// maxActiveCallCount is what one connection carries. Further calls wait without a hedge timer, so
-	// that a backlog cannot keep the client from renewing its leases; see journal/other-shapes.md.
-	maxActiveCallCount = 4096
 )
 
 // writer numbers a client's writes.
@@ -51,6 +48,8 @@ type call struct {
 	request kv.Request
 	isSent  bool
 	isWrite bool
+	// window is nil for a renewal.
+	window *callWindow
 	// ctx ends with the caller's context, or when the call has a result.
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -88,8 +87,10 @@ func (c *Client) Do(ctx context.Context, request *kv.Request) (*kv.Response, err
 			return nil, err
 		}
 		defer func() { <-c.callSlots }()
+		if err := processPacer.acquirePermit(ctx); err != nil {
+			return nil, err
+		}
 	}
-	k.busy, k.startedAt = k.busyArray[:0], time.Now()
 	k.ctx, k.cancel = context.WithCancel(ctx)
 	// A hedge reads the caller's buffers, so it must end before Do returns.
 	defer k.hedges.Wait()
@@ -97,6 +98,13 @@ func (c *Client) Do(ctx context.Context, request *kv.Request) (*kv.Response, err
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if k.window = c.windows.selectWindow(request, k.isWrite); k.window != nil {
+		if err := k.window.acquireSlot(ctx, &c.mutex); err != nil {
+			return nil, k.explainTimeout(err)
+		}
+		defer k.window.releaseSlot()
+	}
+	k.busy, k.startedAt = k.busyArray[:0], time.Now()
 	if k.isWrite {
 		k.request.ID, k.request.OldestPending = c.writer.beginWrite()
 		defer c.writer.endWrite(k.request.ID.Sequence)
@@ -107,24 +115,12 @@ func (c *Client) Do(ctx context.Context, request *kv.Request) (*kv.Response, err
 	return k.response, k.err
 }
 
-// acquireCallSlot waits in arrival order. Close ends the active calls, which admits the waiting ones.
-func (c *Client) acquireCallSlot(ctx context.Context) error {
-	select {
-	case c.callSlots <- struct{}{}:
-		return nil
-	default:
-	}
-	select {
-	case c.callSlots <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return fmt.Errorf("%w (not sent: the client has %d requests in progress)", ctx.Err(), maxActiveCallCount)
-	}
-}
-
 func (k *call) retryUntilDone() {
 	c := k.client
 	var avoided route.SessionID
+	if c.windows.getBacklogAge(k.startedAt) > 0 {
+		avoided = c.overtakenSession
+	}
 	for now, retryDelay := k.startedAt, minRetryDelay; !k.done; now = time.Now() {
 		if c.closed {
 			k.finishWithError(ErrClosed)
@@ -181,8 +177,19 @@ func (k *call) sendHedge() {
 		return
 	}
 	now := time.Now()
+	elapsed := now.Sub(k.startedAt)
+	if elapsed > pacingThreshold {
+		processPacer.enablePacing(now)
+	}
+	if k.window != nil {
+		k.window.HandleWait(elapsed)
+	}
 	c.router.HandleTimer(now, k.hedgeAt)
-	id, interval := c.router.AcquireHedge(now, k.busy, now.Sub(k.startedAt))
+	acquireHedge := c.router.AcquireHedge
+	if k.request.Renew != nil {
+		acquireHedge = c.router.AcquireRenewalHedge
+	}
+	id, interval := acquireHedge(now, k.busy, elapsed)
 	c.stepRouter(now)
 	k.scheduleHedge(now, interval)
 	if id == 0 {
@@ -226,15 +233,20 @@ func (k *call) sendCopy(id route.SessionID) (refused bool) {
 	response, err := s.connection.Do(k.ctx, request)
 	now := time.Now()
 	c.mutex.Lock()
-	wasOldest := k.busy[0] == id
+	oldest := k.busy[0]
 	k.busy = slices.DeleteFunc(k.busy, func(other route.SessionID) bool { return other == id })
 	c.router.ReleaseSession(now, id)
 
 	if err == nil {
 		c.router.HandleReply(now, id, sentAt)
+		c.router.HandleBacklog(c.windows.getBacklogAge(now))
 		c.floor = max(c.floor, response.Revision)
-		if !k.done && !wasOldest {
+		if !k.done && id != oldest {
 			c.router.HandleHedgeWin()
+			c.overtakenSession = oldest
+		}
+		if !k.done && k.window != nil {
+			k.window.HandleReply(now, k.startedAt, k.window.waiters.Len() > 0)
 		}
 		k.finishCall(response, nil)
 		return false

@@ -47,7 +47,11 @@ type Client struct {
 	// incompatible holds the endpoints that speak another protocol than configured.
 	incompatible map[string]struct{}
 
-	writer writer
+	writer  writer
+	windows callWindows
+	// overtakenSession is the last session that lost to a hedge. A backlog avoids it: its heartbeats
+	// can arrive while TCP backs off in the other direction, and each call would then wait for a hedge.
+	overtakenSession route.SessionID
 
 	watches     map[*Watch]struct{}
 	lastWatchID kv.WatchID

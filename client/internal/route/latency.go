@@ -33,6 +33,14 @@ func (e *latencyEstimate) recordSample(now time.Time, sample time.Duration) {
 	e.latency, e.expiresAt = min(sample, maxAllowance), now.Add(latencyMemory)
 }
 
+// HandleBacklog follows HandleReply with the longest current wait for a Window, which
+// hides that wait from the latency of the replies. After a normal reply it has no effect.
+func (r *Router) HandleBacklog(age time.Duration) {
+	if e := &r.latency; e.latency > normalLatency {
+		e.latency = min(max(e.latency, age), maxAllowance)
+	}
+}
+
 // getAllowance returns what to add to a timeout that starts at now.
 func (e *latencyEstimate) getAllowance(now time.Time) time.Duration {
 	return min(allowanceFactor*max(e.getLatency(now)-normalLatency, 0), maxAllowance)

@@ -26,6 +26,8 @@ const (
 	unbudgetedHedgeDelay = 4 * time.Second
 	hedgeCost            = 10
 	maxHedgeDebt         = 5 * hedgeCost
+	// maxRenewalAllowance lets a renewal reach a second node before its timeout, which is at least MaxFaultWait.
+	maxRenewalAllowance = 500 * time.Millisecond
 )
 
 // AcquireSession returns the best session for a request that is not in busy, or 0.
@@ -45,8 +47,16 @@ func (r *Router) AcquireSession(now time.Time, busy []SessionID, avoided Session
 // on the sessions in busy, or 0 if a copy would not help yet, and the time until the next call.
 // The driver must call Step next, which may probe those sessions or dial.
 func (r *Router) AcquireHedge(now time.Time, busy []SessionID, elapsed time.Duration) (SessionID, time.Duration) {
+	return r.acquireHedge(now, busy, elapsed, r.latency.getAllowance(now), unbudgetedHedgeDelay)
+}
+
+// AcquireRenewalHedge is AcquireHedge for a renewal, whose deadline does not grow with the latency.
+func (r *Router) AcquireRenewalHedge(now time.Time, busy []SessionID, elapsed time.Duration) (SessionID, time.Duration) {
+	return r.acquireHedge(now, busy, elapsed, min(r.latency.getAllowance(now), maxRenewalAllowance), spareDelay)
+}
+
+func (r *Router) acquireHedge(now time.Time, busy []SessionID, elapsed, allowance, unbudgetedDelay time.Duration) (SessionID, time.Duration) {
 	r.now = now
-	allowance := r.latency.getAllowance(now)
 	interval := getHedgeInterval(elapsed) + allowance/2
 	if now.Before(r.deferral.end) {
 		return 0, max(interval, r.deferral.end.Sub(now))
@@ -56,7 +66,7 @@ func (r *Router) AcquireHedge(now time.Time, busy []SessionID, elapsed time.Dura
 	}
 	busyHealth := r.probeSessions(busy, elapsed)
 	best, bestHealth := r.findBestForRequest(busy, 0)
-	isAffordable := r.hedgeDebt+hedgeCost <= maxHedgeDebt && elapsed >= healthyHedgeDelay+allowance || elapsed >= unbudgetedHedgeDelay+allowance
+	isAffordable := r.hedgeDebt+hedgeCost <= maxHedgeDebt && elapsed >= healthyHedgeDelay+allowance || elapsed >= unbudgetedDelay+allowance
 	switch {
 	case len(busy) > 0 && bestHealth > busyHealth && bestHealth >= healthNotServing:
 	case len(busy) > 0 && bestHealth == healthServing && isAffordable:
