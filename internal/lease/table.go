@@ -42,6 +42,10 @@ type Table struct {
 	// the entry alone, and the entry moves when the clock reaches it.
 	byDeadline *btree.BTreeG[deadlineEntry]
 	digest     uint64
+
+	renewalCounts RenewalCounts
+	// lastCounted and lastLate identify the latest request in each count. A request's renewals are consecutive.
+	lastCounted, lastLate kv.RequestID
 }
 
 type record struct {
@@ -131,6 +135,7 @@ func (t *Table) Renew(renewal kv.LeaseRenewal) {
 	}
 	deadline := t.NewLease(lease.ID, lease.TTLSeconds).Deadline
 	if renewal.SendClock > 0 {
+		t.countRenewal(renewal.ID, lease.Lease)
 		// Half the TTL always remains, so a holder that renews every third of it survives any constant delay.
 		delay := max(0, time.Duration(t.clock)-renewal.SendClock)
 		deadline -= replication.LeaseTime(min(delay, time.Duration(lease.TTLSeconds)*time.Second/2))
@@ -140,6 +145,21 @@ func (t *Table) Renew(renewal kv.LeaseRenewal) {
 	t.digest += hashLease(lease.Lease)
 	t.byID.Set(lease.ID, lease)
 }
+
+// countRenewal counts the request with id, which is about to renew lease.
+func (t *Table) countRenewal(id kv.RequestID, lease replication.Lease) {
+	if id != t.lastCounted {
+		t.lastCounted = id
+		t.renewalCounts.Total++
+	}
+	if id != t.lastLate && time.Duration(lease.Deadline-t.clock) < time.Duration(lease.TTLSeconds)*time.Second/2 {
+		t.lastLate = id
+		t.renewalCounts.Late++
+	}
+}
+
+// GetRenewalCounts returns the input of Congestion.
+func (t *Table) GetRenewalCounts() RenewalCounts { return t.renewalCounts }
 
 // Delete removes the lease with id, if it exists.
 func (t *Table) Delete(id kv.LeaseID) {

@@ -46,6 +46,7 @@ type nodeMemory struct {
 	watchCursor kv.Revision
 
 	ticker       lease.Ticker
+	congestion   lease.Congestion
 	tickDeadline time.Duration
 
 	contactAt, confirmStartedAt, leaderSeenAt, lagSince time.Duration
@@ -232,10 +233,12 @@ func (n *node) tickLeaseClock() {
 		return
 	}
 	proposedAt := n.getTime()
+	n.congestion.RecordCounts(n.view.RenewalCounts, proposedAt)
 	tick, due := n.ticker.GetTick(n.view.Local.Origin, n.view.LeaseClock, proposedAt)
 	if !due || !n.isLeader() || !n.view.IsPrimary() || n.view.LeaseCount == 0 {
 		return
 	}
+	tick = n.congestion.ScaleTick(tick, proposedAt)
 	deadline := n.now + callTimeout
 	n.tickDeadline = deadline
 	n.commitCommand(deadline, &state.Command{Tick: &tick}, func(result state.Result) {

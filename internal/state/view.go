@@ -1,6 +1,7 @@
 package state
 
 import (
+	"github.com/zorvanne/cutover/internal/lease"
 	"github.com/zorvanne/cutover/internal/mvcc"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
@@ -17,6 +18,7 @@ type View struct {
 	LeaseClock        replication.LeaseTime
 	LeaseCount        int
 	ExpiredLeaseCount int64
+	RenewalCounts     lease.RenewalCounts
 	RetainedBytes     int64
 	// Keys may be ahead of Position: read it only at GetReleased's revision.
 	Keys *mvcc.Store
@@ -84,7 +86,7 @@ func (m *Machine) GetView(peer PeerState) *View {
 		Name: m.name, Control: m.control, Position: m.position, Digest: m.getDigest(), Local: m.local,
 		LeaseClock: m.leases.GetClock(), LeaseCount: m.leases.GetCount(), ExpiredLeaseCount: m.expiredLeaseCount,
 		RetainedBytes: m.retained.byteCount, Keys: m.keys, PinnedSeed: m.pinnedSeed, Peer: peer,
-		compaction: m.compaction, retained: m.retained,
+		RenewalCounts: m.leases.GetRenewalCounts(), compaction: m.compaction, retained: m.retained,
 	}
 }
 
