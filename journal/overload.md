@@ -71,5 +71,5 @@ saturation was not measured by itself.
 
 ## Left
 
-With a load above the machine's capacity, waits still grow without bound, and a client process that is 10 s late cannot renew. On 8 cores at scale 0.25, a 3 s pause of
+With a load above the machine's capacity, waits still grow without bound, and a client process that was 10 s late could not renew; [overload-leases.md](overload-leases.md) continues there. On 8 cores at scale 0.25, a 3 s pause of
 all fifteen servers had not drained 25 s later, before the last three rows of the first table; that was not repeated.
