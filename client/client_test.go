@@ -109,8 +109,12 @@ func TestNewFindsTheAssignedCluster(t *testing.T) {
 				t.Errorf("floor is 0 after New, with the store at revision %d", revision)
 			}
 			waitForCluster(t, c, test.expected)
-			clienttest.WaitUntil(t, "only the active session remains", func() bool {
-				return site.GetCounts(test.expected).Sessions == 1 && site.GetCounts(1-test.expected).Sessions == 0
+			idleCount := 0
+			if name == "unseeded target" {
+				idleCount = 1
+			}
+			clienttest.WaitUntil(t, "the surplus sessions have closed", func() bool {
+				return site.GetCounts(test.expected).Sessions == 1 && site.GetCounts(1-test.expected).Sessions == idleCount
 			})
 		})
 	}

@@ -192,10 +192,13 @@ func (r *Router) dialEndpoint(index, endpoint int) SessionID {
 }
 
 func (r *Router) closeSurplus(index int, level demand) {
-	var retained *Session
-	if r.isAssigned(index) || r.linked || !r.degradedAt.IsZero() {
-		retained, _ = r.findBest(index)
+	// A cluster without data is a target that awaits its seed. Keeping the session of
+	// the client's first dial saves a second handshake then; see journal/tls.md.
+	retained, retainedHealth := r.findBest(index)
+	if !r.isAssigned(index) && !r.linked && r.degradedAt.IsZero() && retainedHealth != healthUnusable {
+		retained = nil
 	}
+	mayBeEmpty := !r.linked && r.clusters[index].name == ""
 	for i := len(r.sessions) - 1; i >= 0; i-- {
 		s := r.sessions[i]
 		if s.Cluster != index || r.isAttached(s) {
@@ -204,7 +207,7 @@ func (r *Router) closeSurplus(index int, level demand) {
 		var isSurplus bool
 		switch {
 		case !s.open:
-			isSurplus = level == demandNone && s.ID != r.clusters[index].rebalanceID || r.hasPassed(s.dialedAt.Add(dialTimeout))
+			isSurplus = level == demandNone && !mayBeEmpty && s.ID != r.clusters[index].rebalanceID || r.hasPassed(s.dialedAt.Add(dialTimeout))
 		case s.silent:
 			isSurplus = r.hasPassed(s.silentAt.Add(falseDetectionWindow))
 		default:

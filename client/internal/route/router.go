@@ -28,7 +28,7 @@ const (
 	// A client that fell back returns when the assigned cluster has served for minReturnDelay, plus jitter.
 	minReturnDelay    = 500 * time.Millisecond
 	returnDelayJitter = 2500 * time.Millisecond
-	// The idle sessions of a site open within idleDialJitter, while it is being seeded, and are replaced within idleRedialJitter.
+	// Missing idle sessions open within idleDialJitter of the start of a seed, and broken ones are replaced within idleRedialJitter.
 	idleDialJitter   = 16 * time.Second
 	idleRedialJitter = 4 * time.Second
 	// catchUpTimeout bounds the time for which two sessions carry the watches.

@@ -16,8 +16,30 @@ func TestStartIsNotSlowedByTheOtherCluster(t *testing.T) {
 			s.setCluster(1-cluster, fault)
 			s.runUntil(3*tickInterval, "the assigned cluster serves", func() bool { return s.isServedBy(cluster) })
 			s.runFor(time.Minute)
-			s.requireTrue(len(s.sessions) == 1 && s.dialCount <= 3, "fault %+v: %d sessions after %d dials", fault, len(s.sessions), s.dialCount)
+			expectedCount := 1
+			if fault.unseeded {
+				expectedCount = 2
+			}
+			s.requireTrue(len(s.sessions) == expectedCount && s.dialCount <= 3, "fault %+v: %d sessions after %d dials", fault, len(s.sessions), s.dialCount)
 		}
+	}
+}
+
+func TestSeedReusesTheSessionOnAnEmptyTarget(t *testing.T) {
+	for seed := range uint64(20) {
+		s := newSimulation(t, seed)
+		// The target answers after the source has begun to serve.
+		s.setCluster(1, simulatedNode{unseeded: true, paused: true})
+		s.runFor(time.Second)
+		s.setCluster(1, simulatedNode{unseeded: true})
+		s.runFor(time.Minute)
+		s.linked, s.dialCount = true, 0
+		s.runFor(idleDialJitter)
+		s.setCluster(1, simulatedNode{})
+		s.runFor(time.Second)
+		s.assignCluster(1)
+		s.runUntil(5*tickInterval, "the target serves", func() bool { return s.isServedBy(1) })
+		s.requireTrue(s.dialCount == 0, "%d dials from the seed to the move, expected none", s.dialCount)
 	}
 }
 
