@@ -17,6 +17,9 @@ const (
 	minHeapBytes = 192 << 20
 	// Beyond largeHeapBytes, a heap is mostly keys and values, which cost a collection nothing. Only largeHeapShare of that counts.
 	largeHeapBytes, largeHeapShare = 1536 << 20, 0.2
+	// A cycle's cost follows the goroutines and connections, not the bytes. So the next one also waits
+	// for the same share of restInterval, unless the garbage reaches that share of burstBytes.
+	restInterval, burstBytes = time.Minute, 1 << 30
 )
 
 // assistCredit stops goroutines from having to assist the collector. In each cycle, a
@@ -34,19 +37,24 @@ var assistCredit struct {
 func Run() {
 	assistCredit.pointer = new(byte)
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
-	share := drawShare()
+	share, collectedAt := drawShare(), time.Now()
 	for range time.Tick(pollInterval) {
 		metrics.Read(samples)
 		liveBytes, allocatedBytes := float64(samples[0].Value.Uint64()), float64(samples[1].Value.Uint64())
-		if allocatedBytes-liveBytes > share*getCountedBytes(liveBytes) {
+		if allocatedBytes-liveBytes > getGarbageLimit(liveBytes, share, time.Since(collectedAt)) {
 			collect()
-			share = drawShare()
+			share, collectedAt = drawShare(), time.Now()
 		}
 	}
 }
 
-func getCountedBytes(liveBytes float64) float64 {
-	return max(minHeapBytes, min(liveBytes, largeHeapBytes+largeHeapShare*(liveBytes-largeHeapBytes)))
+// getGarbageLimit returns the bytes of garbage that start a collection, elapsed after the previous one.
+func getGarbageLimit(liveBytes, share float64, elapsed time.Duration) float64 {
+	minBytes := float64(minHeapBytes)
+	if elapsed.Seconds() < share*restInterval.Seconds() {
+		minBytes = burstBytes
+	}
+	return share * max(minBytes, min(liveBytes, largeHeapBytes+largeHeapShare*(liveBytes-largeHeapBytes)))
 }
 
 func drawShare() float64 { return minGarbageShare + rand.Float64()*(maxGarbageShare-minGarbageShare) }
