@@ -10,9 +10,11 @@
 package codec
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"reflect"
+	"sync"
 )
 
 // Format selects the byte format of one version.
@@ -80,6 +82,21 @@ func (f Format) Append(buffer []byte, pointerToStruct any) []byte {
 		return buffer
 	}
 	panic(fmt.Sprintf("codec: invalid format %d", uint8(f)))
+}
+
+// maxScratchBytes is the largest buffer that Marshal reuses.
+const maxScratchBytes = 8 << 20
+
+var scratchPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// Marshal returns the encoding of *pointerToStruct in one allocation. Appending to nil would allocate several times its size.
+func (f Format) Marshal(pointerToStruct any) []byte {
+	scratch := scratchPool.Get().(*[]byte)
+	if *scratch = f.Append((*scratch)[:0], pointerToStruct); cap(*scratch) > maxScratchBytes {
+		return *scratch
+	}
+	defer scratchPool.Put(scratch)
+	return bytes.Clone(*scratch)
 }
 
 // Unmarshal overwrites *pointerToStruct with the message in data.

@@ -237,3 +237,17 @@ func fuzzFormat(f *testing.F, format codec.Format) {
 
 func FuzzUnmarshalV1(f *testing.F) { fuzzFormat(f, codec.V1) }
 func FuzzUnmarshalV2(f *testing.F) { fuzzFormat(f, codec.V2) }
+
+func TestMarshalResultSurvivesLaterCalls(t *testing.T) {
+	for _, format := range []codec.Format{codec.V1, codec.V2} {
+		// The second size exceeds the largest reused buffer.
+		for _, size := range []int{10, 9 << 20} {
+			first := &kv.KeyValue{Value: bytes.Repeat([]byte{1}, size)}
+			encoded := format.Marshal(first)
+			format.Marshal(&kv.KeyValue{Value: bytes.Repeat([]byte{2}, size)})
+			if !bytes.Equal(encoded, format.Append(nil, first)) {
+				t.Errorf("%v: Marshal and Append differ for a value of %d bytes", format, size)
+			}
+		}
+	}
+}
