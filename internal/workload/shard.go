@@ -25,10 +25,11 @@ const (
 	minShardThreadCount      = 2
 	preferredClientsPerShard = 500
 	// A client may hold four sockets during a move, an etcd client twice as many, and a process 20,000 descriptors.
-	clientsPerShard = 2500
-	watchesPerShard = 50_000
-	ratePerThread   = 2000
-	ratePerShard    = MaxShardThreadCount * ratePerThread
+	clientsPerShard  = 4000
+	clientsPerThread = 1250
+	watchesPerShard  = 50_000
+	ratePerThread    = 2000
+	ratePerShard     = MaxShardThreadCount * ratePerThread
 	// shardSetupConcurrency is how many clients a shard establishes at a time.
 	shardSetupConcurrency = 32
 	// drainTimeout bounds the wait for outstanding requests, and that for the watches.
@@ -37,7 +38,7 @@ const (
 
 // CountShards returns how many generator processes one site of load needs. If the site's
 // coreCount allows, they are smaller, so that a herd of clients is not limited by one process.
-// The threads of all shards take half of coreCount unless the rate needs more, because
+// The threads of all shards take about half of coreCount unless the rate needs more, because
 // idle threads cost wake-ups.
 func CountShards(load *scenario.Scenario, coreCount int) (shardCount, threadCount int) {
 	var clientCount, etcdClientCount, watchCount, rate float64
@@ -56,8 +57,11 @@ func CountShards(load *scenario.Scenario, coreCount int) (shardCount, threadCoun
 	required := max((clientCount+etcdClientCount)/clientsPerShard, watchCount/watchesPerShard, rate/ratePerShard)
 	preferred := min(clientCount/preferredClientsPerShard, float64(coreCount/MaxShardThreadCount))
 	shardCount = int(math.Ceil(min(max(required, preferred), clientCount)))
-	threadCount = max(coreCount/2/shardCount, int(math.Ceil(rate/ratePerThread/float64(shardCount))), minShardThreadCount)
-	return shardCount, min(threadCount, MaxShardThreadCount)
+	if coreCount/2/shardCount <= minShardThreadCount && max(rate/ratePerThread, clientCount/clientsPerThread) <= float64(shardCount*minShardThreadCount) {
+		return shardCount, minShardThreadCount
+	}
+	// With three threads the collector has none of its own, and interrupts all of them.
+	return shardCount, MaxShardThreadCount
 }
 
 // ShardConfig describes one shard's share of a site's load.
