@@ -208,3 +208,38 @@ Each of the [changed tests](flaky-tests.md) had asserted a speed, or a precondit
 | The permission test ignored duplicate calls | No. It now ignores them only after a retry of its own. |
 
 Those bounds have not been run on a machine with pauses.
+
+## Admission, the slow lease clock and unobserved nodes
+
+A model that wrote none of the code read the changes from `dec6d61` to `fd06e0b`, and ran only single unit tests. It found no wrong answer, loss of data or deadlock.
+The product code was frozen, so these findings describe `fd06e0b`. The client's figures are three runs of each build against the mock site.
+
+| Finding | Evidence |
+|---|---|
+| A bridge, orchestrator or command of `dec6d61` cannot decode a newer v2 node's status. | Its codec returns `field 31 is present, but replication.Status has only 30 fields`. v1 and the other direction decode. The runbook now gives the upgrade order. |
+| One slow request blocks a client's others of that kind: the window's limit becomes 1, and that request holds the slot. A gateway shares eight clients among all etcd clients. | Beside one read of 6 s, other reads took 3.9 s; before, 1 ms. |
+| A window's limit outlasts its cause, since only a reply without a backlog removes it. That can break P5 with no fault present. | 5 s after one write of 3 s, 1,000 concurrent writes of 80 ms took 2.2 s; before, 0.1 s. |
+| A minority of late holders delays every expiry. | In the unit tests' model, with 5% of the holders renewing every 8 s, a dead lease of 9 s lasted 28.7 s. The guarantees now give the threshold and the bound. |
+| With source nodes of `dec6d61`, `retire` still overlooks a running node without a status. | Inferred from the code; now in the manual. |
+| A small process holds up to 0.7 GiB of garbage, not 134 MiB. | From the constants; now in the manual. |
+
+The unmapping is safe against the source of bbolt 1.5.0: the mapping is read-only and `MAP_SHARED`, so `MADV_DONTNEED` discards no data; a read
+transaction holds `mmaplock`; and the mapping grows before `tx.Size` does.
+
+| Changed test | As strict? |
+|---|---|
+| `TestViolationClosesOnlyItsConnection` | Yes: the frames and assertions are unchanged. It never bounded the time of the close. |
+| `TestDecisionsAllowForAClientOnAnUnobservedNode` | Yes, and it has four more cases. The leader's cases do not check that the node still leads. |
+| `TestNewFindsTheAssignedCluster` | Yes: it requires an exact count on each cluster. |
+| `TestStartIsNotSlowedByTheOtherCluster` | No: it accepted a second session on the assigned cluster. It now requires an idle one on the other. |
+| The move to `internal/testsupport` | Yes: the timeouts are unchanged. |
+| The audit's checker | Yes. Its exemptions are for the new kinds of read. |
+
+`TestLeaseNeverExpiresEarly` now also runs with a slowed clock. The simulation's four clients are probably too few to cause one.
+
+Left for a maintainer:
+
+- `client/admission.go` holds a process-wide pacer, whose refill goroutine has no owner, beside a client's own limits. `route.Window` has no part in routing.
+- `hasUnplannedNode` and `detectUncountedNodes` each match peer names to endpoints in their own way. "Unobserved", "uncounted" and the tests' "hidden" overlap.
+- `Format.Marshal` replaces `Append(nil, ...)`, which three callers still use.
+- `discardInput` can read the socket under a running grpc-go server, so other streams on that connection lose input until it closes.

@@ -12,6 +12,12 @@ import (
 // Several tickers propose at once, and their ticks and the renewals commit after
 // arbitrary delays. No lease may expire sooner than its TTL after a renewal was sent.
 func TestLeaseNeverExpiresEarly(t *testing.T) {
+	t.Run("normal clock", func(t *testing.T) { checkLeaseNeverExpiresEarly(t, false) })
+	t.Run("slowed clock", func(t *testing.T) { checkLeaseNeverExpiresEarly(t, true) })
+}
+
+// If hasSlowdown is true, the second ticker starts in a slowdown of random length.
+func checkLeaseNeverExpiresEarly(t *testing.T, hasSlowdown bool) {
 	rapid.Check(t, func(t *rapid.T) {
 		type proposal struct {
 			tick       Tick
@@ -21,6 +27,10 @@ func TestLeaseNeverExpiresEarly(t *testing.T) {
 		table.Put(table.NewLease(1, MinTTLSeconds))
 		renewedAt, sample := now, kv.LeaseClockSample{}
 		tickers, pending := make([]Ticker, 2), make([]*proposal, 2)
+		var congestions [2]Congestion
+		if hasSlowdown {
+			congestions[1].slowUntil = now.Add(time.Duration(rapid.Int64Range(0, int64(maxSlowdownDuration/time.Millisecond)).Draw(t, "slowdown_ms")) * time.Millisecond)
+		}
 		for range 400 {
 			now = now.Add(time.Duration(rapid.IntRange(0, 300).Draw(t, "elapsed_ms")) * time.Millisecond)
 			index := rapid.IntRange(0, 1).Draw(t, "ticker")
@@ -31,7 +41,7 @@ func TestLeaseNeverExpiresEarly(t *testing.T) {
 				renewedAt, sample = sentAt, kv.LeaseClockSample{Reading: time.Duration(table.GetClock()), SentAt: sentAt}
 			case pending[index] == nil:
 				if tick, due := tickers[index].GetTick(0, table.GetClock(), now); due {
-					pending[index] = &proposal{tick, now}
+					pending[index] = &proposal{congestions[index].ScaleTick(tick, now), now}
 				}
 			default:
 				if p := pending[index]; p.tick.From == table.GetClock() {

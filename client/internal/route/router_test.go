@@ -21,6 +21,10 @@ func TestStartIsNotSlowedByTheOtherCluster(t *testing.T) {
 				expectedCount = 2
 			}
 			s.requireTrue(len(s.sessions) == expectedCount && s.dialCount <= 3, "fault %+v: %d sessions after %d dials", fault, len(s.sessions), s.dialCount)
+			for _, session := range s.sessions {
+				s.requireTrue(session.notice != nil && session.attached == (session.cluster == cluster),
+					"fault %+v: session %+v, expected it to be open, and attached only if on cluster %d", fault, session, cluster)
+			}
 		}
 	}
 }
