@@ -154,7 +154,7 @@ func (w *callWindow) acquireSlot(ctx context.Context, mutex *sync.Mutex) error {
 }
 
 func (w *callWindow) releaseSlot() {
-	w.Release()
+	w.Release(w.waiters.Len() > 0)
 	for w.waiters.Len() > 0 && w.TryAcquire() {
 		close(w.waiters.Remove(w.waiters.Front()).(windowWaiter).admitted)
 	}

@@ -223,6 +223,8 @@ The product code was frozen, so these findings describe `fd06e0b`. The client's 
 | With source nodes of `dec6d61`, `retire` still overlooks a running node without a status. | Inferred from the code; now in the manual. |
 | A small process holds up to 0.7 GiB of garbage, not 134 MiB. | From the constants; now in the manual. |
 
+Both defects of the window were then fixed: a new limit has four spare slots, and the end of the last request removes it. Five slow requests of one kind can still fill it.
+
 The unmapping is safe against the source of bbolt 1.5.0: the mapping is read-only and `MAP_SHARED`, so `MADV_DONTNEED` discards no data; a read
 transaction holds `mmaplock`; and the mapping grows before `tx.Size` does.
 

@@ -8,6 +8,9 @@ const (
 	slowIncrement = 0.25
 )
 
+// spareSlotCount is how far a new limit exceeds the active requests.
+const spareSlotCount = 4
+
 // Window is a congestion window for a client's requests. It keeps the backlog of an overload in the
 // client, out of the network and server queues that renewals share; see journal/overload-leases.md.
 // The zero value has no limit, and gets one only when a request has waited for longer than any one fault explains.
@@ -27,13 +30,18 @@ func (w *Window) TryAcquire() bool {
 	return true
 }
 
-// Release records the end of an active request.
-func (w *Window) Release() { w.activeCount-- }
+// Release records the end of an active request. The last one removes the limit, unless others wait for the window.
+func (w *Window) Release(hasBacklog bool) {
+	if w.activeCount--; w.activeCount == 0 && !hasBacklog {
+		w.limit = 0
+	}
+}
 
 // HandleWait records that an active request has had no reply for elapsed.
 func (w *Window) HandleWait(elapsed time.Duration) {
 	if w.limit == 0 && elapsed > MaxFaultWait {
-		w.limit = float64(w.activeCount)
+		// If only this request is slow, the replies in the spare slots raise the limit.
+		w.limit = float64(w.activeCount + spareSlotCount)
 	}
 }
 

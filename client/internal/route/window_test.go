@@ -32,17 +32,17 @@ func TestWindowFollowsLatency(t *testing.T) {
 	requireLimit("the wait of one fault", unlimited)
 	w.HandleWait(MaxFaultWait + 1)
 	for range 39 {
-		w.Release()
+		w.Release(true)
 	}
 	w.HandleWait(time.Minute)
-	requireLimit("a longer wait of one request among 40", 40)
+	requireLimit("a longer wait of one request among 40", 40+spareSlotCount)
 	handleReply(MaxFaultWait+1, true)
 	w.HandleReply(now, now.Add(-time.Minute), true)
-	requireLimit("two slow replies of one round trip", 20)
+	requireLimit("two slow replies of one round trip", (40+spareSlotCount)/2)
 	for range 10 {
 		handleReply(MaxFaultWait+1, true)
 	}
-	w.Release()
+	w.Release(true)
 	requireLimit("ten slow round trips", 1)
 	for range 4 {
 		handleReply(MaxFaultWait, true)
@@ -52,6 +52,13 @@ func TestWindowFollowsLatency(t *testing.T) {
 	requireLimit("a normal reply", 2+fastIncrement)
 	handleReply(time.Second, false)
 	requireLimit("the end of the backlog", unlimited)
+
+	w.TryAcquire()
+	w.HandleWait(time.Minute)
+	requireLimit("a long wait of the only request", 1+spareSlotCount)
+	handleReply(time.Minute, false)
+	w.Release(false)
+	requireLimit("the slow reply to that request", unlimited)
 }
 
 func TestBacklogDelaysEveryHedgeButThatOfARenewal(t *testing.T) {
