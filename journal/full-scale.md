@@ -120,4 +120,4 @@ timed, and not alternately with the older build.
 | `etcd-clients` | 598, 142, 135 | 77 | 91, 46, 36 | 22 |
 
 The long scenario then ran three times without the stall at 600 s, with longest writes of 126, 57 and 56 ms. For TLS, the next thing to try is a seed that yields at 25 ms instead of 40, or that
-starts copying after the idle sessions are open.
+starts copying after the idle sessions are open. [tls.md](tls.md#full-size) has what came of that, and why generators now have four threads.

@@ -78,3 +78,8 @@ collects, it now reads a `timerfd` that fires every 0.5 ms, which counts as netw
 
 Keys and values are in slabs that the collector does not scan, so a cycle costs the same with 1 GiB of them as with 3. Allowing garbage in proportion to them took a v2 node to 6.9 GiB for 3.1 GiB
 of data. Beyond 1.5 GiB, only a fifth of the live heap now counts.
+
+## Fewer cycles on a small heap
+
+A bridge with 20 MiB of live data collected every 4 s, and each cycle stops the process twice. A cycle now also waits 24 to 42 s, unless the garbage reaches 0.4 to 0.7 GiB.
+[tls.md](tls.md#full-size) has the runs.

@@ -81,14 +81,55 @@ redials after 5 s, in three alternating runs:
 The first pair ran beside a race-detector test. Newest first has the worse longest call, and I did not find out why. I chose it because
 it cannot collapse, and because a bridge that redials during a herd is served at once.
 
-## Not measured
+## A small scale on a busy machine
 
-The full-size scenario with TLS. At scale 0.01 it kept every invariant. Two runs of `herd-unpaced.yaml` at scale 0.02, at a load average
+At scale 0.01 the scenario kept every invariant. Two runs of `herd-unpaced.yaml` at scale 0.02, at a load average
 above 150, missed the latency limits by many seconds; in one the generator itself ran 30 s late and lost leases. A third, at a load
-average of about 60 and with P-256, passed with a longest write of 209 ms. All need repeating on an idle machine.
+average of about 60 and with P-256, passed with a longest write of 209 ms.
 
-The likeliest trouble is the start of a migration: 40,000 clients open
-their idle sessions within 3 s, which by these figures is about a minute of CPU. Spreading those dials over more time is the first thing to try.
+## Full size
+
+The worst phase was the seed, in which 40,000 clients opened their idle sessions. Each had already dialled the target at its start, to find
+its route, and had dropped that session. It now keeps a session on a cluster without data. The handshakes thus happen when clients start, which in a benchmark is before the timed load.
+A client that started before the target still dials during the seed.
+
+The runs below are the short scenario through the first promote, with TLS, on 32 cores, with the variants in rotation. Each process logged its collections, late timers and slow log writes, which were then matched with the longest writes.
+A cell is the longest write and the write p99 in ms, then the core-seconds that the host withheld. That last figure predicts the result as well as the variant does, and two runs each prove little.
+
+| Variant | Runs | Kept |
+|---|---|---|
+| before | 116, 34 (16); 214, 48 (50) | |
+| keep the first session | 263, 54 (41); 117, 30 (14) | yes |
+| and fewer collections of small heaps | 161, 40 (12); 78, 23 (8) | yes; all processes together take 6 GiB more |
+| that, and four threads only while a generator collects | 48, 20 (4); 125, 26 (24) | no |
+| instead, 10 generators of four threads | 117, 33 (43); 73, 27 (28) | yes |
+
+The first two runs, 263 and 161 ms, were on a new machine. The kept session has no clear gain in these figures; its evidence is the profile, in which the dials and handshakes took about three cores of a seed at scale 0.7.
+Before the third row, a bridge collected every 4 s and a target node about fifteen times in a seed.
+
+The fourth row looked best, and later gave 155 (4), 344 (47) and 100 ms (7). Generators with two threads stalled for up to 200 ms whenever nodes collected during a catch-up or a move.
+Presumably the kernel shares a saturated machine by thread. The last two rows were then alternated while the host happened to be very busy, both with still fewer collections and with proposals encoded in one allocation:
+
+| Generators | Runs |
+|---|---|
+| 10 of four threads | 304, 71 (125); 376, 129 (1,252); 239, 78 (768) |
+| 16 of two threads | 14,089, 6,029 (1,928); 1,137, 443 (1,793); 525, 114 (606) |
+
+That change improves the measurement, not the product. These were tried on top of the fourth row, and dropped:
+
+| Variant | Runs | Verdict |
+|---|---|---|
+| a scheduler slice of 0.3 ms, by `sched_setattr` | 268, 32 (23); 238, 27 (8) | worse, if anything |
+| seed and catch-up yield from 20 and 30 ms | 110, 29 (35); 102, 26 (4) | no clear gain, and catch-up fell as low as 75,000 changes/s |
+| both | 371, 53 (196); 65, 24 (2); 105, 23 (5) | the same |
+| generators without huge pages, through the move, under `perf` | 159, 51 (21); 162, 43 (15) | 0.8 cores more |
+| generators' heaps faulted in at the start, likewise | 206, 39 (35); 90, 27 (8) | no gain; page faults were a wrong guess |
+| up to 2 GiB of garbage on a node | the second table | about 5 GiB more; the host's noise hid any gain |
+
+Appending a mirrored batch to an empty slice was 9% of a target node's allocation in a seed. `Format.Marshal` replaces that; its gain in latency was not measured.
+
+With the kept changes, `zorvanne-site.yaml --tls` still missed: 149 ms and a p99 of 27.5 (261). Seven of its 790 seconds had a write over 100 ms outside the fault window: three in the seed, three in the move and one in sync mode.
+The median write was 12.7 ms, which leaves the p99 little room. Next to try: fewer paced steps in a sync write, and one goroutine for each connection, since a node's collection scans every stack.
 
 ## Database size
 
