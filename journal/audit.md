@@ -93,6 +93,8 @@ run of the binary at `0fc9788`, which the audit does not repeat.
 
 ## Results
 
+At `4455943`, after the fixes of all findings, seeds 921 to 932 ran four at a time on 32 cores. All passed, as seeds 901 to 912 had at `fd06e0b`.
+
 At `e246bac`, seeds 701 to 709 ran five at a time on 32 cores with the data on disk. All passed, with 354,249 acknowledged requests and a longest library write of 2.2 s.
 
 With TLS, elections and the end of the migration, each seed ran once, on a machine at a load average of 45 to 135. No run failed.

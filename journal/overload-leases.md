@@ -42,6 +42,8 @@ and a limit on a process's calls in flight, which a partitioned client would exh
 | enabled by a wait of 250 ms | 0 | 10 | 0.7 |
 | enabled by a wait of 1 s (kept) | 0; 0 | 16; 12 | 0.9; 0.7 |
 
+With four spare slots in a new window (`4455943`, after a [review](audit.md)), one run lost no lease and had a p99 of 11 s. The network case was not repeated.
+
 In the first run of the last row a backlog lasted into a move, and failed that step's limit of 2 s. At 12 times the rates in sync mode, the pacer and the first window alone
 took the losses from 7,592 to 0, and the final build lost none either. With the pacer always enabled, neither did 12 times the rates during a move, or 20 times before the seed with `GOMAXPROCS=1` on the servers.
 Those runs fail reads, because a generator rejects arrivals beyond 200,000 outstanding. The pacer and the window were not measured apart.
