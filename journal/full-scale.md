@@ -121,3 +121,12 @@ timed, and not alternately with the older build.
 
 The long scenario then ran three times without the stall at 600 s, with longest writes of 126, 57 and 56 ms. For TLS, the next thing to try is a seed that yields at 25 ms instead of 40, or that
 starts copying after the idle sessions are open. [tls.md](tls.md#full-size) has what came of that, and why generators now have four threads.
+
+## After the work on TLS and overload
+
+The short scenario in plaintext gave 69, 157 and 106 ms at `4455943`, which looked like a regression. Alternated with the build before that work, the ranges overlap, and each met its limits once.
+
+| Build | Longest write, ms | Write p99, ms | Write p99 in the seed, ms | Core-seconds withheld |
+|---|---|---|---|---|
+| `dec6d61` | 123, 103, 58 | 30, 34, 19 | 40, 25, 23 | 60, 39, 5 |
+| `4455943` | 65, 105, 57 | 22, 18, 27 | 24, 19, 18 | 49, 8, 8 |
