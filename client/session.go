@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/client/internal/route"
+	"github.com/zorvanne/cutover/internal/wire/mux"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -128,23 +129,39 @@ func (c *Client) executeAction(action route.Action) {
 // runSession owns a session's connection from the dial to the close.
 func (c *Client) runSession(ctx context.Context, s *session, cluster int) {
 	opened, err := c.open(ctx, cluster, s.address, kv.Hello{Client: c.id, Group: c.config.Group})
-	if err == nil {
-		defer opened.Close()
-		c.mutex.Lock()
-		s.connection = opened
-		c.mutex.Unlock()
-		err = c.receiveUpdates(ctx, s)
+	if err != nil {
+		c.endSession(s, err)
+		return
 	}
+	c.mutex.Lock()
+	s.connection = opened
+	c.mutex.Unlock()
+	// A parked receiver does not see ctx end, but it does see the connection end.
+	context.AfterFunc(ctx, opened.Close)
+	var resume func()
+	resume = func() {
+		if err := c.receiveUpdates(ctx, s, resume); err != nil {
+			c.endSession(s, err)
+			opened.Close()
+			c.goroutines.Done()
+		}
+	}
+	c.goroutines.Add(1)
+	resume()
+}
+
+func (c *Client) endSession(s *session, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.failSession(s, err)
 }
 
-func (c *Client) receiveUpdates(ctx context.Context, s *session) error {
+// receiveUpdates returns nil if it has parked.
+func (c *Client) receiveUpdates(ctx context.Context, s *session, resume func()) error {
 	var ready []*Watch
 	for {
-		update, err := s.connection.Receive(ctx)
-		if err != nil {
+		update, err := mux.ReceiveOrPark(ctx, s.connection, resume)
+		if update == nil {
 			return err
 		}
 		now := time.Now()

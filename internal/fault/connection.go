@@ -65,6 +65,7 @@ type connection struct {
 	net.Conn
 	gate      *Gate
 	tryWriter socket.TryWriter
+	parker    socket.Parker
 
 	mutex             sync.Mutex
 	inbound, outbound direction
@@ -77,7 +78,7 @@ type connection struct {
 // Wrap returns conn with the faults of g applied.
 func (g *Gate) Wrap(conn net.Conn) net.Conn {
 	conn = socket.WrapRaw(conn)
-	return &connection{Conn: conn, gate: g, tryWriter: socket.NewTryWriter(conn)}
+	return &connection{Conn: conn, gate: g, tryWriter: socket.NewTryWriter(conn), parker: socket.NewParker(conn)}
 }
 
 // NetConn returns the wrapped connection.
@@ -131,6 +132,11 @@ func (c *connection) Read(buffer []byte) (int, error) {
 			return count, err
 		}
 	}
+}
+
+// ParkRead implements socket.Parker.
+func (c *connection) ParkRead(resume func()) bool {
+	return !c.inbound.queued.Load() && c.parker.ParkRead(resume)
 }
 
 // queueInbound delays the result of a read. A timeout is local, so it is not queued.

@@ -54,7 +54,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		}
 		if l.count.Add(1) <= l.maxCount {
 			raw := socket.WrapRaw(conn)
-			return &countedConnection{Conn: raw, TryWriter: socket.NewTryWriter(raw), listener: l}, nil
+			return &countedConnection{Conn: raw, TryWriter: socket.NewTryWriter(raw), Parker: socket.NewParker(raw), listener: l}, nil
 		}
 		l.count.Add(-1)
 		_ = conn.Close()
@@ -64,6 +64,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 type countedConnection struct {
 	net.Conn
 	socket.TryWriter
+	socket.Parker
 	listener  *limitedListener
 	closeOnce sync.Once
 }

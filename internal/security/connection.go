@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,12 +29,17 @@ type recordSocket struct {
 	net.Conn
 	// slot is nil outside the handshake.
 	slot *handshakeSlot
+	// isProbing makes Read time out at once. It belongs to the reader.
+	isProbing bool
 
 	mutex  sync.Mutex
 	output *[]byte
 }
 
 func (r *recordSocket) Read(buffer []byte) (int, error) {
+	if r.isProbing {
+		return 0, os.ErrDeadlineExceeded
+	}
 	if r.slot == nil {
 		return r.Conn.Read(buffer)
 	}
@@ -84,6 +90,7 @@ type connection struct {
 	records   recordSocket
 	tls       *tls.Conn
 	tryWriter socket.TryWriter
+	parker    socket.Parker
 	own       Identity
 	limiter   *handshakeLimiter
 	// listener is nil on the dialing side.
@@ -94,13 +101,17 @@ type connection struct {
 	// peer is set when the handshake has succeeded.
 	peer atomic.Pointer[Identity]
 
+	// probed holds the probedCount bytes of plaintext that ParkRead has found.
+	probed      [1]byte
+	probedCount int
+
 	writeMutex sync.Mutex
 	// unsent holds the records that TryWrite encrypted and could not send.
 	unsent []byte
 }
 
 func newConnection(raw net.Conn, own Identity, limiter *handshakeLimiter) *connection {
-	return &connection{Conn: raw, records: recordSocket{Conn: raw}, tryWriter: socket.NewTryWriter(raw), own: own, limiter: limiter}
+	return &connection{Conn: raw, records: recordSocket{Conn: raw}, tryWriter: socket.NewTryWriter(raw), parker: socket.NewParker(raw), own: own, limiter: limiter}
 }
 
 // NetConn returns the connection under TLS.
@@ -150,6 +161,11 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	if err := c.completeHandshake(context.Background()); err != nil {
 		return 0, err
 	}
+	if c.probedCount > 0 {
+		count := copy(buffer, c.probed[:])
+		c.probedCount -= count
+		return count, nil
+	}
 	count, err := c.tls.Read(buffer)
 	if err != nil {
 		// In TLS 1.3 a dialer learns of the server's verdict only from its first read.
@@ -158,6 +174,18 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		}
 	}
 	return count, err
+}
+
+// ParkRead implements socket.Parker. Only a read shows whether crypto/tls holds a whole record.
+// After a timeout it keeps an incomplete one, and after any other error it repeats that error.
+func (c *connection) ParkRead(resume func()) bool {
+	if c.probedCount > 0 || c.peer.Load() == nil {
+		return false
+	}
+	c.records.isProbing = true
+	count, err := c.tls.Read(c.probed[:])
+	c.records.isProbing, c.probedCount = false, count
+	return count == 0 && errors.Is(err, os.ErrDeadlineExceeded) && c.parker.ParkRead(resume)
 }
 
 // TryWrite implements socket.TryWriter. If it has sent only part of data it returns 0, and Write sends the rest.

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/wakeup"
@@ -20,10 +21,10 @@ type session struct {
 	group  *sessionGroup
 	stream *watch.Stream
 	// ready wakes Receive to poll the stream and the notice.
-	ready     chan struct{}
-	closed    chan struct{}
-	closeOnce sync.Once
-	// heartbeat belongs to Receive.
+	ready       wakeup.Signal
+	isUpdateDue atomic.Bool
+	closeOnce   sync.Once
+	// heartbeat calls requestUpdate. Each update resets it.
 	heartbeat *time.Timer
 	// isWakeQueued belongs to the health checks.
 	isWakeQueued bool
@@ -31,8 +32,6 @@ type session struct {
 	mutex  sync.Mutex
 	notice kv.Notice
 	active bool
-	// updateDue makes Receive return even if it has only progress to report.
-	updateDue bool
 	// heardAt is the time of the last message, and unansweredSince that of the first notice after it.
 	heardAt, unansweredSince time.Time
 	watchCount               int
@@ -45,16 +44,16 @@ func (n *Node) Open(hello kv.Hello) (kv.Session, error) {
 	if len(hello.Group) > maxGroupNameBytes {
 		return nil, kv.NewError(kv.CodeLimitExceeded, "group name has %d bytes; the limit is %d", len(hello.Group), maxGroupNameBytes)
 	}
-	s := &session{
-		node: n, hello: hello, ready: make(chan struct{}, 1), closed: make(chan struct{}),
-		heartbeat: time.NewTimer(0), heardAt: time.Now(),
-	}
-	s.stream = n.hub.NewStream(s.ready)
+	s := &session{node: n, hello: hello, heardAt: time.Now()}
+	s.ready.Initialize()
+	s.isUpdateDue.Store(true)
+	s.heartbeat = time.AfterFunc(kv.IdleHeartbeatInterval, s.requestUpdate)
+	s.stream = n.hub.NewStream(s.wake)
 	n.sessions.add(s)
 	return s, nil
 }
 
-func (s *session) wake() { wakeup.SendSignal(s.ready) }
+func (s *session) wake() { s.ready.Send() }
 
 // Send implements kv.Session.
 func (s *session) Send(message *kv.SessionMessage) error {
@@ -78,37 +77,39 @@ func (s *session) Send(message *kv.SessionMessage) error {
 		s.active = message.Report.Active
 	}
 	if becameActive || message.RequestProgress {
-		s.updateDue = true
-		s.wake()
+		s.requestUpdate()
 	}
 	return nil
 }
 
 // Receive implements kv.Session.
 func (s *session) Receive(ctx context.Context) (*kv.Update, error) {
-	for {
-		due := false
-		select {
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-s.closed:
-			return nil, kv.NewError(kv.CodeUnavailable, "the session is closed")
-		case <-s.ready:
-		case <-s.heartbeat.C:
-			due = true
-		}
-		if update := s.poll(due); update != nil {
-			return update, nil
-		}
+	if err := ctx.Err(); err != nil {
+		return nil, err
 	}
+	return wakeup.PollOrWait(ctx, &s.ready, s.poll)
 }
 
-// poll returns nil if there is nothing to send and no update is due.
-func (s *session) poll(due bool) *kv.Update {
+// ReceiveOrPark implements mux.ParkingSession.
+func (s *session) ReceiveOrPark(resume func()) (*kv.Update, error) {
+	return wakeup.PollOrPark(&s.ready, s.poll, resume)
+}
+
+// requestUpdate makes Receive return even if it has only progress to report.
+func (s *session) requestUpdate() {
+	s.isUpdateDue.Store(true)
+	s.wake()
+}
+
+// poll returns nil, nil if there is nothing to send and no update is due.
+func (s *session) poll() (*kv.Update, error) {
+	due := s.isUpdateDue.Swap(false)
 	notice := s.node.getNoticeInputs(s.node.current.Load()).getNotice(&s.hello)
 	s.mutex.Lock()
-	due = due || s.updateDue
-	s.updateDue = false
+	if s.isClosed {
+		s.mutex.Unlock()
+		return nil, kv.NewError(kv.CodeUnavailable, "the session is closed")
+	}
 	noticeChanged, active := notice != s.notice, s.active
 	if s.notice = notice; noticeChanged {
 		now := time.Now()
@@ -121,7 +122,7 @@ func (s *session) poll(due bool) *kv.Update {
 
 	update := s.stream.Poll()
 	if !due && !noticeChanged && len(update.Watches)+len(update.CaughtUp)+len(update.Ended) == 0 {
-		return nil
+		return nil, nil
 	}
 	if noticeChanged {
 		update.Notice = new(notice)
@@ -131,7 +132,7 @@ func (s *session) poll(due bool) *kv.Update {
 	} else {
 		s.heartbeat.Reset(kv.IdleHeartbeatInterval)
 	}
-	return &update
+	return &update, nil
 }
 
 // Close implements kv.Session.
@@ -143,7 +144,8 @@ func (s *session) Close() {
 		s.mutex.Unlock()
 		s.node.sessions.remove(s)
 		s.stream.Close()
-		close(s.closed)
+		s.heartbeat.Stop()
+		s.wake()
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -157,5 +156,5 @@ func (s *Stream) removeWatch(w *watch) {
 
 func (s *Stream) reportEnd(id kv.WatchID, cause *kv.Error) {
 	s.ended = append(s.ended, kv.WatchEnd{ID: id, Error: *cause})
-	wakeup.SendSignal(s.ready)
+	s.onReady()
 }

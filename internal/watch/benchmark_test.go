@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/mvcc"
+	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -74,7 +75,7 @@ func (s *site) attachStreams(b *testing.B, watchCount int) (*Hub, []*Stream) {
 	hub.Advance(s.store.GetRevision(), 0)
 	streams := make([]*Stream, watchCount/watchesPerStream)
 	for i := range streams {
-		streams[i] = hub.NewStream(make(chan struct{}, 1))
+		streams[i] = hub.NewStream(func() {})
 		requireEqual(b, "Attach error", streams[i].Attach(s.makeRequests(s.store.GetRevision()+1)), nil)
 		runUntilIdle(hub)
 		streams[i].Poll()
@@ -163,7 +164,7 @@ func runHerd(b *testing.B, s *site, requests [][]kv.WatchRequest, eventCount *at
 	hub.Advance(s.store.GetRevision(), 0)
 	startHub(b, hub)
 	probeReady := make(chan struct{}, 1)
-	probe := hub.NewStream(probeReady)
+	probe := hub.NewStream(func() { wakeup.SendSignal(probeReady) })
 	requireEqual(b, "Attach error", probe.Attach([]kv.WatchRequest{{Keys: kv.Prefix(""), StartRevision: s.store.GetRevision() + 1}}), nil)
 	var pendingCount atomic.Int64
 	pendingCount.Store(int64(len(requests)))
@@ -172,7 +173,7 @@ func runHerd(b *testing.B, s *site, requests [][]kv.WatchRequest, eventCount *at
 			go func() {
 				defer pendingCount.Add(-1)
 				ready := make(chan struct{}, 1)
-				stream := hub.NewStream(ready)
+				stream := hub.NewStream(func() { wakeup.SendSignal(ready) })
 				if err := stream.Attach(streamRequests); err != nil {
 					b.Error(err)
 				}

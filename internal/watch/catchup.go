@@ -170,6 +170,6 @@ func (s *Stream) endTurn() {
 	s.scheduled = false
 	s.scheduleCatchUp()
 	if len(s.outputs) > 0 {
-		wakeup.SendSignal(s.ready)
+		s.onReady()
 	}
 }

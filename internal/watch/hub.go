@@ -186,7 +186,7 @@ func (h *Hub) dispatchBatch() bool {
 	current.dispatched.Store(int64(last))
 	// Streams are signalled last, so that their Progress covers the events that they poll.
 	for _, stream := range h.readyStreams {
-		wakeup.SendSignal(stream.ready)
+		stream.onReady()
 	}
 	h.readyStreams = resetBuffer(h.readyStreams)
 	h.releaseWaiting(last)

@@ -46,7 +46,7 @@ type node struct {
 func newNode(t *testing.T) *node {
 	n := &node{t: t, store: mvcc.New(), ready: make(chan struct{}, 1)}
 	n.hub = NewHub(n.store)
-	n.stream = n.hub.NewStream(n.ready)
+	n.stream = n.hub.NewStream(func() { wakeup.SendSignal(n.ready) })
 	n.advance()
 	return n
 }

@@ -10,7 +10,7 @@ import (
 func TestNodeLimitSpansStreamsAndCountsLongKeys(t *testing.T) {
 	n := newNode(t)
 	n.hub.maxTotalWeight = 5
-	other := n.hub.NewStream(make(chan struct{}, 1))
+	other := n.hub.NewStream(func() {})
 	requireEqual(t, "Attach error", other.Attach([]kv.WatchRequest{makeWatch(1, strings.Repeat("k", 3*bytesPerWatch), 2, false)}), nil)
 	n.attach(makeWatch(1, "a", 2, false), makeWatch(2, "a", 2, false))
 	n.putThrough("a", 2)

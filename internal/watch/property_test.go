@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/mvcc"
+	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -109,7 +110,7 @@ type client struct {
 
 func newClient(t *testing.T, hub *Hub, events history) *client {
 	ready := make(chan struct{}, 1)
-	return &client{t: t, history: events, ready: ready, stream: hub.NewStream(ready), watches: map[kv.WatchID]*clientWatch{}}
+	return &client{t: t, history: events, ready: ready, stream: hub.NewStream(func() { wakeup.SendSignal(ready) }), watches: map[kv.WatchID]*clientWatch{}}
 }
 
 func (c *client) attach(random *rand.Rand, start kv.Revision) {

@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"github.com/zorvanne/cutover/internal/mvcc"
-	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -25,8 +24,8 @@ type output struct {
 // Stream is the watches of one session and their queue of events.
 // Its methods are safe for concurrent use.
 type Stream struct {
-	hub   *Hub
-	ready chan<- struct{}
+	hub     *Hub
+	onReady func()
 
 	mutex   sync.Mutex
 	closed  bool
@@ -48,10 +47,10 @@ type Stream struct {
 	scheduled bool
 }
 
-// NewStream returns a stream without watches. The hub sends on ready, without blocking,
-// when Poll has something other than Progress to return; its capacity should be 1.
-func (h *Hub) NewStream(ready chan<- struct{}) *Stream {
-	return &Stream{hub: h, ready: ready}
+// NewStream returns a stream without watches. The hub calls onReady, which must not block,
+// when Poll has something other than Progress to return.
+func (h *Hub) NewStream(onReady func()) *Stream {
+	return &Stream{hub: h, onReady: onReady}
 }
 
 // GetWatchCount returns the number of watches that are neither cancelled nor ended.
@@ -74,7 +73,7 @@ func (s *Stream) Poll() kv.Update {
 	s.outputs, s.queuedBytes = nil, 0
 	if len(s.ended) > maxEndedPerUpdate {
 		update.Ended, s.ended = s.ended[:maxEndedPerUpdate:maxEndedPerUpdate], s.ended[maxEndedPerUpdate:]
-		wakeup.SendSignal(s.ready)
+		s.onReady()
 	} else {
 		update.Ended, s.ended = s.ended, nil
 		update.Progress = s.advanceProgress()

@@ -83,6 +83,11 @@ func (c *Connection) Send(message *kv.SessionMessage) error { return c.client.Se
 // Receive waits for the next update. Replies do not depend on its being called.
 func (c *Connection) Receive(ctx context.Context) (*kv.Update, error) { return c.client.Receive(ctx) }
 
+// ReceiveOrPark implements mux.ParkingSession.
+func (c *Connection) ReceiveOrPark(resume func()) (*kv.Update, error) {
+	return c.client.ReceiveOrPark(resume)
+}
+
 // Close ends the session and fails its calls.
 func (c *Connection) Close() { c.client.Close() }
 

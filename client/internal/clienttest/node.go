@@ -104,7 +104,7 @@ func (n *Node) Do(ctx context.Context, request *kv.Request) (*kv.Response, error
 // Open implements kv.Service.
 func (n *Node) Open(kv.Hello) (kv.Session, error) {
 	s := &session{node: n, wake: make(chan struct{}, 1), closed: make(chan struct{})}
-	s.stream = n.site.store.hub.NewStream(s.wake)
+	s.stream = n.site.store.hub.NewStream(func() { wakeup.SendSignal(s.wake) })
 	n.site.mutex.Lock()
 	defer n.site.mutex.Unlock()
 	n.sessions[s] = struct{}{}

@@ -28,11 +28,11 @@ type polledSocket struct {
 
 // readiness wakes the caller that waits for one direction.
 type readiness struct {
-	ready    chan struct{}
+	ready    wakeup.Signal
 	deadline atomic.Pointer[time.Time]
 }
 
-func (r *readiness) wake() { wakeup.SendSignal(r.ready) }
+func (r *readiness) wake() { r.ready.Send() }
 
 func (r *readiness) setDeadline(deadline *time.Time) {
 	r.deadline.Store(deadline)
@@ -43,11 +43,11 @@ func (r *readiness) setDeadline(deadline *time.Time) {
 func (r *readiness) wait() {
 	deadline := r.deadline.Load()
 	if deadline == nil {
-		<-r.ready
+		<-r.ready.GetChannel()
 		return
 	}
 	select {
-	case <-r.ready:
+	case <-r.ready.GetChannel():
 	case <-time.After(time.Until(*deadline)):
 	}
 }

@@ -63,7 +63,8 @@ func newPolledSocket(descriptor uintptr) (*polledSocket, error) {
 		return nil, err
 	}
 	s := &polledSocket{descriptor: duplicate, release: p.removeSocket}
-	s.reads.ready, s.writes.ready = make(chan struct{}, 1), make(chan struct{}, 1)
+	s.reads.ready.Initialize()
+	s.writes.ready.Initialize()
 	p.mutex.Lock()
 	p.sockets[int32(duplicate)] = s
 	p.mutex.Unlock()

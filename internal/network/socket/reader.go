@@ -11,13 +11,17 @@ const (
 	MaxPeekBytes = 128 << 10
 )
 
-var burstBufferPool = sync.Pool{New: func() any { return new([MaxPeekBytes]byte) }}
+var (
+	idleBufferPool  = sync.Pool{New: func() any { return new([idleBufferBytes]byte) }}
+	burstBufferPool = sync.Pool{New: func() any { return new([MaxPeekBytes]byte) }}
+)
 
 // Reader buffers a connection that is usually idle. It waits for data with a small
-// buffer, and borrows a large one only while the rest of a burst is arriving.
+// buffer, and borrows a large one only while the rest of a burst is arriving. While parked it holds neither.
 type Reader struct {
 	source      io.Reader
-	idleBuffer  []byte
+	parker      Parker
+	idleBuffer  *[idleBufferBytes]byte
 	burstBuffer *[MaxPeekBytes]byte
 	// unread is the part of one of the buffers that has not been discarded.
 	unread []byte
@@ -25,7 +29,7 @@ type Reader struct {
 
 // NewReader returns a Reader of source.
 func NewReader(source io.Reader) *Reader {
-	return &Reader{source: source, idleBuffer: make([]byte, idleBufferBytes)}
+	return &Reader{source: source, parker: NewParker(source)}
 }
 
 // Peek returns the next count bytes, which are valid until its next call.
@@ -45,17 +49,37 @@ func (r *Reader) Peek(count int) ([]byte, error) {
 
 // selectBuffer returns the buffer to read into. Unread bytes mean that more are on their way.
 func (r *Reader) selectBuffer(count int) []byte {
-	if len(r.unread) == 0 && count <= len(r.idleBuffer) {
-		if r.burstBuffer != nil {
-			burstBufferPool.Put(r.burstBuffer)
-			r.burstBuffer, r.unread = nil, nil
+	if len(r.unread) == 0 && count <= idleBufferBytes {
+		r.releaseBurstBuffer()
+		if r.idleBuffer == nil {
+			r.idleBuffer = idleBufferPool.Get().(*[idleBufferBytes]byte)
 		}
-		return r.idleBuffer
+		return r.idleBuffer[:]
 	}
 	if r.burstBuffer == nil {
 		r.burstBuffer = burstBufferPool.Get().(*[MaxPeekBytes]byte)
 	}
 	return r.burstBuffer[:]
+}
+
+// releaseBurstBuffer requires that nothing is unread.
+func (r *Reader) releaseBurstBuffer() {
+	if r.unread = nil; r.burstBuffer != nil {
+		burstBufferPool.Put(r.burstBuffer)
+		r.burstBuffer = nil
+	}
+}
+
+// ParkRead implements Parker. Like Peek, it invalidates the result of the previous Peek.
+func (r *Reader) ParkRead(resume func()) bool {
+	if len(r.unread) > 0 {
+		return false
+	}
+	if r.releaseBurstBuffer(); r.idleBuffer != nil {
+		idleBufferPool.Put(r.idleBuffer)
+		r.idleBuffer = nil
+	}
+	return r.parker.ParkRead(resume)
 }
 
 // Discard consumes count bytes that Peek has returned.

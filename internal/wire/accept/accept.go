@@ -52,7 +52,7 @@ func (r Router) Serve(ctx context.Context, listener net.Listener) error {
 		conn, err := listener.Accept()
 		switch {
 		case err == nil:
-			goroutines.Go(func() { r.routeConnection(ctx, conn, handoff.connections) })
+			goroutines.Go(func() { r.routeConnection(ctx, conn, handoff.connections, &goroutines) })
 		case ctx.Err() != nil:
 			return nil
 		case isResourceShortage(err):
@@ -68,7 +68,8 @@ func isResourceShortage(err error) bool {
 	return errno.Temporary() || errno == syscall.ENOBUFS || errno == syscall.ENOMEM
 }
 
-func (r Router) routeConnection(ctx context.Context, conn net.Conn, handoff chan<- net.Conn) {
+// routeConnection adds a connection of the multiplexer to served until it ends.
+func (r Router) routeConnection(ctx context.Context, conn net.Conn, handoff chan<- net.Conn, served *sync.WaitGroup) {
 	stopTracking := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	closeConnection := func() error {
 		stopTracking()
@@ -85,8 +86,14 @@ func (r Router) routeConnection(ctx context.Context, conn net.Conn, handoff chan
 	transport, err := r.NewTransport(conn, reader)
 	_ = conn.SetReadDeadline(time.Time{})
 	if err == nil && transport != nil {
-		r.Multiplexer.Serve(transport, peer)
-	} else if err == nil && r.Multiplexer.AdmitClient(peer) == nil {
+		served.Add(1)
+		r.Multiplexer.Serve(transport, peer, func() {
+			_ = closeConnection()
+			served.Done()
+		})
+		return
+	}
+	if err == nil && r.Multiplexer.AdmitClient(peer) == nil {
 		socket.MarkClient(conn)
 		closeUncounted := closeConnection
 		closeConnection = sync.OnceValue(func() error {

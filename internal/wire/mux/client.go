@@ -25,9 +25,15 @@ type Client struct {
 	lastID    atomic.Uint64
 	slots     [methodCount]*semaphore.Weighted
 
+	isSession     bool
+	resumeReading func()
+	// incoming and opened belong to the read loop.
+	incoming assembler
+	opened   bool
+
 	window        sendWindow
 	updates       inbox
-	updateArrived chan struct{}
+	updateArrived wakeup.Signal
 	closedLocally atomic.Bool
 
 	liveness    livenessPolicy
@@ -47,7 +53,7 @@ type Client struct {
 func Open(ctx context.Context, format codec.Format, transport Transport, address string, hello *kv.Hello) (*Client, error) {
 	c := &Client{
 		format: format, transport: transport, address: address, calls: map[CallID]*clientCall{}, liveness: endpointLiveness,
-		accepted: make(chan struct{}), done: make(chan struct{}), updateArrived: make(chan struct{}, 1),
+		accepted: make(chan struct{}), done: make(chan struct{}), isSession: hello != nil,
 	}
 	if hello != nil {
 		c.liveness = sessionLiveness
@@ -58,11 +64,18 @@ func Open(ctx context.Context, format codec.Format, transport Transport, address
 		}
 	}
 	c.outbox.initialize(transport, c.recordSent)
+	c.updateArrived.Initialize()
 	c.window.initialize(messageWindowBytes)
 	c.updates = inbox{format: format, outbox: &c.outbox, windowBytes: updateWindowBytes}
 	c.outbox.sendMessage(encodeMessage(format, Header{Type: FrameOpen}, &opening{Hello: hello}))
 	c.scheduleLivenessCheck()
-	go func() { c.failConnection(c.readMessages()) }()
+	c.incoming.getLimit = func(header Header) (uint64, error) { return getServerMessageLimit(header, c.opened) }
+	c.resumeReading = func() {
+		if err := c.readMessages(); err != nil {
+			c.failConnection(err)
+		}
+	}
+	go c.resumeReading()
 	select {
 	case <-c.accepted:
 		return c, nil
@@ -109,7 +122,7 @@ func (c *Client) failConnection(cause error) {
 	c.timer.Stop()
 	c.mutex.Unlock()
 	close(c.done)
-	wakeup.SendSignal(c.updateArrived)
+	c.updateArrived.Send()
 	for _, call := range calls {
 		c.finishCall(call, callResult{frameType: FrameClose})
 	}
@@ -126,19 +139,20 @@ func (c *Client) recordSent(sent message) {
 	}
 }
 
+// readMessages returns nil if it has parked.
 func (c *Client) readMessages() error {
-	opened := false
-	incoming := assembler{getLimit: func(header Header) (uint64, error) { return getServerMessageLimit(header, opened) }}
 	onFrame := func() { c.silentTicks.Store(0) }
 	for {
-		header, body, err := incoming.readMessage(c.transport, onFrame)
+		header, body, err := c.incoming.readMessage(c.transport, onFrame)
 		if err == nil {
 			err = c.handleMessage(header, body)
 		}
 		if err != nil {
 			return err
 		}
-		opened = true
+		if c.opened = true; c.isSession && c.transport.ParkRead(c.resumeReading) {
+			return nil
+		}
 	}
 }
 
@@ -173,7 +187,7 @@ func (c *Client) handleMessage(header Header, body payload) error {
 	case FrameSession:
 		wasIdle, err := c.updates.pushPayload(body)
 		if wasIdle {
-			wakeup.SendSignal(c.updateArrived)
+			c.updateArrived.Send()
 		}
 		return err
 	case FrameCredit:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -94,27 +95,29 @@ func (c *Client) Send(next *kv.SessionMessage) error {
 // Receive implements kv.Session. Unless Close was called, it returns the updates
 // that have arrived before it returns the error that ended the connection.
 func (c *Client) Receive(ctx context.Context) (*kv.Update, error) {
-	for {
-		err := c.Err()
-		if err != nil && c.closedLocally.Load() {
-			return nil, err
-		}
-		if body, found := c.updates.popPayload(); found {
-			update := new(kv.Update)
-			if err := c.decodePayload(body, update); err != nil {
-				// Later updates would follow a gap.
-				c.Close()
-				return nil, err
-			}
-			return update, nil
-		}
-		if err != nil {
-			return nil, err
-		}
-		select {
-		case <-c.updateArrived:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
+	return wakeup.PollOrWait(ctx, &c.updateArrived, c.pollUpdate)
+}
+
+// ReceiveOrPark implements ParkingSession.
+func (c *Client) ReceiveOrPark(resume func()) (*kv.Update, error) {
+	return wakeup.PollOrPark(&c.updateArrived, c.pollUpdate, resume)
+}
+
+// pollUpdate returns nil, nil if no update has arrived.
+func (c *Client) pollUpdate() (*kv.Update, error) {
+	err := c.Err()
+	if err != nil && c.closedLocally.Load() {
+		return nil, err
 	}
+	body, found := c.updates.popPayload()
+	if !found {
+		return nil, err
+	}
+	update := new(kv.Update)
+	if err := c.decodePayload(body, update); err != nil {
+		// Later updates would follow a gap.
+		c.Close()
+		return nil, err
+	}
+	return update, nil
 }

@@ -90,7 +90,9 @@ type Transport interface {
 	Write(batch []byte) error
 	// ReadFrame returns the next frame. Its payload is valid until the next call.
 	ReadFrame() (Frame, error)
-	// Close unblocks Write and ReadFrame. It may be called more than once, from any goroutine.
+	// ParkRead is that of socket.Parker, for ReadFrame. It invalidates the last payload.
+	ParkRead(resume func()) bool
+	// Close unblocks Write and ReadFrame, and resumes a parked reader. It may be called more than once, from any goroutine.
 	Close()
 }
 

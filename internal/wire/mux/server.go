@@ -46,20 +46,31 @@ func NewServer(format codec.Format, backend Backend) *Server {
 	return s
 }
 
-// Close waits for the backend calls to end. Every Serve call must have returned.
+// Close waits for the backend calls to end. Every connection must have ended.
 func (s *Server) Close() {
 	s.heartbeats.close()
 	s.workers.close()
 }
 
-// Serve runs the connection of peer. When it returns, transport is
-// closed and the connection's calls are cancelled.
-func (s *Server) Serve(transport Transport, peer Peer) {
+// Serve runs the connection of peer. It calls onEnd once transport is closed and the connection's
+// calls are cancelled. It returns after that, or as soon as the reader of a session parks.
+func (s *Server) Serve(transport Transport, peer Peer, onEnd func()) {
 	c := &serverConnection{server: s, transport: transport, peer: peer, calls: map[CallID]*serverCall{}}
 	c.outbox.initialize(transport, c.recordSent)
 	c.closeTimer = time.AfterFunc(HandshakeTimeout, transport.Close)
+	c.incoming.getLimit = c.getMessageLimit
+	c.resumeReading = func() {
+		if err := c.readMessages(); err != nil {
+			c.endConnection(err)
+			onEnd()
+		}
+	}
+	c.resumeReading()
+}
+
+func (c *serverConnection) endConnection(err error) {
 	defer c.closeTimer.Stop()
-	if err := c.readMessages(); isRefusal(err) {
+	if isRefusal(err) {
 		c.abortConnection(err)
 		c.closeSession()
 		c.discardInput()
@@ -112,9 +123,12 @@ type serverConnection struct {
 	// closeTimer closes the transport after HandshakeTimeout without FrameOpen, or closeTimeout after FrameClose.
 	closeTimer *time.Timer
 
+	resumeReading func()
+
 	// Only the read loop sets these.
-	opened  bool
-	session *serverSession
+	incoming assembler
+	opened   bool
+	session  *serverSession
 
 	// usedSlots counts the calls of each method whose reply has not left the outbox.
 	usedSlots  [methodCount]atomic.Int64
@@ -127,14 +141,14 @@ type serverConnection struct {
 	calls map[CallID]*serverCall
 }
 
+// readMessages returns nil if it has parked.
 func (c *serverConnection) readMessages() error {
-	incoming := assembler{getLimit: c.getMessageLimit}
 	for {
-		header, body, err := incoming.readMessage(c.transport, nil)
+		header, body, err := c.incoming.readMessage(c.transport, nil)
 		if err == nil {
 			err = c.handleMessage(header, body)
 		}
-		if err != nil {
+		if err != nil || c.session != nil && c.transport.ParkRead(c.resumeReading) {
 			return err
 		}
 	}
@@ -203,7 +217,7 @@ func (c *serverConnection) openConnection(body payload) error {
 	c.opened = true
 	c.outbox.sendMessage(message{Header: Header{Type: FrameAccept}, priority: true})
 	if c.session != nil {
-		c.session.goroutines.Go(c.session.sendUpdates)
+		c.session.startUpdates()
 	}
 	return nil
 }

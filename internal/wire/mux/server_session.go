@@ -8,6 +8,21 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
+// ParkingSession is a kv.Session whose receiver can wait without a goroutine.
+type ParkingSession interface {
+	// ReceiveOrPark is Receive without the wait. If it returns nil, nil, it will call resume
+	// on a new goroutine once there may be an update, or the session has ended.
+	ReceiveOrPark(resume func()) (*kv.Update, error)
+}
+
+// ReceiveOrPark calls that method of session, or Receive if session is no ParkingSession.
+func ReceiveOrPark(ctx context.Context, session kv.Session, resume func()) (*kv.Update, error) {
+	if parking, ok := session.(ParkingSession); ok {
+		return parking.ReceiveOrPark(resume)
+	}
+	return session.Receive(ctx)
+}
+
 // serverSession connects a backend's session to a connection.
 type serverSession struct {
 	connection *serverConnection
@@ -36,19 +51,34 @@ func newServerSession(connection *serverConnection, backend kv.Session) *serverS
 	return s
 }
 
+func (s *serverSession) startUpdates() {
+	var resume func()
+	resume = func() {
+		if isParked := s.sendUpdates(resume); !isParked {
+			s.goroutines.Done()
+		}
+	}
+	s.goroutines.Add(1)
+	go resume()
+}
+
 // sendUpdates takes an update from the backend only when the client has room for it.
-func (s *serverSession) sendUpdates() {
+func (s *serverSession) sendUpdates(resume func()) (isParked bool) {
 	for s.window.waitUntilOpen(s.ctx.Done()) && s.ctx.Err() == nil {
-		update, err := s.backend.Receive(s.ctx)
+		update, err := ReceiveOrPark(s.ctx, s.backend, resume)
 		if err != nil {
 			s.connection.abortConnection(kv.ConvertError(err))
-			return
+			return false
+		}
+		if update == nil {
+			return true
 		}
 		s.isProbed.Store(false)
 		s.sendMutex.Lock()
 		s.sendUpdate(update)
 		s.sendMutex.Unlock()
 	}
+	return false
 }
 
 func (s *serverSession) sendUpdate(update *kv.Update) {

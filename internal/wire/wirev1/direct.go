@@ -85,3 +85,13 @@ func newDirectTransport(conn net.Conn, source *socket.Reader, opening string) *d
 func (t *directTransport) AppendFrame(batch []byte, frame mux.Frame) []byte {
 	return appendFrame(batch, frame)
 }
+
+func (t *directTransport) ParkRead(resume func()) bool {
+	if len(t.unread) > 0 || len(t.reader.data) > 0 || t.reader.ended {
+		return false
+	}
+	// An empty slice would keep its pooled buffer in memory.
+	t.unread, t.reader.data = nil, nil
+	t.reader.releaseJoined()
+	return t.reader.source.ParkRead(resume)
+}

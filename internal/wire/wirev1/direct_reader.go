@@ -51,10 +51,7 @@ func (r *directReader) readMessage() ([]byte, error) {
 
 // readStream returns the next count bytes of the stream, which are valid until its next call.
 func (r *directReader) readStream(count int) ([]byte, error) {
-	if r.joined != nil {
-		bufferPool.Put(r.joined)
-		r.joined = nil
-	}
+	r.releaseJoined()
 	for {
 		if r.joined == nil && len(r.data) >= count {
 			result := r.data[:count]
@@ -75,6 +72,13 @@ func (r *directReader) readStream(count int) ([]byte, error) {
 		if err := r.readHTTP2Frame(); err != nil {
 			return nil, err
 		}
+	}
+}
+
+func (r *directReader) releaseJoined() {
+	if r.joined != nil {
+		bufferPool.Put(r.joined)
+		r.joined = nil
 	}
 }
 

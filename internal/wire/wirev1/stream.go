@@ -43,7 +43,7 @@ func serveStream(server any, stream grpc.ServerStream) error {
 		err := stream.RecvMsg(&batch)
 		return batch, err
 	}
-	server.(*mux.Server).Serve(transport, client.Addr.(accept.PeerAddress).Peer)
+	server.(*mux.Server).Serve(transport, client.Addr.(accept.PeerAddress).Peer, func() {})
 	return nil
 }
 
@@ -57,6 +57,9 @@ type streamTransport struct {
 func (t *streamTransport) AppendFrame(batch []byte, frame mux.Frame) []byte {
 	return appendFrame(batch, frame)
 }
+
+// ParkRead never parks, because the stream ends when serveStream returns.
+func (t *streamTransport) ParkRead(func()) bool { return false }
 
 // TryWrite writes nothing, because SendMsg may block.
 func (t *streamTransport) TryWrite([]byte) int { return 0 }

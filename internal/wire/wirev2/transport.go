@@ -55,6 +55,8 @@ func (t *transport) ReadFrame() (mux.Frame, error) {
 	return readFrame(t.reader)
 }
 
+func (t *transport) ParkRead(resume func()) bool { return t.reader.ParkRead(resume) }
+
 func (t *transport) checkPreface() error {
 	received, err := t.reader.Peek(http2HeaderBytes)
 	if err != nil {
