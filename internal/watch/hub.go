@@ -45,6 +45,7 @@ type Hub struct {
 	compacted  chan struct{}
 	// catchUpQueue holds the streams that have work for a catch-up worker.
 	catchUpQueue streamQueue
+	fanOut       fanOutQueue
 	// maxQueueBytes is the size at which a stream's queue takes no further revision.
 	maxQueueBytes int
 
@@ -83,6 +84,7 @@ func NewHub(store *mvcc.Store) *Hub {
 		advanced:       make(chan struct{}, 1),
 		compacted:      make(chan struct{}, 1),
 		catchUpQueue:   streamQueue{available: make(chan struct{}, 1)},
+		fanOut:         fanOutQueue{available: make(chan struct{}, 1)},
 		maxQueueBytes:  1 << 20,
 		index:          rangeIndex{singleKeys: map[string]*group{}},
 		waiting:        btree.NewBTreeGOptions(isWaitingLess, btree.Options{NoLocks: true}),
@@ -99,6 +101,7 @@ func (h *Hub) Run(ctx context.Context) {
 		workers.Go(func() { runSteps(ctx, h.catchUpQueue.available, (&catchUpWorker{hub: h}).runTurn) })
 	}
 	workers.Go(func() { runSteps(ctx, h.compacted, func() bool { h.cloneQueuedChanges(); return false }) })
+	workers.Go(func() { h.fanOut.run(ctx) })
 	runSteps(ctx, h.advanced, h.dispatchBatch)
 	workers.Wait()
 }
@@ -185,9 +188,7 @@ func (h *Hub) dispatchBatch() bool {
 	}
 	current.dispatched.Store(int64(last))
 	// Streams are signalled last, so that their Progress covers the events that they poll.
-	for _, stream := range h.readyStreams {
-		stream.onReady()
-	}
+	h.fanOut.notifyStreams(h.readyStreams)
 	h.readyStreams = resetBuffer(h.readyStreams)
 	h.releaseWaiting(last)
 	return true

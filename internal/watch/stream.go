@@ -26,6 +26,8 @@ type output struct {
 type Stream struct {
 	hub     *Hub
 	onReady func()
+	// isDeferred is true while the stream is in Hub.fanOut, whose mutex guards it.
+	isDeferred bool
 
 	mutex   sync.Mutex
 	closed  bool
