@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	heartbeatTick = 25 * time.Millisecond
+	heartbeatTick = 5 * time.Millisecond
 	// The first and the last tick of a silence are incomplete, so one tick is left as slack.
 	heartbeatTickCount = int64(kv.ActiveHeartbeatInterval/heartbeatTick) - 1
 )
