@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/client/internal/route"
+	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -84,6 +85,7 @@ func (c *Client) newRenewalRequest(due []*Lease, ids []kv.LeaseID) *kv.Request {
 }
 
 func (c *Client) renewLeases() {
+	wakeup.GrowStack()
 	due, timeout := c.takeDueLeases(time.Now())
 	if len(due) == 0 {
 		return
