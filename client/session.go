@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/zorvanne/cutover/client/internal/route"
@@ -136,13 +137,15 @@ func (c *Client) runSession(ctx context.Context, s *session, cluster int) {
 	c.mutex.Lock()
 	s.connection = opened
 	c.mutex.Unlock()
+	// Close resumes the receiver before it closes the socket, so the receiver's call must wait for an earlier one.
+	closeConnection := sync.OnceFunc(opened.Close)
 	// A parked receiver does not see ctx end, but it does see the connection end.
-	context.AfterFunc(ctx, opened.Close)
+	context.AfterFunc(ctx, closeConnection)
 	var resume func()
 	resume = func() {
 		if err := c.receiveUpdates(ctx, s, resume); err != nil {
 			c.endSession(s, err)
-			opened.Close()
+			closeConnection()
 			c.goroutines.Done()
 		}
 	}
