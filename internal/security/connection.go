@@ -104,6 +104,8 @@ type connection struct {
 	// probed holds the probedCount bytes of plaintext that ParkRead has found.
 	probed      [1]byte
 	probedCount int
+	// probeErr is the error that follows them, other than the timeout that ends a probe.
+	probeErr error
 
 	writeMutex sync.Mutex
 	// unsent holds the records that TryWrite encrypted and could not send.
@@ -166,7 +168,10 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		c.probedCount -= count
 		return count, nil
 	}
-	count, err := c.tls.Read(buffer)
+	count, err := 0, c.probeErr
+	if err == nil {
+		count, err = c.tls.Read(buffer)
+	}
 	if err != nil {
 		// In TLS 1.3 a dialer learns of the server's verdict only from its first read.
 		if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" {
@@ -177,15 +182,18 @@ func (c *connection) Read(buffer []byte) (int, error) {
 }
 
 // ParkRead implements socket.Parker. Only a read shows whether crypto/tls holds a whole record.
-// After a timeout it keeps an incomplete one, and after any other error it repeats that error.
+// After a timeout it keeps an incomplete one. It does not repeat every other error, so probeErr keeps that for Read.
 func (c *connection) ParkRead(resume func()) bool {
-	if c.probedCount > 0 || c.peer.Load() == nil {
+	if c.probedCount > 0 || c.probeErr != nil || c.peer.Load() == nil {
 		return false
 	}
 	c.records.isProbing = true
 	count, err := c.tls.Read(c.probed[:])
 	c.records.isProbing, c.probedCount = false, count
-	return count == 0 && errors.Is(err, os.ErrDeadlineExceeded) && c.parker.ParkRead(resume)
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		c.probeErr = err
+	}
+	return count == 0 && c.probeErr == nil && c.parker.ParkRead(resume)
 }
 
 // TryWrite implements socket.TryWriter. If it has sent only part of data it returns 0, and Write sends the rest.
