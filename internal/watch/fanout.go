@@ -16,6 +16,7 @@ const (
 	maxImmediateCount = 48
 	fanOutInterval    = time.Millisecond
 	// The others follow notifyInterval apart, or at the rate that would clear them in maxFanOutDelay if that is higher.
+	// That rate falls with the queue's length, so maxFanOutDelay bounds the mean delay, not that of the last stream.
 	notifyInterval = 100 * time.Microsecond
 	maxFanOutDelay = 50 * time.Millisecond
 )
