@@ -1,0 +1,50 @@
+package store_test
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/internal/wire/mux"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// parkReceiver discards updates until session parks. The result reports whether resume was called.
+func parkReceiver(t *testing.T, session kv.Session) func() bool {
+	var isResumed atomic.Bool
+	for {
+		update, err := session.(mux.ParkingSession).ReceiveOrPark(func() { isResumed.Store(true) })
+		testsupport.RequireNoError(t, err)
+		if update == nil {
+			return isResumed.Load
+		}
+	}
+}
+
+func TestParkedSessionResumesForProgressHeartbeatAndClose(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "source", codec.V2, false)
+	c.do(newPut("key", "value"))
+	session, err := c.nodes[0].Open(kv.Hello{Client: 1})
+	testsupport.RequireNoError(t, err)
+	defer session.Close()
+	testsupport.RequireNoError(t, session.Send(&kv.SessionMessage{Report: &kv.Report{Active: true}}))
+	for _, step := range []struct {
+		name        string
+		trigger     func()
+		expectedErr error
+	}{
+		{"RequestProgress", func() { testsupport.RequireNoError(t, session.Send(&kv.SessionMessage{RequestProgress: true})) }, nil},
+		{"the heartbeat", func() {}, nil},
+		{"Close", session.Close, kv.ErrUnavailable},
+	} {
+		isResumed := parkReceiver(t, session)
+		step.trigger()
+		testsupport.WaitUntil(t, testTimeout, step.name+" resumes the receiver", isResumed)
+		if _, err := session.Receive(c.newContext()); !errors.Is(err, step.expectedErr) {
+			t.Fatalf("Receive after %s returned %v; expected %v", step.name, err, step.expectedErr)
+		}
+	}
+}
