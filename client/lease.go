@@ -61,8 +61,6 @@ func (c *Client) GrantWithID(ctx context.Context, id kv.LeaseID, ttl time.Durati
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	l.extendValidity(response, sentAt, time.Now())
-	// The first renewal is early by a random part of the period, so that clients that start together do not renew together.
-	l.renewAt = l.renewAt.Add(-time.Duration(uint64(c.id)%uint64(time.Hour)) % l.getRenewalPeriod())
 	if previous := c.leases[l.id]; previous != nil {
 		previous.end(newLeaseGoneError(l.id))
 	}
