@@ -116,8 +116,14 @@ func (l *loop) run(ctx context.Context) error {
 			l.tick(now)
 		}
 		l.flush()
-		l.advanceProposals(now)
-		l.advanceReads(now)
+		l.requestReadIndex(now)
+		if l.mustDeferEntry(now) {
+			// A later step takes the commands. The read round waits too, and then shares the entry's messages.
+			wakeup.SendSignal(l.node.inbox.wake)
+		} else {
+			l.advanceProposals(now)
+			l.startReadRound()
+		}
 		l.flush()
 		l.node.transport.wakeWriters()
 
@@ -273,16 +279,15 @@ func (l *loop) resignIfStalled(now time.Time) {
 	}
 }
 
+// mustDeferEntry reports whether a busy leader has commands too soon after an entry, each of which costs every node an fsync.
+func (l *loop) mustDeferEntry(now time.Time) bool {
+	interval := pacing.ScaleInterval(l.node.tuning.entryInterval - l.node.tuning.stepInterval/2)
+	return l.isLeader() && l.isPaced && now.Sub(l.entryTime) < interval && !l.node.proposals.isEmpty()
+}
+
 // advanceProposals appends the queued commands, or forwards them to the leader.
 func (l *loop) advanceProposals(now time.Time) {
 	if l.leader == 0 {
-		return
-	}
-	if l.isLeader() && l.isPaced && now.Sub(l.entryTime) < pacing.ScaleInterval(l.node.tuning.entryInterval-l.node.tuning.stepInterval/2) {
-		// Each entry costs every node an fsync. A later step takes these commands.
-		if !l.node.proposals.isEmpty() {
-			wakeup.SendSignal(l.node.inbox.wake)
-		}
 		return
 	}
 	for byteCount := 0; byteCount < maxStepBytes; {

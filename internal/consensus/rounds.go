@@ -21,7 +21,7 @@ const (
 type readID uint64
 
 // readRounds is the loop's state for read barriers. In each step a node seals
-// one batch, and the leader starts one round for every request that has arrived.
+// one batch. A round of the leader serves every request that has arrived.
 type readRounds struct {
 	// sealed are the batches without a read index; the last one has the id lastID.
 	// A read index for one batch also serves the earlier ones.
@@ -47,8 +47,8 @@ func (r *readRounds) restart() {
 	r.confirming, r.requestTime = nil, time.Time{}
 }
 
-// advanceReads requests a read index for new barriers and, on the leader, starts a round.
-func (l *loop) advanceReads(now time.Time) {
+// requestReadIndex requests a read index for new barriers.
+func (l *loop) requestReadIndex(now time.Time) {
 	rounds := &l.rounds
 	if l.leader == 0 {
 		return
@@ -68,6 +68,11 @@ func (l *loop) advanceReads(now time.Time) {
 			l.send(l.leader, purposeData, envelope{ReadRequest: rounds.lastID})
 		}
 	}
+}
+
+// startReadRound starts one round for the requests that a leader has.
+func (l *loop) startReadRound() {
+	rounds := &l.rounds
 	if l.isLeader() && len(rounds.waiting) > 0 && len(rounds.confirming) < maxPendingReads && l.canReadIndex() {
 		rounds.confirming = append(rounds.confirming, maps.Clone(rounds.waiting))
 		clear(rounds.waiting)
