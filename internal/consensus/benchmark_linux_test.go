@@ -91,6 +91,7 @@ func BenchmarkLoad(b *testing.B) {
 		for _, pacing := range []tuning{
 			{},
 			{stepInterval: time.Millisecond / 2, entryInterval: time.Millisecond},
+			{stepInterval: time.Millisecond / 2, entryInterval: 3 * time.Millisecond},
 			{stepInterval: time.Millisecond, entryInterval: time.Millisecond},
 			{stepInterval: time.Millisecond, entryInterval: 2 * time.Millisecond},
 			{stepInterval: 2 * time.Millisecond, entryInterval: 2 * time.Millisecond},

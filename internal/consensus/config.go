@@ -115,8 +115,8 @@ type tuning struct {
 }
 
 var defaultTuning = tuning{
-	stepInterval:       time.Millisecond,
-	entryInterval:      2 * time.Millisecond,
+	stepInterval:       500 * time.Microsecond,
+	entryInterval:      3 * time.Millisecond,
 	checkpointBytes:    64 << 20,
 	checkpointInterval: 30 * time.Second,
 	tailBytes:          96 << 20,

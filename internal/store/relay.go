@@ -18,7 +18,7 @@ import (
 
 const (
 	// Reads share one Confirm per confirmInterval.
-	confirmInterval  = time.Millisecond
+	confirmInterval  = 3 * time.Millisecond
 	maxConfirmRounds = 4
 	confirmTimeout   = time.Second
 	probeInterval    = 100 * time.Millisecond
