@@ -9,7 +9,7 @@ import (
 // After each chunk of a seed, a bridge pauses for as long as the primary's
 // slowest recent write exceeded unthrottledWriteLatency. maxThrottleDelay keeps a copy above about 25 MB/s.
 const (
-	unthrottledWriteLatency = 40 * time.Millisecond
+	unthrottledWriteLatency = 10 * time.Millisecond
 	maxThrottleDelay        = 30 * time.Millisecond
 )
 
@@ -25,9 +25,9 @@ const (
 // A backlog is throttled from its first batch to its last, whatever the write latency:
 // a burst is over before a status reports it (journal/checkpoints.md).
 const (
-	// backlogBatchInterval separates two batches of up to 1 MiB. That is about 100,000 changes
+	// backlogBatchInterval separates two batches of up to 1 MiB. That is about 88,000 changes
 	// of the planned sizes a second, which a standby's node can apply; see journal/mirror-throughput.md.
-	backlogBatchInterval = 12 * time.Millisecond
+	backlogBatchInterval = 14 * time.Millisecond
 	// It grows by the part of the primary's slowest recent write beyond backlogWriteLatency, up to maxBacklogBatchInterval.
 	backlogWriteLatency     = 75 * time.Millisecond
 	maxBacklogBatchInterval = 30 * time.Millisecond

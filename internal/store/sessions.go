@@ -134,7 +134,7 @@ func (t *sessionTable) wakeAffected(previous, inputs noticeInputs) {
 		isUsable := notice.Serving && !s.notice.Serving || notice.Assignment.Epoch != 0 && s.notice.Assignment.Epoch == 0
 		if s.active && (isUsable || moved || notice.Serving != s.notice.Serving || notice.Disconnected && !s.notice.Disconnected) {
 			s.wake()
-		} else if isUsable && !s.isWakeQueued {
+		} else if isUsable && (notice.Serving || notice.Assignment.Cluster == notice.Cluster) && !s.isWakeQueued {
 			s.isWakeQueued = true
 			t.queuedWakes = append(t.queuedWakes, s)
 		}
