@@ -99,7 +99,8 @@ type State struct {
 // tuning holds the sizes and intervals that tests and benchmarks vary.
 type tuning struct {
 	// stepInterval is the average time between the loop's steps under load, and
-	// entryInterval that between entries. journal/raft-loop.md has the measurements.
+	// entryInterval that between entries, and so between read rounds while commands are queued.
+	// journal/raft-loop.md has the measurements.
 	stepInterval  time.Duration
 	entryInterval time.Duration
 	// checkpointBytes of applied log trigger a checkpoint.
