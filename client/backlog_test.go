@@ -31,6 +31,8 @@ func TestBacklogWaitsUnsentAndAdmitsRenewals(t *testing.T) {
 	})
 	lease, err := c.Grant(ctx, time.Hour)
 	testsupport.RequireNoError(t, err)
+	// Otherwise the write window becomes the lower limit if the first put is overdue before the last one starts.
+	c.WidenWriteWindow(2 * activeCallCount)
 	put := &kv.Request{Op: kv.Op{Put: &kv.PutRequest{Key: []byte("key")}}}
 	var calls sync.WaitGroup
 	for range activeCallCount + 10 {
@@ -44,13 +46,17 @@ func TestBacklogWaitsUnsentAndAdmitsRenewals(t *testing.T) {
 
 	shortContext, cancel := context.WithTimeout(ctx, 10*time.Millisecond)
 	defer cancel()
-	if _, err := c.Do(shortContext, put); !errors.Is(err, context.DeadlineExceeded) || errors.Is(err, kv.ErrUnknownOutcome) {
-		t.Errorf("a waiting put returned %v, expected a timeout with a known outcome", err)
+	_, err = c.Do(shortContext, put)
+	if !errors.Is(err, context.DeadlineExceeded) || errors.Is(err, kv.ErrUnknownOutcome) || !strings.Contains(err.Error(), "requests in progress") {
+		t.Errorf("a waiting put returned %v, expected a timeout for a call slot, with a known outcome", err)
 	}
 	_, err = c.Do(ctx, &kv.Request{Renew: &kv.RenewRequest{IDs: []kv.LeaseID{lease.GetID()}}})
 	testsupport.RequireNoError(t, err)
 	c.Close()
 	calls.Wait()
+	if count := receivedCount.Load(); count != activeCallCount {
+		t.Errorf("the nodes received %d puts, expected %d", count, activeCallCount)
+	}
 }
 
 func TestOverdueWriteHoldsLaterWritesOnly(t *testing.T) {
