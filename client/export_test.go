@@ -1,17 +1,6 @@
 package client
 
-import (
-	"time"
-
-	"github.com/zorvanne/cutover/client/internal/route"
-)
-
-// GetRenewalDelay returns the time from the send of the last confirmed grant or renewal to the next renewal.
-func (l *Lease) GetRenewalDelay() time.Duration {
-	l.client.mutex.Lock()
-	defer l.client.mutex.Unlock()
-	return l.renewAt.Sub(l.clockSample.SentAt)
-}
+import "github.com/zorvanne/cutover/client/internal/route"
 
 // WidenWriteWindow gives an unlimited write window a limit of at least slotCount.
 // An overdue write sets a limit only if there is none, so this one holds until a write gets a reply.

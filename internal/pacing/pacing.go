@@ -16,7 +16,7 @@ const (
 	smoothingDivisor = 64
 	maxSample        = 20 * time.Millisecond
 	// normalDelay is the average scheduling delay of a machine that is busy but not saturated.
-	normalDelay = 2 * time.Millisecond
+	normalDelay = 500 * time.Microsecond
 	// Each delayPerFactor beyond it adds the base interval once more.
 	delayPerFactor = 250 * time.Microsecond
 )
