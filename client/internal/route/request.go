@@ -66,7 +66,8 @@ func (r *Router) acquireHedge(now time.Time, busy []SessionID, elapsed, allowanc
 	}
 	busyHealth := r.probeSessions(busy, elapsed)
 	best, bestHealth := r.findBestForRequest(busy, 0)
-	isAffordable := r.hedgeDebt+hedgeCost <= maxHedgeDebt && elapsed >= healthyHedgeDelay+allowance || elapsed >= unbudgetedDelay+allowance
+	isDue := elapsed >= healthyHedgeDelay+allowance || r.hasOnlyActiveRecovered(busy, now.Add(-elapsed))
+	isAffordable := r.hedgeDebt+hedgeCost <= maxHedgeDebt && isDue || elapsed >= unbudgetedDelay+allowance
 	switch {
 	case len(busy) > 0 && bestHealth > busyHealth && bestHealth >= healthNotServing:
 	case len(busy) > 0 && bestHealth == healthServing && isAffordable:
@@ -76,6 +77,18 @@ func (r *Router) acquireHedge(now time.Time, busy []SessionID, elapsed, allowanc
 	}
 	best.requestCount++
 	return best.ID, max(interval, HedgeDelay)
+}
+
+// hasOnlyActiveRecovered reports whether, after startedAt, the active session has become Serving and no session in busy
+// has received a message. The request may then be on the paused node that caused the outage. Its hedge must not
+// wait for the allowance, which the replies that the same outage delayed have just raised.
+func (r *Router) hasOnlyActiveRecovered(busy []SessionID, startedAt time.Time) bool {
+	if r.getHealth(r.active) != healthServing || !r.active.servingChangedAt.After(startedAt) {
+		return false
+	}
+	return !slices.ContainsFunc(r.sessions, func(s *Session) bool {
+		return s.receivedAt.After(startedAt) && slices.Contains(busy, s.ID)
+	})
 }
 
 // getHedgeInterval checks a request often only while it can still meet MaxFaultWait, so that a backlog is cheap to hold.

@@ -308,3 +308,25 @@ func TestAnOutageDoesNotSlowTheDetectionOfTheNextFault(t *testing.T) {
 		})
 	})
 }
+
+func TestRequestOnAPausedIdleSessionIsHedgedWhenTheActiveSessionRecovers(t *testing.T) {
+	result := runFleet(t, true, func(s *simulation) time.Duration {
+		// The idle session's node is the other cluster's leader. Its pause stalls the active node until the election ends.
+		s.setCluster(1, simulatedNode{paused: true})
+		s.stalled = true
+		s.startRequest()
+		s.runFor(500 * time.Millisecond)
+		s.setCluster(0, simulatedNode{notServing: true})
+		s.runFor(200 * time.Millisecond)
+		// The second request uses the idle session, whose latest notice is Serving.
+		s.startRequest()
+		s.runFor(100 * time.Millisecond)
+		// The first request's latency of 800 ms raises the allowance to 1.5 s.
+		s.stalled = false
+		s.setCluster(0, simulatedNode{})
+		return s.runUntil(2*MaxFaultWait, "both requests are answered", func() bool { return len(s.requests) == 0 })
+	})
+	if result.maxDuration > HedgeDelay || result.copyCount > 4*result.clientCount || result.dialCount != 0 || result.attachCount != 0 {
+		t.Errorf("result is %+v, expected both replies within %v of the recovery, at most 2 copies a request, no dial and no attach", result, HedgeDelay)
+	}
+}
