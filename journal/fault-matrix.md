@@ -136,3 +136,17 @@ alone it was under 30 ms. The virtual cores are evidently not independent. The w
 At `e246bac`, 73 generated cases ran at scale 0.05, five at a time on 32 cores. Each takes about 5 cores even at that scale, because the Raft loops' cost hardly depends on the load. Five cases exceeded
 2 s, with waits of up to 3,956 ms and a generator lateness p99 of 60 to 130 ms; in three that passed it was 15 to 20 ms. Alone on an 8-core VM, at twice the load, the same five waited at most 976 ms. That points at a
 shortage of CPU, but their waits were not traced, and the whole matrix has not passed in one run at that commit.
+
+## A pass by 2 ms
+
+At `156fd1b` all 127 cases passed, but one write took 1,998 ms with the source's leader paused. That fault did not reproduce it in 15 runs; adding a 0.65 s cut of the link, like a slow election, did every time.
+The target's nodes stop serving, so a client sends on its idle session, which may be on the paused node. The delayed replies then raise its latency allowance to 1.5 s, which postpones the hedge.
+The original run kept no history, so the common cause is inferred. Eight faults for each build, alternated:
+
+| Build | Longest request of a fault, ms |
+|---|---|
+| `b943a68` | 1,490 to 1,824 |
+| `156fd1b` | 1,603 to 1,918; one read in another run took 2,121 |
+| hedge to the client's own node once it serves again (`2647f86`) | 710 to 975 |
+
+Late timers still defer hedges while CPU is short: with four runs on one machine, a request took 3.2 s.

@@ -31,3 +31,7 @@ load fell only from about 25 to 24 cores, in single runs with other work present
 
 A transport that sends its own heartbeats hides a store that has hung behind it. `TestRequestsSurviveSilence` caught this: its client waited
 20 s on a paused backend. A client's probe now stops the heartbeats until the store itself has answered.
+
+## A shorter tick
+
+The wheel's tick went from 25 to 5 ms. By arithmetic a node's burst shrinks from about 165 heartbeats to 30, and the mean silence grows from 563 to 593 ms, which saves 8% of them. It was not timed by itself.

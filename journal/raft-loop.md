@@ -88,3 +88,18 @@ for as long as it takes to send.
   0.6 ms per MiB here. A 40 MiB command took about 0.7 s through three nodes, including their start, but 11 s in one
   run of six, and under the race detector beside other tests it stalled the process into elections.
 - If every disk stalls, the leader stays: no follower is ahead, and an election needs an fsync too.
+
+## Shorter steps, fewer entries
+
+A write waits for about five steps in each cluster, but the CPU goes to messages, and read rounds caused half of those. A leader that defers an entry now defers its read round too,
+so both share their messages. Steps can then be short. Full size with TLS, one run each, on one machine; the last two columns are from sync mode.
+
+| Step / entry / confirmation, ms | Read rounds | Read p50, ms | Write p50, ms | Write p99, ms |
+|---|---|---|---|---|
+| 1 / 2 / 1 | each step | 7.5 | 13.0 | 21 |
+| 1 / 2 / 3 | with entries | 9.6 | 13.9 | 22 |
+| 1 / 2 / 3, scaled only from a delay of 2 ms | with entries | 8.2 | 12.6 | 19 |
+| **0.5 / 3 / 3** | with entries | 8.0 | 12.1 | 18 |
+
+The second run had the busiest host. I expected fewer confirmations to save a core; the bridges saved 0.2, and the total did not change. The last row is now the default.
+The later scaling was reverted (`156fd1b`): its gain was within the noise, and it also delays the protections against overload.

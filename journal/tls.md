@@ -131,6 +131,35 @@ Appending a mirrored batch to an empty slice was 9% of a target node's allocatio
 With the kept changes, `zorvanne-site.yaml --tls` still missed: 149 ms and a p99 of 27.5 (261). Seven of its 790 seconds had a write over 100 ms outside the fault window: three in the seed, three in the move and one in sync mode.
 The median write was 12.7 ms, which leaves the p99 little room. Next to try: fewer paced steps in a sync write, and one goroutine for each connection, since a node's collection scans every stack.
 
+## A second pass
+
+Three changes have their own entries: [parked connections](idle-connections.md), [a spread fan-out](watch-fan-out.md#spreading-a-large-fan-out) and [shorter Raft steps](raft-loop.md#shorter-steps-fewer-entries).
+The seed was then the worst phase. Its slowest writes met the catch-up, which takes four more cores on the target, together with a notice to every idle session.
+The catch-up now runs at 88,000 changes/s instead of 103,000, and that notice waits for the next heartbeat. The two were not timed separately.
+
+These runs end after the seed. A cell is the longest write and the seed's write p99 in ms, then the core-seconds withheld. The two tables are from different machines.
+
+| Variant | Runs | Kept |
+|---|---|---|
+| the changes above | 141, 60 (147); 39, 22 (1); 132, 44 (1) | |
+| without a random phase for each client's renewals | 52, 22 (3); 67, 22 (1) | yes: the phase levelled a ripple of 30% in the renewals, for no gain (`3b298e1`, reverted) |
+| `sched_yield` after every 64 applied versions | 115, 36 (75); 46, 21 (2) | no |
+| the seed yields from 5 ms instead of 40 | 137, 38 (54); 43, 19 (13) | yes, from 10 ms; a seed takes 18 to 24 s, or 40 s and more on a slow host |
+
+| Variant | Runs | Kept |
+|---|---|---|
+| the result | 1,679, 807 (153); 75, 23 (30) | |
+| polls 2 ms apart | 77, 28 (118); 662, 284 (135) | no |
+| generators with two threads | 6,464, 5,030 (382); 63, 21 (2) | no |
+
+Pinning each pair of nodes to four cores was worse at scale 0.7: a p99 of 69 and 52 ms against 37 and 40.
+
+A scheduler trace of a seed shows why a quarter of the machine can be idle during a slow write. Over half of all wake-ups went to a busy CPU, and on average 23 threads
+were waiting in run queues. Most waited behind short tasks, which is why yielding gains little.
+
+`zorvanne-site.yaml --tls` at `156fd1b` missed twice. On one machine it had 298 ms and a p99 of 29; writes took 236 ms before the first step, although the host withheld little.
+On another it had a p99 of 22 and at most 41 ms in every step of the migration, but 209 ms in the ten minutes of sync mode.
+
 ## Database size
 
 etcd compares its file size with the quota before it proposes, and raises an alarm. Here the check runs at apply, after deduplication,

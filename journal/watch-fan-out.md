@@ -67,3 +67,14 @@ One earlier run of the chosen variant, at a load average of about 12, took 0.46 
 
 A watch that resumes below the history floor ends as compacted even if its keys did not change, because the store cannot
 show that no key was created and deleted in the trimmed revisions.
+
+## Spreading a large fan-out
+
+At the planned load, a key with thousands of watchers changes about once a second. In one history at scale 0.8, the writes scheduled within 20 ms of such a burst averaged 19 to 23 ms
+against 15 ms, and 24 to 32% exceeded 25 ms against 9%. Events may take 500 ms and writes 25, so the events should wait.
+
+A dispatch now notifies 48 streams at once. The others follow at 10,000 a second, or at the rate that would clear the queue in 50 ms if that is higher. By calculation the last
+stream waits 84 ms with 1,000 of them, and 200 ms with 10,000. A deferred stream's other watches wait with it.
+
+At full size with TLS, one run each, the write p99 in sync mode fell from 24 to 21 ms, and the longest staleness rose from 48 to 99 ms. That run also had the
+[renewal phase](tls.md#a-second-pass), which gained nothing by itself.
