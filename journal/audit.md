@@ -93,6 +93,9 @@ run of the binary at `0fc9788`, which the audit does not repeat.
 
 ## Results
 
+At `2647f86`, seeds 1041 to 1052 passed, with 555,154 acknowledged requests and 379 faults. The longest library wait with at most one covered fault was 0.85 s.
+At `156fd1b`, seeds 1001 to 1012 passed, and so did 1021 to 1028 with every connection made to [park](idle-connections.md).
+
 At `4455943`, after the fixes of all findings, seeds 921 to 932 ran four at a time on 32 cores. All passed, as seeds 901 to 912 had at `fd06e0b`.
 
 At `e246bac`, seeds 701 to 709 ran five at a time on 32 cores with the data on disk. All passed, with 354,249 acknowledged requests and a longest library write of 2.2 s.

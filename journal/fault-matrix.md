@@ -150,3 +150,4 @@ The original run kept no history, so the common cause is inferred. Eight faults 
 | hedge to the client's own node once it serves again (`2647f86`) | 710 to 975 |
 
 Late timers still defer hedges while CPU is short: with four runs on one machine, a request took 3.2 s.
+The hedge budget admits five copies at once. In the route simulation, 20 requests of one client on the paused node take 1.5 s, and 200 take 2.16 s against 1.92 s before the fix. That simulation has no admission window.

@@ -86,3 +86,8 @@ connections, and a channel cannot leave its bubble.
 | 4 cases at a time | 4,501 ms | 3,793 ms | failed: one election in `herd-unpaced`, which allows none |
 
 CI gives a case 5 cores. The test's limit of 4,000 ms for a request during a fault was never reached. The audit passed 16 runs of 16.
+
+## The backlog test
+
+`TestBacklogWaitsUnsentAndAdmitsRenewals` failed in about 5% of runs under the race detector: the first put became overdue and closed the write window before all 4,096 had started. The test now widens that window first.
+An independent check found it as strict as before. Neither version detects a limit of 4,097.

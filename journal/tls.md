@@ -159,6 +159,8 @@ were waiting in run queues. Most waited behind short tasks, which is why yieldin
 
 `zorvanne-site.yaml --tls` at `156fd1b` missed twice. On one machine it had 298 ms and a p99 of 29; writes took 236 ms before the first step, although the host withheld little.
 On another it had a p99 of 22 and at most 41 ms in every step of the migration, but 209 ms in the ten minutes of sync mode.
+There 1,148 writes exceeded the limit and only 35 reads, which suggests the disk. A third run, at `2647f86`, sampled the disk to find out, but its host withheld a tenth of the CPU time. Waits reached 6 s
+before the seed, and later requests failed. The older build was not run on that host, so it is unknown whether it would have done better.
 
 ## Database size
 
