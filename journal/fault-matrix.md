@@ -149,5 +149,43 @@ The original run kept no history, so the common cause is inferred. Eight faults 
 | `156fd1b` | 1,603 to 1,918; one read in another run took 2,121 |
 | hedge to the client's own node once it serves again (`2647f86`) | 710 to 975 |
 
-Late timers still defer hedges while CPU is short: with four runs on one machine, a request took 3.2 s.
-The hedge budget admits five copies at once. In the route simulation, 20 requests of one client on the paused node take 1.5 s, and 200 take 2.16 s against 1.92 s before the fix. That simulation has no admission window.
+### A backlog on the paused node
+
+At `2647f86` that hedge was still subject to the budget, which admits five copies at once. A refused request was checked again after half of the allowance, and the probe's timeout included all of it.
+The route simulation reproduces this with a 720 ms stall, and replies within 100 ms after it. The table has the backlog's longest request over 200 seeds, or 5 for 4,096 requests, which is a client's maximum.
+The overload has 240,000 requests, delays every message by up to 1.5 s, and stops the assigned cluster from serving for 500 ms in every 5 s.
+
+| Option | 20 requests, ms | 200 | 4,096 | Request copies in overload | Verdict |
+|---|---|---|---|---|---|
+| before `2647f86` | 1,920 | 1,920 | 1,920 | 255,412 | |
+| `2647f86` | 1,500 | 2,160 | 1,980 | 255,413 | |
+| A: check such a request again without the allowance | 650 | 2,080 | 2,080 | 255,427 | Still five copies in a round trip. |
+| B: exempt its hedge from the budget | 350 | 350 | 350 | 255,453 | After one timer that is 110 ms late, the hedge takes another 780 ms. |
+| **A and B** | 350 | 350 | 350 | 255,465 | Chosen. After that timer it takes 200 ms. |
+| A, and B only once a probe is 200 ms old | 550 | 550 | 550 | 255,427 | Avoids the cost below, but needs a second probe timeout. |
+| no allowance or increment in any probe's timeout | 1,120 | 1,120 | 1,120 | 256,238 | Fails both older overload tests: 3,089 dials instead of 705, and 1,156 instead of 286. |
+| B even if the request's session has received a message | 350 | 350 | 350 | 264,605 | 60% more hedges, for no gain. |
+
+With A and B, the older simulations log the same counts as at `2647f86`: 12,174, 12,639 and 12,914 copies of 12,000 requests in overload.
+A one-off sweep drew the stall (0.4 to 1.2 s), the time of a burst of 200 requests and the reply delay (up to 200 ms) for 400 seeds. Five exceeded 2 s at `2647f86`, with up to 3.56 s. Now the longest request takes 1.21 s.
+If the delayed replies precede the Serving notice, a check between the two still adds half of the allowance to its interval. The longest such request found took 1.55 s, after a stall of 1.15 s.
+
+**The cost** is one useless copy of a request whose node is alive, but has sent nothing since the request started. With a burst of 200 requests for each client just before a recovery, both clusters stalled
+and probes answered within 150 ms, 40,000 requests made 55,235 copies, against 41,000. The node's first message restores the budget for the requests that precede it.
+
+A one-off driver ran the real client against the mock nodes, in one process on two shared cores, with builds alternated. Half of the requests were writes, and each took effect once. Longest request of a run, in ms:
+
+| Backlog | Runs | `2647f86` | B | A and B |
+|---|---|---|---|---|
+| 200 | 3 | 2,066 to 2,072 | 354 to 365* | 357 to 363 |
+| 4,000 | 10 | 2,166 to 2,345, and once 849 | 390 to 520 | 411 to 578 |
+| 4,000, `GOMAXPROCS=1` | 6 | 2,184 to 3,328 | 428 to 1,289 | 427 to 946 |
+
+\* From an earlier series, in which 4,000 requests took 542 to 1,422 ms with B, or up to 1,567 ms while the paused mock node polled for each request.
+
+**Wrong guess:** that B made A unnecessary, as the simulation suggested. Thousands of hedges make their own timers late, and the deferred requests then waited for the allowance after all.
+
+### Late timers
+
+Late timers still defer hedges while CPU is short: with four runs on one machine, a request took 3.2 s. That run was not repeated with A and B, and consecutive deferrals may last 8 s.
+No hedge is exempt from them. A late process cannot tell a paused node from a reply that it has not read yet, so it would copy its whole backlog when it has the least CPU; see [overload.md](overload.md).

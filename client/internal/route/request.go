@@ -57,7 +57,11 @@ func (r *Router) AcquireRenewalHedge(now time.Time, busy []SessionID, elapsed ti
 
 func (r *Router) acquireHedge(now time.Time, busy []SessionID, elapsed, allowance, unbudgetedDelay time.Duration) (SessionID, time.Duration) {
 	r.now = now
-	interval := getHedgeInterval(elapsed) + allowance/2
+	hasRecovered := r.hasOnlyActiveRecovered(busy, now.Add(-elapsed))
+	interval := getHedgeInterval(elapsed)
+	if !hasRecovered {
+		interval += allowance / 2
+	}
 	if now.Before(r.deferral.end) {
 		return 0, max(interval, r.deferral.end.Sub(now))
 	}
@@ -66,11 +70,10 @@ func (r *Router) acquireHedge(now time.Time, busy []SessionID, elapsed, allowanc
 	}
 	busyHealth := r.probeSessions(busy, elapsed)
 	best, bestHealth := r.findBestForRequest(busy, 0)
-	isDue := elapsed >= healthyHedgeDelay+allowance || r.hasOnlyActiveRecovered(busy, now.Add(-elapsed))
-	isAffordable := r.hedgeDebt+hedgeCost <= maxHedgeDebt && isDue || elapsed >= unbudgetedDelay+allowance
+	isAffordable := r.hedgeDebt+hedgeCost <= maxHedgeDebt && elapsed >= healthyHedgeDelay+allowance || elapsed >= unbudgetedDelay+allowance
 	switch {
 	case len(busy) > 0 && bestHealth > busyHealth && bestHealth >= healthNotServing:
-	case len(busy) > 0 && bestHealth == healthServing && isAffordable:
+	case len(busy) > 0 && bestHealth == healthServing && (isAffordable || hasRecovered):
 		r.hedgeDebt = min(r.hedgeDebt+hedgeCost, maxHedgeDebt)
 	default:
 		return 0, interval
@@ -81,7 +84,9 @@ func (r *Router) acquireHedge(now time.Time, busy []SessionID, elapsed, allowanc
 
 // hasOnlyActiveRecovered reports whether, after startedAt, the active session has become Serving and no session in busy
 // has received a message. The request may then be on the paused node that caused the outage. Its hedge must not
-// wait for the allowance, which the replies that the same outage delayed have just raised.
+// wait for the allowance, which the replies that the same outage delayed have just raised, nor for the budget, which
+// admits only 5 requests of a backlog in a round trip. The result is false while the active session is in busy,
+// so a request has at most one such copy in flight; see journal/fault-matrix.md.
 func (r *Router) hasOnlyActiveRecovered(busy []SessionID, startedAt time.Time) bool {
 	if r.getHealth(r.active) != healthServing || !r.active.servingChangedAt.After(startedAt) {
 		return false

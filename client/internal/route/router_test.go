@@ -1,6 +1,7 @@
 package route
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -328,5 +329,106 @@ func TestRequestOnAPausedIdleSessionIsHedgedWhenTheActiveSessionRecovers(t *test
 	})
 	if result.maxDuration > HedgeDelay || result.copyCount > 4*result.clientCount || result.dialCount != 0 || result.attachCount != 0 {
 		t.Errorf("result is %+v, expected both replies within %v of the recovery, at most 2 copies a request, no dial and no attach", result, HedgeDelay)
+	}
+}
+
+// startBacklogOnPausedIdleSession starts requestCount requests during an outage of the active session,
+// and returns after its recovery, before their first hedge timer.
+func (s *simulation) startBacklogOnPausedIdleSession(requestCount int) (startedAt time.Time) {
+	s.setCluster(1, simulatedNode{paused: true})
+	s.stalled = true
+	s.startRequest()
+	s.runFor(660 * time.Millisecond)
+	s.setCluster(0, simulatedNode{notServing: true})
+	s.runFor(20 * time.Millisecond)
+	startedAt = s.now
+	for range requestCount {
+		s.startRequest()
+	}
+	s.runFor(40 * time.Millisecond)
+	// The first request's reply raises the allowance, and so the timeout of the backlog's probe.
+	s.stalled = false
+	s.setCluster(0, simulatedNode{})
+	s.runFor(20 * time.Millisecond)
+	return startedAt
+}
+
+func TestBacklogOnAPausedIdleSessionIsHedgedWhenTheActiveSessionRecovers(t *testing.T) {
+	// The hedge budget admits 5 copies at once, and a client has at most 4096 active requests.
+	for _, requestCount := range []int{6, 200, 4096} {
+		for _, replyDelay := range []time.Duration{100 * time.Millisecond, 200 * time.Millisecond} {
+			t.Run(fmt.Sprintf("%d requests, replies within %v", requestCount, replyDelay), func(t *testing.T) {
+				var maxLatency time.Duration
+				for seed := range uint64(10) {
+					s := startSimulation(t, seed, true)
+					startedAt := s.startBacklogOnPausedIdleSession(requestCount)
+					s.setCluster(0, simulatedNode{maxDelay: replyDelay})
+					s.runUntil(time.Minute, "every request is answered", func() bool { return len(s.requests) == 0 })
+					maxLatency = max(maxLatency, s.now.Sub(startedAt))
+					s.requireTrue(s.copyCount <= 2*(requestCount+1), "%d copies of %d requests, expected at most 2 a request", s.copyCount, requestCount+1)
+				}
+				if limit := HedgeDelay + replyDelay + tickInterval; maxLatency > limit {
+					t.Errorf("the backlog was answered after %v, expected at most %v", maxLatency, limit)
+				}
+			})
+		}
+	}
+}
+
+func TestLateTimerDelaysTheHedgeAfterARecoveryOnlyUntilTheDeferralEnds(t *testing.T) {
+	s := startSimulation(t, 1, true)
+	hedgeAt := s.startBacklogOnPausedIdleSession(200).Add(HedgeDelay)
+	s.now = hedgeAt.Add(lateStepThreshold + tickInterval)
+	s.router.HandleTimer(s.now, hedgeAt)
+	elapsed := s.runUntil(time.Minute, "every request is answered", func() bool { return len(s.requests) == 0 })
+	if elapsed != minDeferral {
+		t.Errorf("the backlog was answered %v after the late timer, expected %v", elapsed, minDeferral)
+	}
+}
+
+func TestRepeatedRecoveriesCopyAStalledRequestAtMostOnce(t *testing.T) {
+	const requestCount = 200
+	for _, test := range []struct {
+		name               string
+		notServingDuration time.Duration
+		maxHedgeCount      int
+	}{
+		{"idle session has sent nothing", 100 * time.Millisecond, requestCount},
+		{"idle session has answered a probe", 400 * time.Millisecond, maxHedgeDebt / hedgeCost},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			s := startSimulation(t, 1, true)
+			s.stalled = true
+			s.setCluster(0, simulatedNode{notServing: true})
+			s.runFor(20 * time.Millisecond)
+			for range requestCount {
+				s.startRequest()
+			}
+			s.runFor(test.notServingDuration)
+			for index := range 15 {
+				s.setCluster(0, simulatedNode{notServing: index%2 == 1})
+				s.runFor(200 * time.Millisecond)
+			}
+			hedgeCount := s.copyCount - requestCount
+			s.requireTrue(hedgeCount <= test.maxHedgeCount, "%d hedges of %d requests, expected at most %d", hedgeCount, requestCount, test.maxHedgeCount)
+		})
+	}
+}
+
+func TestRecoveriesDuringOverloadAddLittleLoad(t *testing.T) {
+	const burstCount, burstSize = 60, 20
+	result := runFleet(t, true, func(s *simulation) time.Duration {
+		s.setCluster(1, simulatedNode{maxDelay: 1500 * time.Millisecond})
+		for index := range burstCount {
+			s.setCluster(0, simulatedNode{maxDelay: 1500 * time.Millisecond, notServing: index%10 == 5})
+			for range burstSize {
+				s.startRequest()
+			}
+			s.runFor(500 * time.Millisecond)
+		}
+		return 0
+	})
+	if result.copyCount > 11*burstCount*burstSize*result.clientCount/10 {
+		t.Errorf("result is %+v, expected at most 1.1 copies a request", result)
 	}
 }
