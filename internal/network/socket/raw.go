@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -65,8 +67,9 @@ func WrapRaw(conn net.Conn) net.Conn {
 		return conn
 	}
 	c := &rawConnection{Conn: conn, raw: raw}
-	c.reader.trap, c.reader.callback = syscall.SYS_READ, c.reader.attempt
-	c.writer.trap, c.writer.callback = syscall.SYS_WRITE, c.writer.attempt
+	// Unlike read and write, these calls skip the kernel's file layer.
+	c.reader.trap, c.reader.callback = unix.SYS_RECVFROM, c.reader.attempt
+	c.writer.trap, c.writer.callback = unix.SYS_SENDTO, c.writer.attempt
 	return c
 }
 
@@ -107,7 +110,7 @@ func (c *rawConnection) startPolling() {
 // attempt returns false to wait until the descriptor is ready.
 func (t *transfer) attempt(descriptor uintptr) bool {
 	for {
-		count, _, errno := syscall.RawSyscall(t.trap, descriptor, uintptr(unsafe.Pointer(&t.data[0])), uintptr(len(t.data)))
+		count, _, errno := syscall.RawSyscall6(t.trap, descriptor, uintptr(unsafe.Pointer(&t.data[0])), uintptr(len(t.data)), 0, 0, 0)
 		if errno == syscall.EINTR {
 			continue
 		}
