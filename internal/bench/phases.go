@@ -48,6 +48,12 @@ func (r *run) execute(ctx context.Context) error {
 
 func (r *run) startTopology(ctx context.Context) (err error) {
 	if r.plan = r.options.Plan; r.plan == nil {
+		if isSensitiveToWriteback(r.scenario.Limits.Limits) {
+			r.progress.printLine("syncing the file system of %s", r.directory)
+			if err := syncFilesystem(r.directory); err != nil {
+				return err
+			}
+		}
 		r.testbed, err = testbed.Start(testbed.Config{
 			Binary: r.options.Binary, Directory: r.directory, SiteCount: int(r.scenario.SiteCount),
 			Groups: r.scenario.GroupNames, Settings: r.scenario.Plan, TLS: r.options.TLS,
