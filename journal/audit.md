@@ -48,7 +48,8 @@ six broken builds, once each, with seed 1:
 ## Promises
 
 They come from the README, `docs/guarantees.md`, `architecture.md`, `client.md`, `etcd-clients.md`, `node-recovery.md`,
-`bench.md`, `checker.md`, `disk-formats.md`, `monitoring.md`, `protocols.md` and `testing.md`.
+`bench.md`, `checker.md`, `disk-formats.md`, `monitoring.md`, `protocols.md` and `testing.md`. At `100d027` the list was compared with those pages' changes since `0fc9788`,
+and with `runbook.md`, `plan.md`, `security.md`, `limits.md` and `etcd-api.md`. That added the last row.
 "Held" means no violation in the runs under Results. "Read" means that only the code was compared with the text. "Tried once" means one
 run of the binary at `0fc9788`, which the audit does not repeat.
 
@@ -90,8 +91,12 @@ run of the binary at `0fc9788`, which the audit does not repeat.
 | `check` repeats the verdict of `bench`; a missing, truncated or corrupt shard is an error; the HTML report has no script; node data is removed | tried once, on a passing run | held |
 | The rules and figures of the scenario checker; the simulation and mutations; byte formats, disk pacing, slots, priorities and pings; the dashboard and other metrics | not audited; reading the scenario checker would end this one's independence | |
 | Clock steps, the measured waits at higher loads, `cutover kv`, routing timers, connection counts, drain pacing, version refusal, a full or stalled disk, disk use, a restored cluster, several sites, `async_reverse_mirror`, `run` and its gates, `pause`, the limits, other certificate roles | not audited; they rely on other tests | |
+| The slow lease clock; a client's limits on hedges and active requests; the pacing of moves, copies and fan-out; `promote_first`; a second migration; the upgrade order; the loss of every orchestrator disk; key file modes and certificate renewal; etcd's exact errors and options, and other programs than clientv3 | not audited | |
 
 ## Results
+
+At `100d027`, seeds 1061 to 1072 ran once, four at a time on 32 cores. All passed, with 596,018 acknowledged requests, 2,453 watches, 11,838 lock holds and 387 faults.
+The longest library wait with at most one covered fault was 1.25 s: in seed 1061 the target was destroyed, a rollback was ordered 0.4 s later, and it was forced after 1 s without progress. With any faults it was 2.98 s, apart from the stalled clients.
 
 At `2647f86`, seeds 1041 to 1052 passed, with 555,154 acknowledged requests and 379 faults. The longest library wait with at most one covered fault was 0.85 s.
 At `156fd1b`, seeds 1001 to 1012 passed, and so did 1021 to 1028 with every connection made to [park](idle-connections.md).

@@ -189,3 +189,27 @@ A one-off driver ran the real client against the mock nodes, in one process on t
 
 Late timers still defer hedges while CPU is short: with four runs on one machine, a request took 3.2 s. That run was not repeated with A and B, and consecutive deferrals may last 8 s.
 No hedge is exempt from them. A late process cannot tell a paused node from a reply that it has not read yet, so it would copy its whole backlog when it has the least CPU; see [overload.md](overload.md).
+
+## The whole matrix with the unbudgeted hedge
+
+A model that wrote none of the code ran `cutover matrix --scale 0.1` once at `100d027`, in 43 shards on 8-core AMD EPYC VMs, whose speed can differ by a factor of two.
+All 127 cases passed. Their 166 million records held no failed request, lost lease or compacted watch. They also held 23 unknown outcomes, which were not traced.
+
+| Longest | ms | Limit | Case |
+|---|---|---|---|
+| write | 1,210 | 2,000 | `matrix-106`: the source's leader paused in the seed |
+| read | 1,045 | 2,000 | `matrix-075`: a target follower restarted with an old disk in the retire |
+| staleness | 1,444 | 2,000 | `matrix-098`: the target's leader paused in the promote |
+| wait with every process killed | 3,983 | 30,000 | `all-processes-killed` |
+| wait in the other nine scenarios | 1,028 | 2,000 | `split-ownership` |
+| lease expiry delay, against the tightest limit | 3,147 | 6,000 | `split-ownership` |
+
+At `2647f86` all 127 had passed too, with a longest wait of 1,341 ms in a generated case. One run of each does not show a gain or a loss.
+
+The same model read the changes since `f18adaa`, and found no wrong answer, duplicate effect or weakened test. Every copy of a write has the same request id. The tests of the backlog and
+the late timer fail at `f18adaa`, as they should.
+
+| Finding at `100d027` | Evidence |
+|---|---|
+| The exemption bounds the copies in flight, not their total. If the active node refuses a copy while it still reports Serving, the request is copied again, at least 250 ms later. | With each copy released unanswered, the router admitted 200 of 200 hedges in each of four rounds; before, 5 in all. It admitted no second copy in flight. A failed probe already permitted that rate. |
+| `/proc/self/io` does not count `sendto`, so the `writes/call` metrics of `internal/wire`'s benchmark omit the socket writes. | On a loopback socket, 1,000 calls of `write` raised `syscw` by 1,000, and 1,000 of `sendto` by 0. |
