@@ -55,9 +55,9 @@ func TestMain(m *testing.M) {
 
 // usage is a process's resource counters.
 type usage struct {
-	CPU                                   time.Duration
-	LiveBytes, AllocatedBytes, WriteCount uint64
-	GoroutineCount                        int
+	CPU                       time.Duration
+	LiveBytes, AllocatedBytes uint64
+	GoroutineCount            int
 }
 
 func measureUsage(collect bool) usage {
@@ -69,14 +69,10 @@ func measureUsage(collect bool) usage {
 	runtime.ReadMemStats(&memory)
 	var resources syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &resources)
-	result := usage{
+	return usage{
 		CPU:       time.Duration(resources.Utime.Nano() + resources.Stime.Nano()),
 		LiveBytes: memory.HeapAlloc + memory.StackInuse, AllocatedBytes: memory.TotalAlloc, GoroutineCount: runtime.NumGoroutine(),
 	}
-	// WriteCount stays 0 on a system without this file.
-	counters, _ := os.ReadFile("/proc/self/io")
-	_, _ = fmt.Sscanf(string(counters), "rchar: %d\nwchar: %d\nsyscr: %d\nsyscw: %d", new(int), new(int), new(int), &result.WriteCount)
-	return result
 }
 
 // runBenchmarkServer prints its address, and then its usage for each line of stdin.
@@ -174,7 +170,6 @@ func reportCallCost(b *testing.B, before, after map[string]usage, callCount int)
 		start, count := before[side], float64(callCount)
 		b.ReportMetric(float64((end.CPU-start.CPU).Microseconds())/count, side+"-cpu-us/call")
 		b.ReportMetric(float64(end.AllocatedBytes-start.AllocatedBytes)/count, side+"-B/call")
-		b.ReportMetric(float64(end.WriteCount-start.WriteCount)/count, side+"-writes/call")
 	}
 }
 
