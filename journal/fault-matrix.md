@@ -213,3 +213,5 @@ the late timer fail at `f18adaa`, as they should.
 |---|---|
 | The exemption bounds the copies in flight, not their total. If the active node refuses a copy while it still reports Serving, the request is copied again, at least 250 ms later. | With each copy released unanswered, the router admitted 200 of 200 hedges in each of four rounds; before, 5 in all. It admitted no second copy in flight. A failed probe already permitted that rate. |
 | `/proc/self/io` does not count `sendto`, so the `writes/call` metrics of `internal/wire`'s benchmark omit the socket writes. | On a loopback socket, 1,000 calls of `write` raised `syscw` by 1,000, and 1,000 of `sendto` by 0. |
+
+The metric was removed. The repeated copies were left.

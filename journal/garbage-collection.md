@@ -83,3 +83,17 @@ of data. Beyond 1.5 GiB, only a fifth of the live heap now counts.
 
 A bridge with 20 MiB of live data collected every 4 s, and each cycle stops the process twice. A cycle now also waits 24 to 42 s, unless the garbage reaches 0.4 to 0.7 GiB.
 [tls.md](tls.md#full-size) has the runs.
+
+## Occupying the idle processors
+
+In one full-size run in sync mode, 4.3% of the writes that overlapped a source node's collection took over 50 ms, against 0.2% of those that overlapped none. I guessed that idle marking was the cause, because it makes every thread
+compete for a CPU. Goroutines that sleep in a raw system call and then yield keep a processor from marking, at little CPU. Collections were forced in random order, eight for each cell, which has the median longest write and the median cycle in ms.
+Without a collection the longest write was 33 ms.
+
+| Process | No such goroutine | Two |
+|---|---|---|
+| the busiest source node | 52, 215 | 50, 353 |
+| the least busy source node | 39, 193 | 39, 265 |
+| the busiest target node | 45, 273 | 56, 448 |
+
+They only lengthen the cycle, and were dropped. A forced collection costs 5 to 20 ms. The natural ones may look worse because the bursts of allocation that start them, such as a checkpoint, also take CPU.

@@ -162,6 +162,20 @@ On another it had a p99 of 22 and at most 41 ms in every step of the migration, 
 There 1,148 writes exceeded the limit and only 35 reads, which suggests the disk. A third run, at `2647f86`, sampled the disk to find out, but its host withheld a tenth of the CPU time. Waits reached 6 s
 before the seed, and later requests failed. The older build was not run on that host, so it is unknown whether it would have done better.
 
+## A third pass
+
+The stall in sync mode was most likely [the writeback of the build's output](writeback.md). Of [the variants tried for CPU](system-calls.md#switching-variants-inside-one-run), one was kept.
+These are all the runs of `zorvanne-site.yaml --tls` at `100d027`, in order, on one machine. The disk's and the CPUs' counters were sampled every 20 ms.
+
+| Longest write, ms | Write p99, ms | Core-seconds withheld | During the longest write |
+|---|---|---|---|
+| 50 | 16.7 | 15 | Nothing unusual. Every limit was met. |
+| 124 | 18.8 | 13 | A device write took 10 ms, against an average of 0.2. It was at the end of the seed's catch-up, with 367 MB/s and five discards. |
+| 152 | 30.6 | 336 | The host withheld 5.8 cores, and 5.0 and 8.6 during the other two moments over 100 ms. |
+
+In the second run the device also stalled 16 s later, at 65 MB/s and with no discard, so the host's disk was slow in that half minute. Our own I/O probably made it worse.
+Next to try: delete no spare segment during a catch-up, and pace the catch-up by the standby's log syncs as well as by the primary's writes.
+
 ## Database size
 
 etcd compares its file size with the quota before it proposes, and raises an alarm. Here the check runs at apply, after deduplication,
