@@ -97,6 +97,7 @@ run of the binary at `0fc9788`, which the audit does not repeat.
 
 At `100d027`, seeds 1061 to 1072 ran once, four at a time on 32 cores. All passed, with 596,018 acknowledged requests, 2,453 watches, 11,838 lock holds and 387 faults.
 The longest library wait with at most one covered fault was 1.25 s: in seed 1061 the target was destroyed, a rollback was ordered 0.4 s later, and it was forced after 1 s without progress. With any faults it was 2.98 s, apart from the stalled clients.
+Seeds 1081 to 1092 then passed at `cb57012`, whose code differs only by a benchmark's metric.
 
 At `2647f86`, seeds 1041 to 1052 passed, with 555,154 acknowledged requests and 379 faults. The longest library wait with at most one covered fault was 0.85 s.
 At `156fd1b`, seeds 1001 to 1012 passed, and so did 1021 to 1028 with every connection made to [park](idle-connections.md).
