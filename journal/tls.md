@@ -165,16 +165,19 @@ before the seed, and later requests failed. The older build was not run on that 
 ## A third pass
 
 The stall in sync mode was most likely [the writeback of the build's output](writeback.md). Of [the variants tried for CPU](system-calls.md#switching-variants-inside-one-run), one was kept.
-These are all the runs of `zorvanne-site.yaml --tls` at `100d027`, in order, on one machine. The disk's and the CPUs' counters were sampled every 20 ms.
+These are all the runs of `zorvanne-site.yaml --tls` at `100d027`, in order. The last was on another machine. The disk's and the CPUs' counters were sampled every 20 ms.
 
 | Longest write, ms | Write p99, ms | Core-seconds withheld | During the longest write |
 |---|---|---|---|
 | 50 | 16.7 | 15 | Nothing unusual. Every limit was met. |
 | 124 | 18.8 | 13 | A device write took 10 ms, against an average of 0.2. It was at the end of the seed's catch-up, with 367 MB/s and five discards. |
 | 152 | 30.6 | 336 | The host withheld 5.8 cores, and 5.0 and 8.6 during the other two moments over 100 ms. |
+| 99,939 | 40,960 | 2,388 in 351 s | The host withheld seven cores on average. The load exceeded the rest before the first step, and the seed timed out. |
 
 In the second run the device also stalled 16 s later, at 65 MB/s and with no discard, so the host's disk was slow in that half minute. Our own I/O probably made it worse.
 Next to try: delete no spare segment during a catch-up, and pace the catch-up by the standby's log syncs as well as by the primary's writes.
+
+`etcd-clients.yaml` missed its p99 of 25 ms in all three runs at that commit, and had 21.8 ms in one run at `e246bac`. The two builds were not alternated, so a regression is not excluded.
 
 ## Database size
 
