@@ -28,6 +28,11 @@ type Command struct {
 	// MaxDatabaseBytes is the proposing node's limit for Request, or 0 for DefaultMaxDatabaseBytes.
 	// It is in the log so that replicas agree even if their flags differ.
 	MaxDatabaseBytes int64
+	// Version selects the rules that the command is applied by. EncodeCommand sets it.
+	Version uint32
+
+	// isUnversioned marks a command from a log of release v0.1.0, whose replay must give the result that it had then.
+	isUnversioned bool
 }
 
 // Result is the outcome of a Command.

@@ -95,7 +95,7 @@ func (n *Node) runAcknowledgements(ctx context.Context) {
 		v := n.current.Load()
 		if acknowledgement := v.GetPendingAcknowledgement(); acknowledgement != nil && (v.Local.Gated || n.raft.GetState().IsLeader) {
 			// A lost proposal is replaced by the next one.
-			_ = n.raft.Propose(ctx, n.format.Marshal(&state.Command{Acknowledge: acknowledgement}))
+			_ = n.raft.Propose(ctx, state.EncodeCommand(n.format, state.Command{Acknowledge: acknowledgement}))
 		}
 	})
 }
@@ -173,7 +173,7 @@ func (n *Node) proposeChanges(ctx context.Context, v *view, batch *replication.C
 	if remainder.Changes[len(remainder.Changes)-1].Configuration != nil {
 		n.raft.SuspendPacing(handoverDuration)
 	}
-	if err := n.raft.Propose(ctx, n.format.Marshal(&state.Command{Mirror: remainder})); err != nil {
+	if err := n.raft.Propose(ctx, state.EncodeCommand(n.format, state.Command{Mirror: remainder})); err != nil {
 		return false, err
 	}
 	intake.proposed += replication.Sequence(len(remainder.Changes))

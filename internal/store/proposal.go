@@ -83,7 +83,7 @@ func (n *Node) commit(ctx context.Context, command state.Command, abort <-chan s
 	token, waiter := n.proposals.add()
 	defer n.proposals.remove(token)
 	command.Token = token
-	encoded := n.format.Marshal(&command)
+	encoded := state.EncodeCommand(n.format, command)
 	timer := time.NewTimer(reproposeDelay)
 	defer timer.Stop()
 	var leaderChanged <-chan struct{}

@@ -23,7 +23,7 @@ func (r *replica) Apply(index uint64, encodedCommands [][]byte) error {
 	n := (*Node)(r)
 	commands := make([]state.Command, len(encodedCommands))
 	for i, encoded := range encodedCommands {
-		if err := n.format.Unmarshal(encoded, &commands[i]); err != nil {
+		if err := state.DecodeCommand(n.format, encoded, &commands[i]); err != nil {
 			return fmt.Errorf("decode command %d of log entry %d: %w", i, index, err)
 		}
 	}

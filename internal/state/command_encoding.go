@@ -1,0 +1,19 @@
+package state
+
+import "github.com/zorvanne/cutover/internal/codec"
+
+// CommandVersion is the Version of the commands that this build proposes. Release v0.1.0 wrote none.
+const CommandVersion = 2
+
+// EncodeCommand returns the log's form of command, at CommandVersion.
+func EncodeCommand(format codec.Format, command Command) []byte {
+	command.Version = CommandVersion
+	return format.Marshal(&command)
+}
+
+// DecodeCommand overwrites command with the one in encoded, which its fields alias.
+func DecodeCommand(format codec.Format, encoded []byte, command *Command) error {
+	err := format.Unmarshal(encoded, command)
+	command.isUnversioned = command.Version == 0
+	return err
+}
