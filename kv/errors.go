@@ -45,12 +45,12 @@ const (
 
 // Error is an error that crosses the network. errors.Is compares only Code.
 type Error struct {
-	Code    Code
-	Message string
+	Code    Code   `field:"1"`
+	Message string `field:"2"`
 	// CompactRevision is the oldest revision that can still be read or watched.
-	CompactRevision Revision
+	CompactRevision Revision `field:"3"`
 	// Assignment is the group's current assignment, with CodeFenced.
-	Assignment Assignment
+	Assignment Assignment `field:"4"`
 }
 
 // Targets for errors.Is.

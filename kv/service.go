@@ -24,35 +24,35 @@ type RequestSequence uint64
 // RequestID makes a write idempotent: the store executes each ID at most once,
 // on either cluster, and answers a repeat with the recorded reply.
 type RequestID struct {
-	Writer   WriterID
-	Sequence RequestSequence
+	Writer   WriterID        `field:"1"`
+	Sequence RequestSequence `field:"2"`
 }
 
 // Request is any request. Exactly one of the pointer fields, those of Op included, is set.
 type Request struct {
-	Op           Op
-	Compact      *CompactRequest
-	Grant        *GrantRequest
-	Revoke       *RevokeRequest
-	Renew        *RenewRequest
-	InspectLease *InspectLeaseRequest
-	ListLeases   *ListLeasesRequest
-	GetRevision  *RevisionRequest
+	Op           Op                   `field:"1"`
+	Compact      *CompactRequest      `field:"2"`
+	Grant        *GrantRequest        `field:"3"`
+	Revoke       *RevokeRequest       `field:"4"`
+	Renew        *RenewRequest        `field:"5"`
+	InspectLease *InspectLeaseRequest `field:"6"`
+	ListLeases   *ListLeasesRequest   `field:"7"`
+	GetRevision  *RevisionRequest     `field:"8"`
 
 	// ID identifies a write. If it is zero, the receiving node assigns one.
-	ID RequestID
+	ID RequestID `field:"9"`
 	// OldestPending is the writer's lowest sequence that still awaits a reply.
 	// The store discards the replies below it and never executes those sequences.
-	OldestPending RequestSequence
+	OldestPending RequestSequence `field:"10"`
 	// Floor is the highest revision that the client had seen when it first sent
 	// the request; a retry of a write must carry the same value. No reply is older.
-	Floor Revision
+	Floor Revision `field:"11"`
 	// Group and GroupEpoch are the client's assignment. A write with an older
 	// epoch than the group's fence gets CodeFenced. Epoch 0 is never fenced.
-	Group      string
-	GroupEpoch GroupEpoch
+	Group      string     `field:"12"`
+	GroupEpoch GroupEpoch `field:"13"`
 	// Monotonic lets any node at or past Floor answer a read without a quorum.
-	Monotonic bool
+	Monotonic bool `field:"14"`
 }
 
 // IsWrite reports whether r changes state and therefore needs a RequestID.
@@ -67,12 +67,12 @@ func (r *Request) IsWrite() bool {
 // Response is the reply to a Request.
 type Response struct {
 	// Revision is the store's revision after the request.
-	Revision Revision
+	Revision Revision `field:"1"`
 	// Result answers Request.Op.
-	Result OpResult
+	Result OpResult `field:"2"`
 	// Leases has one element for Grant and InspectLease, one for each ID of
 	// Renew, in order, and one for each lease for ListLeases.
-	Leases []Lease
+	Leases []Lease `field:"3"`
 	// LeaseClock is the reading of the store's lease clock when it executed a Grant or Renew.
-	LeaseClock time.Duration
+	LeaseClock time.Duration `field:"4"`
 }

@@ -39,12 +39,12 @@ const GatewayGroup = "etcd-gateway"
 
 // Hello opens a session.
 type Hello struct {
-	Client ClientID
-	Group  string
+	Client ClientID `field:"1"`
+	Group  string   `field:"2"`
 	// Unmanaged marks a stock etcd client, which has no group and follows no assignment.
-	Unmanaged bool
+	Unmanaged bool `field:"3"`
 	// Address is the client's network address. The server sets it.
-	Address string
+	Address string `field:"4"`
 }
 
 // GroupEpoch orders the assignments of one group.
@@ -52,35 +52,35 @@ type GroupEpoch uint64
 
 // Assignment tells a client which cluster to use. The highest Epoch wins.
 type Assignment struct {
-	Cluster ClusterName
-	Epoch   GroupEpoch
+	Cluster ClusterName `field:"1"`
+	Epoch   GroupEpoch  `field:"2"`
 }
 
 // Notice describes a node to a client. A node sends it whenever a field changes.
 type Notice struct {
 	// Cluster is the node's own cluster.
-	Cluster ClusterName
+	Cluster ClusterName `field:"1"`
 	// Assignment is zero if the cluster holds no data yet, or the node is catching up after a restart.
-	Assignment Assignment
+	Assignment Assignment `field:"2"`
 	// Serving is false if the node cannot keep watches current: it has no leader,
 	// is out of contact with the primary or far behind it, or is being seeded.
 	// The client then prefers any serving node, of either cluster.
-	Serving bool
+	Serving bool `field:"3"`
 	// Linked is true during a migration. The client then keeps an idle
 	// session on the other cluster to fall back to.
-	Linked bool
+	Linked bool `field:"4"`
 	// Disconnected is true if Serving is false because the node, which has a leader, has been out of contact
 	// with the other cluster for longer than an election takes. The client then need not wait for one.
-	Disconnected bool
+	Disconnected bool `field:"5"`
 }
 
 // Report describes a client to a node. A client sends it when Active changes, in
 // answer to each Notice on an active session, and every ReportInterval while active.
 type Report struct {
 	// Active is true if the client depends on this session.
-	Active bool
+	Active bool `field:"1"`
 	// Epoch is the highest assignment epoch that the client has seen.
-	Epoch GroupEpoch
+	Epoch GroupEpoch `field:"2"`
 }
 
 // WatchID identifies a watch in a session. The client picks it and never reuses it.
@@ -88,51 +88,51 @@ type WatchID uint64
 
 // WatchRequest attaches one watch.
 type WatchRequest struct {
-	ID   WatchID
-	Keys KeyRange
+	ID   WatchID  `field:"1"`
+	Keys KeyRange `field:"2"`
 	// StartRevision is the first revision to deliver, at least 1. If it is ahead
 	// of the node, the watch waits. To watch from now, send GetRevision first.
-	StartRevision Revision
-	WithPrevious  bool
-	SkipPuts      bool
-	SkipDeletes   bool
+	StartRevision Revision `field:"3"`
+	WithPrevious  bool     `field:"4"`
+	SkipPuts      bool     `field:"5"`
+	SkipDeletes   bool     `field:"6"`
 	// Resume marks a watch that continues an earlier one. It may start before the
 	// compaction revision, as long as the node still holds that history.
-	Resume bool
+	Resume bool `field:"7"`
 }
 
 // SessionMessage is what a client sends in a session. Cancel applies before Attach.
 type SessionMessage struct {
-	Attach []WatchRequest
+	Attach []WatchRequest `field:"1"`
 	// Cancel is not confirmed: ignore later events of these watches.
-	Cancel []WatchID
-	Report *Report
+	Cancel []WatchID `field:"2"`
+	Report *Report   `field:"3"`
 	// RequestProgress asks for an Update at once.
-	RequestProgress bool
+	RequestProgress bool `field:"4"`
 }
 
 // WatchEvents holds whole revisions of one watch, in revision order.
 type WatchEvents struct {
-	ID     WatchID
-	Events []Event
+	ID     WatchID `field:"1"`
+	Events []Event `field:"2"`
 }
 
 // WatchEnd ends a watch, for example with CodeCompacted.
 type WatchEnd struct {
-	ID    WatchID
-	Error Error
+	ID    WatchID `field:"1"`
+	Error Error   `field:"2"`
 }
 
 // Update is what a node sends in a session. Process its fields in order.
 type Update struct {
-	Notice  *Notice
-	Watches []WatchEvents
+	Notice  *Notice       `field:"1"`
+	Watches []WatchEvents `field:"2"`
 	// CaughtUp lists, once each, the watches that have been sent every event up
 	// to the node's revision. A watch whose StartRevision-1 is ahead of the node
 	// is listed only when the node gets there.
-	CaughtUp []WatchID
-	Ended    []WatchEnd
+	CaughtUp []WatchID  `field:"3"`
+	Ended    []WatchEnd `field:"4"`
 	// Progress promises that every watch ever listed in CaughtUp, and not ended,
 	// has been sent all its events up to this revision. 0 promises nothing.
-	Progress Revision
+	Progress Revision `field:"5"`
 }

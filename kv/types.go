@@ -18,12 +18,12 @@ type ClusterName string
 
 // KeyValue is one version of a key. Key and Value may be shared: do not modify them.
 type KeyValue struct {
-	Key            []byte
-	Value          []byte
-	CreateRevision Revision
-	ModRevision    Revision
-	Version        int64
-	Lease          LeaseID
+	Key            []byte   `field:"1"`
+	Value          []byte   `field:"2"`
+	CreateRevision Revision `field:"3"`
+	ModRevision    Revision `field:"4"`
+	Version        int64    `field:"5"`
+	Lease          LeaseID  `field:"6"`
 }
 
 // EventType tells a put from a delete.
@@ -37,17 +37,17 @@ const (
 
 // Event is one change to one key. A delete sets only KV.Key and KV.ModRevision.
 type Event struct {
-	Type EventType
-	KV   KeyValue
+	Type EventType `field:"1"`
+	KV   KeyValue  `field:"2"`
 	// Previous is the key at KV.ModRevision-1, if it existed and was requested.
-	Previous *KeyValue
+	Previous *KeyValue `field:"3"`
 }
 
 // KeyRange selects keys as etcd does: Key alone if End is empty, every key
 // from Key on if End is "\x00", and otherwise [Key, End).
 type KeyRange struct {
-	Key []byte
-	End []byte
+	Key []byte `field:"1"`
+	End []byte `field:"2"`
 }
 
 // SingleKey returns the range that holds only key.

@@ -20,19 +20,19 @@ const manifestVersion = 1
 
 // manifest is the Data of a disk.Root. Fields are append-only.
 type manifest struct {
-	Version uint32
+	Version uint32 `field:"1"`
 	// Header.HistoryFloor is the revision of the base chunks.
-	Header replication.Header
-	Local  state.Local
+	Header replication.Header `field:"2"`
+	Local  state.Local        `field:"3"`
 	// Chunks describes the root's chunks, in order.
-	Chunks []chunkInfo
+	Chunks []chunkInfo `field:"4"`
 }
 
 type chunkInfo struct {
-	Section   uint8
-	ByteCount int64
+	Section   uint8 `field:"1"`
+	ByteCount int64 `field:"2"`
 	// LastRevision is set for a history chunk.
-	LastRevision kv.Revision
+	LastRevision kv.Revision `field:"3"`
 }
 
 func decodeManifest(store *disk.Store, root disk.Root) (*manifest, error) {

@@ -1,7 +1,7 @@
 // Package codec encodes Go structs in the byte format of each version.
 //
-// A field is identified by its index among the exported fields of its struct, so
-// fields may be appended but never removed or reordered. Supported field types are
+// A field is identified by the number in its tag, as in `field:"3"`. Every exported field
+// needs one, and a number is never changed or reused. Supported field types are
 // bool, integers, float64, string, []byte, structs, pointers to structs, and slices
 // of any of those. Any other type is a programming error and causes a panic.
 //

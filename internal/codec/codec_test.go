@@ -24,39 +24,39 @@ import (
 var formats = []codec.Format{codec.V1, codec.V2}
 
 type leaf struct {
-	Flag bool
-	Text string
+	Flag bool   `field:"1"`
+	Text string `field:"2"`
 }
 
 type allKinds struct {
-	Flag     bool
-	Int8     int8
-	Int16    int16
-	Int32    int32
-	Int      int
-	Uint8    uint8
-	Uint16   uint16
-	Uint32   uint32
-	Uint64   uint64
-	Float    float64
-	Text     string
-	Bytes    []byte
-	Leaf     leaf
-	Optional *leaf
-	Flags    []bool
-	Int16s   []int16
-	Uint64s  []uint64
-	Floats   []float64
-	Texts    []string
-	Blobs    [][]byte
-	Leaves   []leaf
-	Marker   *struct{}
+	Flag     bool      `field:"1"`
+	Int8     int8      `field:"2"`
+	Int16    int16     `field:"3"`
+	Int32    int32     `field:"4"`
+	Int      int       `field:"5"`
+	Uint8    uint8     `field:"6"`
+	Uint16   uint16    `field:"7"`
+	Uint32   uint32    `field:"8"`
+	Uint64   uint64    `field:"9"`
+	Float    float64   `field:"10"`
+	Text     string    `field:"11"`
+	Bytes    []byte    `field:"12"`
+	Leaf     leaf      `field:"13"`
+	Optional *leaf     `field:"14"`
+	Flags    []bool    `field:"15"`
+	Int16s   []int16   `field:"16"`
+	Uint64s  []uint64  `field:"17"`
+	Floats   []float64 `field:"18"`
+	Texts    []string  `field:"19"`
+	Blobs    [][]byte  `field:"20"`
+	Leaves   []leaf    `field:"21"`
+	Marker   *struct{} `field:"22"`
 }
 
 type tree struct {
-	Children []tree
-	Next     *tree
-	Pointers []*leaf
+	Children []tree  `field:"1"`
+	Next     *tree   `field:"2"`
+	Pointers []*leaf `field:"3"`
 }
 
 func checkRoundTrip[T any](t interface{ Fatalf(string, ...any) }, format codec.Format, expected *T) {
@@ -98,12 +98,12 @@ func TestV1MatchesProtobuf(t *testing.T) {
 		t.Fatal(err)
 	}
 	type keyValue struct {
-		Key            []byte
-		CreateRevision int64
+		Key            []byte `field:"1"`
+		CreateRevision int64  `field:"2"`
 	}
 	event := struct {
-		Type uint8
-		KV   keyValue
+		Type uint8    `field:"1"`
+		KV   keyValue `field:"2"`
 	}{1, keyValue{bytes.Repeat([]byte("k"), 300), -5}}
 	if actual := codec.V1.Append(nil, &event); !bytes.Equal(actual, expected) {
 		t.Fatalf("encoding = %x, expected %x", actual, expected)
@@ -119,8 +119,8 @@ func TestV2Encoding(t *testing.T) {
 
 func TestUnmarshalAcceptsOlderSchemaAndOverwritesTarget(t *testing.T) {
 	older := struct {
-		Flag bool
-		Int8 int8
+		Flag bool `field:"1"`
+		Int8 int8 `field:"2"`
 	}{true, -3}
 	for _, format := range formats {
 		actual := allKinds{Text: "stale"}
@@ -152,8 +152,12 @@ func TestUnmarshalRejectsMalformedInput(t *testing.T) {
 	for range codec.MaxDepth {
 		deep = &tree{Next: deep}
 	}
-	wide := struct{ Children []struct{} }{make([]struct{}, 1<<20)}
-	type largeElements struct{ Children []replication.Status }
+	wide := struct {
+		Children []struct{} `field:"1"`
+	}{make([]struct{}, 1<<20)}
+	type largeElements struct {
+		Children []replication.Status `field:"1"`
+	}
 	for _, format := range formats {
 		text := format.Append(nil, &leaf{Text: "text"})
 		for _, test := range []struct {
@@ -164,7 +168,11 @@ func TestUnmarshalRejectsMalformedInput(t *testing.T) {
 			{format.Append(nil, deep), &tree{}, "nesting depth"},
 			{format.Append(nil, &wide), &largeElements{}, "expands"},
 			{text[:len(text)-1], &leaf{}, "remaining bytes"},
-			{format.Append(nil, &struct{ A int }{128}), &struct{ A int8 }{}, "overflows"},
+			{format.Append(nil, &struct {
+				A int `field:"1"`
+			}{128}), &struct {
+				A int8 `field:"1"`
+			}{}, "overflows"},
 			{bytes.Repeat([]byte{0xff}, 11), &leaf{}, "varint"},
 		} {
 			err := format.Unmarshal(test.input, test.target)
@@ -191,7 +199,13 @@ func TestNestedCountsCannotMultiplyAllocation(t *testing.T) {
 }
 
 func TestUnsupportedTypesPanic(t *testing.T) {
-	for _, message := range []any{leaf{}, (*leaf)(nil), &struct{ A map[int]int }{}, &struct{ A time.Time }{}, &struct{ A [][]int }{}} {
+	for _, message := range []any{leaf{}, (*leaf)(nil), &struct {
+		A map[int]int `field:"1"`
+	}{}, &struct {
+		A time.Time `field:"1"`
+	}{}, &struct {
+		A [][]int `field:"1"`
+	}{}} {
 		func() {
 			defer func() {
 				if recover() == nil {

@@ -3,12 +3,13 @@ package codec
 import (
 	"fmt"
 	"reflect"
+	"strconv"
 	"sync"
 	"unsafe"
 )
 
-// maxFieldCount is the number of bits in a V2 presence bitmap.
-const maxFieldCount = 64
+// maxFieldNumber is the number of bits in a V2 presence bitmap.
+const maxFieldNumber = 64
 
 type kind uint8
 
@@ -23,6 +24,8 @@ const (
 	kindStruct
 	kindPointer
 	kindSlice
+	// kindUnknown fills the entry of a field number that the struct does not declare.
+	kindUnknown
 )
 
 // valuePlan describes a struct field or a slice element.
@@ -40,7 +43,7 @@ type valuePlan struct {
 type structPlan struct {
 	structType reflect.Type
 	size       uintptr
-	fields     []valuePlan
+	fields     []valuePlan // indexed by field number minus 1
 }
 
 // sliceHeader has the memory layout of every slice.
@@ -77,16 +80,31 @@ func compileStruct(structType reflect.Type, compiled map[reflect.Type]*structPla
 		if field.IsExported() {
 			value := compileValue(field.Type, structType.String()+"."+field.Name, compiled)
 			value.offset = field.Offset
-			plan.fields = append(plan.fields, value)
+			plan.addField(field.Tag, value)
 		}
 	}
 	if len(plan.fields) == 0 && structType.NumField() > 0 {
 		panic(fmt.Sprintf("codec: %s has only unexported fields, so its value would be lost", structType))
 	}
-	if len(plan.fields) > maxFieldCount {
-		panic(fmt.Sprintf("codec: %s has %d fields; the limit is %d", structType, len(plan.fields), maxFieldCount))
-	}
 	return plan
+}
+
+func (p *structPlan) addField(tag reflect.StructTag, field valuePlan) {
+	number, err := strconv.Atoi(tag.Get("field"))
+	if err != nil || number < 1 || number > maxFieldNumber {
+		panic(fmt.Sprintf("codec: field %s needs a tag `field:\"N\"` with N from 1 to %d", field.name, maxFieldNumber))
+	}
+	for len(p.fields) < number {
+		p.fields = append(p.fields, valuePlan{kind: kindUnknown})
+	}
+	if other := &p.fields[number-1]; other.kind != kindUnknown {
+		panic(fmt.Sprintf("codec: fields %s and %s both have number %d", other.name, field.name, number))
+	}
+	p.fields[number-1] = field
+}
+
+func (p *structPlan) hasField(number uint64) bool {
+	return number-1 < uint64(len(p.fields)) && p.fields[number-1].kind != kindUnknown
 }
 
 func compileValue(valueType reflect.Type, name string, compiled map[reflect.Type]*structPlan) valuePlan {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -28,10 +29,9 @@ func describeType(valueType reflect.Type, lines map[string]bool, visited map[ref
 	case reflect.Struct:
 		if !visited[valueType] {
 			visited[valueType] = true
-			number := 0
 			for field := range valueType.Fields() {
 				if field.IsExported() {
-					number++
+					number, _ := strconv.Atoi(field.Tag.Get("field"))
 					lines[fmt.Sprintf("%s %02d %s %s", valueType, number, field.Name, describeType(field.Type, lines, visited))] = true
 				}
 			}

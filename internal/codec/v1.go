@@ -29,6 +29,8 @@ func appendStructV1(buffer []byte, plan *structPlan, base unsafe.Pointer) []byte
 		field := &plan.fields[i]
 		address := unsafe.Add(base, field.offset)
 		switch field.kind {
+		case kindUnknown:
+			continue
 		case kindString, kindBytes:
 			if value := getBytes(address); value != "" {
 				buffer = appendString(appendTag(buffer, i, field), value)
@@ -127,7 +129,7 @@ func (d *decoder) readStructV1(plan *structPlan, base unsafe.Pointer) {
 			d.failf("%s has a field with number 0", plan.structType)
 			break
 		}
-		if number > uint64(len(plan.fields)) {
+		if !plan.hasField(number) {
 			d.skipValueV1(wireType)
 			continue
 		}

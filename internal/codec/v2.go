@@ -25,6 +25,8 @@ func appendStructV2(buffer []byte, plan *structPlan, base unsafe.Pointer) ([]byt
 		field := &plan.fields[i]
 		address := unsafe.Add(base, field.offset)
 		switch field.kind {
+		case kindUnknown:
+			continue
 		case kindString, kindBytes:
 			value := getBytes(address)
 			if value == "" {
@@ -127,6 +129,8 @@ func (d *decoder) readValueV2(plan *valuePlan, address unsafe.Pointer) {
 		d.storeScalar(plan, address, uint64(protowire.DecodeZigZag(d.readVarint())))
 	case kindFloat:
 		d.storeScalar(plan, address, d.readFixed64())
+	case kindUnknown:
+		d.failf("an unknown field is present")
 	default:
 		d.storeScalar(plan, address, d.readVarint())
 	}

@@ -23,7 +23,7 @@ const (
 
 // commandBatch is the payload of a log entry.
 type commandBatch struct {
-	Commands [][]byte
+	Commands [][]byte `field:"1"`
 }
 
 // proposalQueue holds commands until the loop appends or forwards them.

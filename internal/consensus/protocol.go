@@ -22,72 +22,73 @@ const (
 
 // hello is the dialer's first frame.
 type hello struct {
-	Cluster  string
-	Members  []string
-	From, To nodeID
-	Purpose  purpose
-	Boot     bootID
-	Instance instanceID
+	Cluster  string     `field:"1"`
+	Members  []string   `field:"2"`
+	From     nodeID     `field:"3"`
+	To       nodeID     `field:"4"`
+	Purpose  purpose    `field:"5"`
+	Boot     bootID     `field:"6"`
+	Instance instanceID `field:"7"`
 	// MinimumIndex is the oldest checkpoint that purposeCheckpoint accepts.
-	MinimumIndex uint64
+	MinimumIndex uint64 `field:"8"`
 }
 
 // welcome is the acceptor's first frame.
 type welcome struct {
 	// Refusal names a mismatch that needs an operator.
-	Refusal string
+	Refusal string `field:"1"`
 	// IsJoining means that the acceptor answers only polls so far.
-	IsJoining bool
-	Report    report
+	IsJoining bool   `field:"2"`
+	Report    report `field:"3"`
 }
 
 // envelope is a frame of a control or data connection.
 type envelope struct {
-	Stamp   stamp
-	Message *peerMessage
+	Stamp   stamp        `field:"1"`
+	Message *peerMessage `field:"2"`
 	// Commands are proposals for the leader.
-	Commands [][]byte
+	Commands [][]byte `field:"3"`
 	// ReadRequest asks the leader for a read index; ReadReply and ReadIndex answer.
-	ReadRequest readID
-	ReadReply   readID
-	ReadIndex   uint64
+	ReadRequest readID `field:"4"`
+	ReadReply   readID `field:"5"`
+	ReadIndex   uint64 `field:"6"`
 	// IsBusy asks the receiver to hold its commands, because the sender's queue is full.
-	IsBusy bool
+	IsBusy bool `field:"7"`
 }
 
 // peerMessage is the part of raftpb.Message that crosses the network.
 type peerMessage struct {
-	Type raftpb.MessageType
-	Term uint64
+	Type raftpb.MessageType `field:"1"`
+	Term uint64             `field:"2"`
 	// LogTerm and Index are the checkpoint's in a MsgSnap.
-	LogTerm uint64
-	Index   uint64
-	Commit  uint64
+	LogTerm uint64 `field:"3"`
+	Index   uint64 `field:"4"`
+	Commit  uint64 `field:"5"`
 	// Entries follow Index.
-	Entries    []peerEntry
-	Reject     bool
-	RejectHint uint64
-	Context    []byte
+	Entries    []peerEntry `field:"6"`
+	Reject     bool        `field:"7"`
+	RejectHint uint64      `field:"8"`
+	Context    []byte      `field:"9"`
 }
 
 type peerEntry struct {
-	Term uint64
-	Data []byte
+	Term uint64 `field:"1"`
+	Data []byte `field:"2"`
 }
 
 // transferFrame is a frame of a checkpoint connection: any number of empty ones
 // while the source prepares, one with Header, and then one for each chunk.
 type transferFrame struct {
-	Header *transferHeader
-	Chunk  []byte
+	Header *transferHeader `field:"1"`
+	Chunk  []byte          `field:"2"`
 }
 
 type transferHeader struct {
-	ID entryID
+	ID entryID `field:"1"`
 	// SourceTerm is at least the term in which ID was committed.
-	SourceTerm uint64
-	Data       []byte
-	ChunkCount uint64
+	SourceTerm uint64 `field:"2"`
+	Data       []byte `field:"3"`
+	ChunkCount uint64 `field:"4"`
 }
 
 // getSize estimates the memory that a queued envelope holds.

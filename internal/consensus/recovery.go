@@ -14,20 +14,20 @@ type instanceID uint64
 // identity is what a node durably knows about its own disk.
 type identity struct {
 	// Instance is zero on a disk that has not joined a cluster.
-	Instance instanceID
+	Instance instanceID `field:"1"`
 	// IsComplete is set once the log has caught up after the disk was empty.
-	IsComplete bool
+	IsComplete bool `field:"2"`
 	// IsDamaged is set from when corruption is found until the node IsComplete again.
-	IsDamaged bool
+	IsDamaged bool `field:"3"`
 }
 
 // report is a node's answer to a poll.
 type report struct {
-	Identity identity
-	Term     uint64
-	Last     entryID
+	Identity identity `field:"1"`
+	Term     uint64   `field:"2"`
+	Last     entryID  `field:"3"`
 	// Role is Config.Role.
-	Role string
+	Role string `field:"4"`
 }
 
 // joinDecision is how a restarted node may take part.

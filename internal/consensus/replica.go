@@ -32,13 +32,13 @@ type bootID uint64
 // then starts a new generation: it discards the answers that it has, and accepts
 // only those that echo the new generation, which a dead process cannot.
 type stamp struct {
-	Boot bootID
+	Boot bootID `field:"1"`
 	// PollCount is the number of restarted peers that have polled this process.
-	PollCount uint64
+	PollCount uint64 `field:"2"`
 	// Generation is the sender's generation.
-	Generation uint64
+	Generation uint64 `field:"3"`
 	// Echo is the receiver's generation as the sender last saw it.
-	Echo uint64
+	Echo uint64 `field:"4"`
 }
 
 // replica is a raft.RawNode that stays safe when nodes lose their disks. It does no I/O.

@@ -20,8 +20,8 @@ const (
 
 // entryID names a log entry. The zero value precedes every entry.
 type entryID struct {
-	Term  uint64
-	Index uint64
+	Term  uint64 `field:"1"`
+	Index uint64 `field:"2"`
 }
 
 // isBefore reports whether a log that ends at id is less current than one that ends at other.

@@ -16,14 +16,14 @@ const (
 )
 
 type identityRecord struct {
-	Version  uint32
-	Identity identity
+	Version  uint32   `field:"1"`
+	Identity identity `field:"2"`
 }
 
 type checkpointRecord struct {
-	Version uint32
-	ID      entryID
-	Data    []byte
+	Version uint32  `field:"1"`
+	ID      entryID `field:"2"`
+	Data    []byte  `field:"3"`
 }
 
 // storedState is what a node finds on its disk.

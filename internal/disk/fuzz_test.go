@@ -39,11 +39,16 @@ func FuzzParseFrame(f *testing.F) {
 
 // FuzzReplaySegment seals its inputs, so that they pass the checksums and reach the record decoder.
 func FuzzReplaySegment(f *testing.F) {
-	type entry struct{ Index, Term uint64 }
+	type entry struct {
+		Index uint64 `field:"1"`
+		Term  uint64 `field:"2"`
+	}
 	type record struct {
-		SyncedSize int64
-		State      *struct{ Term uint64 }
-		Entries    []entry
+		SyncedSize int64 `field:"1"`
+		State      *struct {
+			Term uint64 `field:"1"`
+		} `field:"2"`
+		Entries []entry `field:"3"`
 	}
 	for _, backend := range backends {
 		seed := backend.Format.Append(nil, &record{SyncedSize: 900, Entries: []entry{{5, 1}, {6, 1}, {2, 2}, {9, 2}}})

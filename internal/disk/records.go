@@ -8,32 +8,35 @@ import "go.etcd.io/raft/v3/raftpb"
 type segmentHeader struct {
 	// Salt seals the segment's records. It is random, so neither the old contents of
 	// a recycled file nor a client's value can pass for a record.
-	Salt uint64
+	Salt uint64 `field:"1"`
 	// PreviousSize is the size of the valid part of the previous segment, all of it durable.
-	PreviousSize int64
+	PreviousSize int64 `field:"2"`
 	// Reset discards the entries of all earlier segments.
-	Reset bool
+	Reset bool `field:"3"`
 	// State is the hard state at the start of the segment, so earlier segments can be dropped.
-	State hardState
+	State hardState `field:"4"`
 }
 
 // logRecord is one call of AppendLog.
 type logRecord struct {
 	// SyncedSize is the size of the segment that was durable when the record was written.
 	// It proves that damage below that offset is corruption and not a torn write.
-	SyncedSize int64
-	State      *hardState
-	Entries    []logEntry
+	SyncedSize int64      `field:"1"`
+	State      *hardState `field:"2"`
+	Entries    []logEntry `field:"3"`
 }
 
 type hardState struct {
-	Term, Vote, Commit uint64
+	Term   uint64 `field:"1"`
+	Vote   uint64 `field:"2"`
+	Commit uint64 `field:"3"`
 }
 
 type logEntry struct {
-	Index, Term uint64
-	Type        raftpb.EntryType
-	Data        []byte
+	Index uint64           `field:"1"`
+	Term  uint64           `field:"2"`
+	Type  raftpb.EntryType `field:"3"`
+	Data  []byte           `field:"4"`
 }
 
 func (s hardState) convertToRaft() *raftpb.HardState {

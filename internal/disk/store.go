@@ -41,8 +41,8 @@ type ChunkID uint64
 
 // Root is a small named value that keeps its chunks from being deleted.
 type Root struct {
-	Data   []byte
-	Chunks []ChunkID
+	Data   []byte    `field:"1"`
+	Chunks []ChunkID `field:"2"`
 }
 
 // Log is the Raft state that Open found.

@@ -8,8 +8,8 @@ import (
 
 // Tick advances the lease clock by Elapsed, if it still reads From.
 type Tick struct {
-	From    replication.LeaseTime
-	Elapsed time.Duration
+	From    replication.LeaseTime `field:"1"`
+	Elapsed time.Duration         `field:"2"`
 }
 
 // Ticker decides the ticks that a leader proposes. Any number of tickers may

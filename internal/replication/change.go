@@ -21,85 +21,85 @@ type LeaseTime time.Duration
 
 // Position is a point in the change stream.
 type Position struct {
-	Sequence Sequence `json:"sequence"`
+	Sequence Sequence `field:"1" json:"sequence"`
 	// Revision is the store's revision after the change at Sequence.
-	Revision kv.Revision `json:"revision"`
+	Revision kv.Revision `field:"2" json:"revision"`
 }
 
 // Change is the effect of one command on the mirrored state.
 type Change struct {
-	Position Position
+	Position Position `field:"1"`
 	// Epoch is the epoch in which the change was made; a transition has the one that it ends.
-	Epoch Epoch
+	Epoch Epoch `field:"2"`
 	// Digest is the digest after the change.
-	Digest Digest
+	Digest Digest `field:"3"`
 	// Events are the key events of Position.Revision, in order, if the change took a revision.
-	Events []kv.Event
+	Events []kv.Event `field:"4"`
 
-	Reply      *Reply
-	Granted    *Lease
-	Revoked    kv.LeaseID
-	Renewed    []kv.LeaseID
-	LeaseClock LeaseTime
-	Compaction kv.Revision
+	Reply      *Reply       `field:"5"`
+	Granted    *Lease       `field:"6"`
+	Revoked    kv.LeaseID   `field:"7"`
+	Renewed    []kv.LeaseID `field:"8"`
+	LeaseClock LeaseTime    `field:"9"`
+	Compaction kv.Revision  `field:"10"`
 	// EvictWritersBefore discards the writers whose last write precedes this sequence.
-	EvictWritersBefore Sequence
-	Route              *Route
-	Configuration      *Configuration
+	EvictWritersBefore Sequence       `field:"11"`
+	Route              *Route         `field:"12"`
+	Configuration      *Configuration `field:"13"`
 	// RenewalIDs and SendClocks are those of the kv.RenewRequest whose IDs are Renewed.
-	RenewalIDs []kv.RequestID
-	SendClocks []time.Duration
+	RenewalIDs []kv.RequestID  `field:"14"`
+	SendClocks []time.Duration `field:"15"`
 }
 
 // Lease is the stored form of a lease.
 type Lease struct {
-	ID         kv.LeaseID
-	TTLSeconds int64
-	Deadline   LeaseTime
+	ID         kv.LeaseID `field:"1"`
+	TTLSeconds int64      `field:"2"`
+	Deadline   LeaseTime  `field:"3"`
 	// LastRenewal identifies the last renewal that took effect, or is zero. It is not part of the digest.
-	LastRenewal kv.RequestID
+	LastRenewal kv.RequestID `field:"4"`
 }
 
 // Reply is the recorded result of a write. Either Response or Error is set.
 type Reply struct {
-	ID            kv.RequestID
-	OldestPending kv.RequestSequence
-	Response      *kv.Response
-	Error         *kv.Error
+	ID            kv.RequestID       `field:"1"`
+	OldestPending kv.RequestSequence `field:"2"`
+	Response      *kv.Response       `field:"3"`
+	Error         *kv.Error          `field:"4"`
 }
 
 // Writer is the stored form of a deduplicated source of writes.
 type Writer struct {
-	ID            kv.WriterID
-	OldestPending kv.RequestSequence
-	LastWrite     Position
+	ID            kv.WriterID        `field:"1"`
+	OldestPending kv.RequestSequence `field:"2"`
+	LastWrite     Position           `field:"3"`
 	// Horizon is the eviction horizon at the time that the record was created.
-	Horizon kv.Revision
+	Horizon kv.Revision `field:"4"`
 }
 
 // Chunk is one piece of a seed or checkpoint. A complete image is the base
 // chunks in key order, then the history chunks in revision order, then the rest.
 type Chunk struct {
 	// Base holds keys as they were at the image's history floor.
-	Base []kv.KeyValue
+	Base []kv.KeyValue `field:"1"`
 	// History holds whole revisions after the floor.
-	History []kv.Event
-	Leases  []Lease
-	Writers []Writer
-	Replies []Reply
+	History []kv.Event `field:"2"`
+	Leases  []Lease    `field:"3"`
+	Writers []Writer   `field:"4"`
+	Replies []Reply    `field:"5"`
 	// Changes holds retained changes without their events. A seed has none.
-	Changes []Change
+	Changes []Change `field:"6"`
 	// Header is set in the first chunk of a seed.
-	Header *Header
+	Header *Header `field:"7"`
 }
 
 // Header is the fixed-size part of an image.
 type Header struct {
-	Control       Control
-	Position      Position
-	Digest        Digest
-	HistoryFloor  kv.Revision
-	Compaction    kv.Revision
-	LeaseClock    LeaseTime
-	WriterHorizon kv.Revision
+	Control       Control     `field:"1"`
+	Position      Position    `field:"2"`
+	Digest        Digest      `field:"3"`
+	HistoryFloor  kv.Revision `field:"4"`
+	Compaction    kv.Revision `field:"5"`
+	LeaseClock    LeaseTime   `field:"6"`
+	WriterHorizon kv.Revision `field:"7"`
 }

@@ -38,20 +38,20 @@ type KeyspaceID uint64
 
 // Member is one of the two clusters of a link.
 type Member struct {
-	Name kv.ClusterName `json:"name"`
+	Name kv.ClusterName `field:"1" json:"name"`
 	// Relays are the bridge addresses at which this cluster's nodes reach the other cluster.
-	Relays []string `json:"relays"`
+	Relays []string `field:"2" json:"relays"`
 }
 
 // Link describes the mirror between two clusters.
 type Link struct {
-	State  LinkState `json:"state"`
-	SeedID SeedID    `json:"seed_id"`
+	State  LinkState `field:"1" json:"state"`
+	SeedID SeedID    `field:"2" json:"seed_id"`
 	// Keyspace is set by the first OpenLink and never changes.
-	Keyspace KeyspaceID `json:"keyspace"`
-	Members  []Member   `json:"members"`
+	Keyspace KeyspaceID `field:"3" json:"keyspace"`
+	Members  []Member   `field:"4" json:"members"`
 	// RetentionBytes bounds the changes kept for the standby; past it the link breaks.
-	RetentionBytes int64 `json:"retention_bytes"`
+	RetentionBytes int64 `field:"5" json:"retention_bytes"`
 }
 
 // GetMember returns the member named name, or a zero Member.
@@ -79,10 +79,10 @@ func (l *Link) IsRetaining() bool { return l.State == LinkSeeding || l.State == 
 
 // Control is a cluster's migration state. Its slices are never modified in place.
 type Control struct {
-	Phase         Phase         `json:"phase"`
-	Configuration Configuration `json:"configuration"`
-	Link          Link          `json:"link"`
-	Routes        Routes        `json:"routes"`
+	Phase         Phase         `field:"1" json:"phase"`
+	Configuration Configuration `field:"2" json:"configuration"`
+	Link          Link          `field:"3" json:"link"`
+	Routes        Routes        `field:"4" json:"routes"`
 }
 
 // IsPrimary reports whether the cluster named self assigns revisions.

@@ -48,58 +48,58 @@ type Empty struct{}
 
 // Confirmation is the reply to Confirm.
 type Confirmation struct {
-	Phase         Phase
-	Configuration Configuration
-	LinkState     LinkState
-	SeedID        SeedID
-	Position      Position
+	Phase         Phase         `field:"1"`
+	Configuration Configuration `field:"2"`
+	LinkState     LinkState     `field:"3"`
+	SeedID        SeedID        `field:"4"`
+	Position      Position      `field:"5"`
 	// Digest is the cluster's digest at Position.
-	Digest   Digest
-	Keyspace KeyspaceID
+	Digest   Digest     `field:"6"`
+	Keyspace KeyspaceID `field:"7"`
 }
 
 // ForwardRequest carries a client's request to the other cluster, once.
 type ForwardRequest struct {
 	// Epoch is the sender's epoch.
-	Epoch   Epoch
-	Request *kv.Request
+	Epoch   Epoch       `field:"1"`
+	Request *kv.Request `field:"2"`
 	// Keyspace is the sender's keyspace. A cluster that holds another one refuses the request.
-	Keyspace KeyspaceID
+	Keyspace KeyspaceID `field:"3"`
 }
 
 // Command changes a cluster's migration state. Exactly one field is set.
 type Command struct {
 	// Transition is a no-op if the cluster has already reached its epoch.
 	// A Promote is refused unless a fresh round trip shows the standby close behind.
-	Transition *Transition
-	Route      *RouteUpdate
+	Transition *Transition  `field:"1"`
+	Route      *RouteUpdate `field:"2"`
 	// OpenLink goes to the primary, in async mode. It pins a seed image and starts
 	// retention. The bridges then seed the standby and mirror to it by themselves.
 	// It is a no-op unless Link.SeedID is higher than the cluster's.
-	OpenLink *SeedCommand
+	OpenLink *SeedCommand `field:"3"`
 	// BeginSeed erases the standby, and CompleteSeed installs the staged image.
 	// Bridges send both.
-	BeginSeed    *SeedCommand
-	CompleteSeed *SeedCommand
+	BeginSeed    *SeedCommand `field:"4"`
+	CompleteSeed *SeedCommand `field:"5"`
 }
 
 // SeedCommand identifies a seed.
 type SeedCommand struct {
 	// Configuration is the primary's configuration, as the sender saw it.
-	Configuration Configuration
+	Configuration Configuration `field:"1"`
 	// Link.State is ignored, and so is Link.Keyspace if the primary already has one.
-	Link Link
+	Link Link `field:"2"`
 }
 
 // ReadChangesRequest asks for the cluster's own changes that follow After and
 // that the other cluster has not acknowledged.
 type ReadChangesRequest struct {
-	SeedID SeedID
-	After  Sequence
+	SeedID SeedID   `field:"1"`
+	After  Sequence `field:"2"`
 	// ExtraPageCount is the most batches that ChangeBatch.Following may hold, up to MaxExtraPageCount.
-	ExtraPageCount uint8
+	ExtraPageCount uint8 `field:"3"`
 	// Bridge names the caller. While another named bridge keeps the standby current, the reply has no changes.
-	Bridge string
+	Bridge string `field:"4"`
 }
 
 // MaxExtraPageCount bounds the pages of about 1 MiB that a reply carries beyond its first.
@@ -107,48 +107,48 @@ const MaxExtraPageCount = 15
 
 // ChangeBatch holds consecutive changes.
 type ChangeBatch struct {
-	SeedID  SeedID
-	Changes []Change
+	SeedID  SeedID   `field:"1"`
+	Changes []Change `field:"2"`
 	// Gated is true if replies on the producing cluster wait for the acknowledgement.
-	Gated bool
+	Gated bool `field:"3"`
 	// Following holds the next batches, which share this one's round trip. Only ReadChanges sets it.
-	Following []ChangeBatch
+	Following []ChangeBatch `field:"4"`
 }
 
 // Acknowledgement states that a quorum of a cluster holds the changes up to Position.
 type Acknowledgement struct {
-	SeedID SeedID
+	SeedID SeedID `field:"1"`
 	// Epoch is the epoch that the cluster was at, at Position.
-	Epoch    Epoch
-	Position Position
+	Epoch    Epoch    `field:"2"`
+	Position Position `field:"3"`
 	// Digest is the cluster's digest at Position.
-	Digest Digest
+	Digest Digest `field:"4"`
 }
 
 // SeedCursor is a point in a seed image, valid on every node that pinned it.
 // The zero value is the start.
 type SeedCursor struct {
-	ChunkIndex uint64
-	Section    uint8
-	Key        []byte
-	Offset     int64
+	ChunkIndex uint64 `field:"1"`
+	Section    uint8  `field:"2"`
+	Key        []byte `field:"3"`
+	Offset     int64  `field:"4"`
 }
 
 // ReadSeedRequest asks for the chunk at Cursor.
 type ReadSeedRequest struct {
-	SeedID SeedID
-	Cursor SeedCursor
+	SeedID SeedID     `field:"1"`
+	Cursor SeedCursor `field:"2"`
 	// ExtraPageCount is the most chunks that SeedChunk.Following may hold, up to MaxExtraPageCount.
-	ExtraPageCount uint8
+	ExtraPageCount uint8 `field:"3"`
 }
 
 // SeedChunk is one chunk of a seed and the cursor of the next.
 type SeedChunk struct {
-	Chunk Chunk
-	Next  SeedCursor
-	Last  bool
+	Chunk Chunk      `field:"1"`
+	Next  SeedCursor `field:"2"`
+	Last  bool       `field:"3"`
 	// Following holds the next chunks, which share this one's round trip. Their own Following is empty.
-	Following []SeedChunk
+	Following []SeedChunk `field:"4"`
 }
 
 // GetFinal returns the last element of c.Following, or c if there is none.
@@ -161,19 +161,19 @@ func (c *SeedChunk) GetFinal() *SeedChunk {
 
 // StageSeedRequest delivers a chunk. While one bridge is sending to a node, others are refused.
 type StageSeedRequest struct {
-	SeedID SeedID
-	Bridge string
+	SeedID SeedID `field:"1"`
+	Bridge string `field:"2"`
 	// Chunk is nil to claim the node and ask where to continue.
-	Chunk *SeedChunk
+	Chunk *SeedChunk `field:"3"`
 }
 
 // SeedProgress is how much of a seed one node has staged.
 type SeedProgress struct {
-	SeedID      SeedID     `json:"seed_id"`
-	Next        SeedCursor `json:"-"`
-	StagedBytes int64      `json:"staged_bytes"`
+	SeedID      SeedID     `field:"1" json:"seed_id"`
+	Next        SeedCursor `field:"2" json:"-"`
+	StagedBytes int64      `field:"3" json:"staged_bytes"`
 	// Complete is true once the whole image is durable on the node.
-	Complete bool `json:"complete"`
+	Complete bool `field:"4" json:"complete"`
 }
 
 // ScanBucketCount is the number of buckets that Scan spreads keys over.
@@ -181,102 +181,102 @@ const ScanBucketCount = 4096
 
 // ScanRequest asks for the hash of every bucket, or for the keys of some.
 type ScanRequest struct {
-	Revision    kv.Revision
-	ListBuckets []uint32
+	Revision    kv.Revision `field:"1"`
+	ListBuckets []uint32    `field:"2"`
 }
 
 // KeyHash is the hash of all fields of one key.
 type KeyHash struct {
-	Key  []byte
-	Hash uint64
+	Key  []byte `field:"1"`
+	Hash uint64 `field:"2"`
 }
 
 // ScanResult is computed from the stored records, not from the incremental digest.
 type ScanResult struct {
-	KeyCount     int64
-	BucketHashes []uint64
+	KeyCount     int64    `field:"1"`
+	BucketHashes []uint64 `field:"2"`
 	// Keys holds the keys of ListBuckets, in key order.
-	Keys []KeyHash
+	Keys []KeyHash `field:"3"`
 }
 
 // GroupClients counts one group's sessions on one node.
 type GroupClients struct {
-	Group string `json:"group"`
+	Group string `field:"1" json:"group"`
 	// ActiveCount counts responsive clients that depend on this node.
-	ActiveCount int64 `json:"active_count"`
+	ActiveCount int64 `field:"2" json:"active_count"`
 	// UnresponsiveCount counts active sessions whose client has stopped answering.
-	UnresponsiveCount int64 `json:"unresponsive_count"`
-	IdleCount         int64 `json:"idle_count"`
-	WatchCount        int64 `json:"watch_count"`
+	UnresponsiveCount int64 `field:"3" json:"unresponsive_count"`
+	IdleCount         int64 `field:"4" json:"idle_count"`
+	WatchCount        int64 `field:"5" json:"watch_count"`
 	// MisplacedCount counts those of ActiveCount that are assigned to the other cluster.
-	MisplacedCount int64 `json:"misplaced_count"`
+	MisplacedCount int64 `field:"6" json:"misplaced_count"`
 }
 
 // HostClients counts the connections of one host's stock etcd clients.
 type HostClients struct {
-	Host            string `json:"host"`
-	ConnectionCount int64  `json:"connection_count"`
+	Host            string `field:"1" json:"host"`
+	ConnectionCount int64  `field:"2" json:"connection_count"`
 	// PersistentCount counts the connections on which a drained stream keeps coming back.
-	PersistentCount int64 `json:"persistent_count"`
+	PersistentCount int64 `field:"3" json:"persistent_count"`
 }
 
 // Status is one node's view of itself and its cluster.
 type Status struct {
-	Cluster kv.ClusterName `json:"cluster"`
-	Node    string         `json:"node"`
+	Cluster kv.ClusterName `field:"1" json:"cluster"`
+	Node    string         `field:"2" json:"node"`
 	// Version is "v1" or "v2".
-	Version string `json:"version"`
+	Version string `field:"3" json:"version"`
 	// Leader is the Raft leader's node name, or empty.
-	Leader   string `json:"leader"`
-	IsLeader bool   `json:"is_leader"`
-	Term     uint64 `json:"term"`
+	Leader   string `field:"4" json:"leader"`
+	IsLeader bool   `field:"5" json:"is_leader"`
+	Term     uint64 `field:"6" json:"term"`
 	// Recovering is true until a restarted node has caught up and may vote.
-	Recovering bool `json:"recovering"`
+	Recovering bool `field:"7" json:"recovering"`
 	// Serving is kv.Notice.Serving.
-	Serving bool `json:"serving"`
+	Serving bool `field:"8" json:"serving"`
 
-	Control  Control  `json:"control"`
-	Position Position `json:"position"`
-	Digest   Digest   `json:"digest"`
+	Control  Control  `field:"9" json:"control"`
+	Position Position `field:"10" json:"position"`
+	Digest   Digest   `field:"11" json:"digest"`
 	// Released is the last position that clients may see.
-	Released Position `json:"released"`
+	Released Position `field:"12" json:"released"`
 	// Acknowledged is how far the other cluster is known to be.
-	Acknowledged Position    `json:"acknowledged"`
-	Compaction   kv.Revision `json:"compaction"`
+	Acknowledged Position    `field:"13" json:"acknowledged"`
+	Compaction   kv.Revision `field:"14" json:"compaction"`
 
 	// PeerContactAge is the time since this node last got a Confirm from the other
 	// cluster through a bridge, or since the link was opened. Probes run every 100 ms.
-	PeerContactAge time.Duration `json:"peer_contact_age_ns"`
+	PeerContactAge time.Duration `field:"15" json:"peer_contact_age_ns"`
 	// Lag is how long the oldest change that the standby lacks has been waiting, as
 	// far as this node knows. A primary and a standby both report it.
-	Lag time.Duration `json:"lag_ns"`
+	Lag time.Duration `field:"16" json:"lag_ns"`
 	// WriteLatency is the longest that a write took, or has been waiting, on this
 	// node in about the last second.
-	WriteLatency time.Duration `json:"write_latency_ns"`
+	WriteLatency time.Duration `field:"17" json:"write_latency_ns"`
 
-	KeyCount   int64 `json:"key_count"`
-	LeaseCount int64 `json:"lease_count"`
+	KeyCount   int64 `field:"18" json:"key_count"`
+	LeaseCount int64 `field:"19" json:"lease_count"`
 	// DataBytes is the size of the keys and their history, which a seed copies.
-	DataBytes     int64 `json:"data_bytes"`
-	RetainedBytes int64 `json:"retained_bytes"`
-	FreeDiskBytes int64 `json:"free_disk_bytes"`
+	DataBytes     int64 `field:"20" json:"data_bytes"`
+	RetainedBytes int64 `field:"21" json:"retained_bytes"`
+	FreeDiskBytes int64 `field:"22" json:"free_disk_bytes"`
 	// ExpiredLeaseCount and FailedRequestCount are counters since this process
 	// started. The second counts requests that ended with kv.CodeUnavailable.
-	ExpiredLeaseCount  int64 `json:"expired_lease_count"`
-	FailedRequestCount int64 `json:"failed_request_count"`
+	ExpiredLeaseCount  int64 `field:"23" json:"expired_lease_count"`
+	FailedRequestCount int64 `field:"24" json:"failed_request_count"`
 
 	// PinnedSeed is the seed that this node can serve, or 0.
-	PinnedSeed SeedID       `json:"pinned_seed"`
-	Staged     SeedProgress `json:"staged"`
+	PinnedSeed SeedID       `field:"25" json:"pinned_seed"`
+	Staged     SeedProgress `field:"26" json:"staged"`
 
-	Groups []GroupClients `json:"groups"`
+	Groups []GroupClients `field:"27" json:"groups"`
 	// UnmanagedClients lists the addresses of up to 100 connections of stock etcd
 	// clients, and UnmanagedHosts counts them all. A gateway reports only these two fields.
-	UnmanagedClients []string      `json:"unmanaged_clients"`
-	UnmanagedHosts   []HostClients `json:"unmanaged_hosts"`
+	UnmanagedClients []string      `field:"28" json:"unmanaged_clients"`
+	UnmanagedHosts   []HostClients `field:"29" json:"unmanaged_hosts"`
 
 	// MirroringBridge names the bridge that is reading this node's changes, if there is one.
-	MirroringBridge string `json:"mirroring_bridge"`
+	MirroringBridge string `field:"30" json:"mirroring_bridge"`
 	// ConnectedPeers names the other nodes of this cluster that have answered this node within the last second.
-	ConnectedPeers []string `json:"connected_peers"`
+	ConnectedPeers []string `field:"31" json:"connected_peers"`
 }

@@ -24,9 +24,9 @@ const (
 
 // Configuration says which cluster assigns revisions in an epoch.
 type Configuration struct {
-	Epoch   Epoch          `json:"epoch"`
-	Primary kv.ClusterName `json:"primary"`
-	Mode    Mode           `json:"mode"`
+	Epoch   Epoch          `field:"1" json:"epoch"`
+	Primary kv.ClusterName `field:"2" json:"primary"`
+	Mode    Mode           `field:"3" json:"mode"`
 }
 
 // TransitionKind names an epoch change.
@@ -55,11 +55,11 @@ const (
 
 // Transition is an epoch change that the orchestrator has decided.
 type Transition struct {
-	Kind TransitionKind `json:"kind"`
+	Kind TransitionKind `field:"1" json:"kind"`
 	// From is the epoch that the executing primary must be at. For ForcedRollback
 	// it is the sync epoch being ended, which a standby must have applied.
-	From Epoch         `json:"from"`
-	To   Configuration `json:"to"`
+	From Epoch         `field:"2" json:"from"`
+	To   Configuration `field:"3" json:"to"`
 }
 
 // transitionRule gives the modes that a transition joins, and whether it changes the primary.

@@ -16,12 +16,12 @@ const FullAdmission = 1000
 // admitted client is assigned (MovingTo, Epoch+1). Fence makes that the route,
 // after which a write with an older epoch is rejected.
 type Route struct {
-	Group    string         `json:"group"`
-	Home     kv.ClusterName `json:"home"`
-	MovingTo kv.ClusterName `json:"moving_to,omitempty"`
+	Group    string         `field:"1" json:"group"`
+	Home     kv.ClusterName `field:"2" json:"home"`
+	MovingTo kv.ClusterName `field:"3" json:"moving_to,omitempty"`
 	// Admitted is the share of clients told to move, in thousandths.
-	Admitted uint32        `json:"admitted"`
-	Epoch    kv.GroupEpoch `json:"epoch"`
+	Admitted uint32        `field:"4" json:"admitted"`
+	Epoch    kv.GroupEpoch `field:"5" json:"epoch"`
 }
 
 // GetAssignment returns the assignment of one client of the group.
@@ -54,16 +54,16 @@ func (r Route) GetDrainState(self kv.ClusterName, isRetired bool) DrainState {
 // RouteUpdate advances the move of Group to Destination. It is idempotent.
 // If the group is moving elsewhere, that move is cancelled and fenced at once.
 type RouteUpdate struct {
-	Group string
+	Group string `field:"1"`
 	// ClusterEpoch and GroupEpoch are the epochs that the sender saw. If either
 	// has changed, the update is refused, so a delayed copy cannot undo a later move.
-	ClusterEpoch Epoch
-	GroupEpoch   kv.GroupEpoch
-	Destination  kv.ClusterName
+	ClusterEpoch Epoch          `field:"2"`
+	GroupEpoch   kv.GroupEpoch  `field:"3"`
+	Destination  kv.ClusterName `field:"4"`
 	// Admitted only ever raises Route.Admitted.
-	Admitted uint32
+	Admitted uint32 `field:"5"`
 	// Fence completes the move.
-	Fence bool
+	Fence bool `field:"6"`
 }
 
 // Advance returns the route after update, whose epochs the caller has checked.
@@ -85,9 +85,9 @@ func (r Route) Advance(update RouteUpdate) Route {
 // Routes holds the route of every group.
 type Routes struct {
 	// Default applies to each group that is not in Groups.
-	Default Route `json:"default"`
+	Default Route `field:"1" json:"default"`
 	// Groups is sorted by name.
-	Groups []Route `json:"groups"`
+	Groups []Route `field:"2" json:"groups"`
 }
 
 // NewRoutes sends every group to home, with a group epoch that outranks any

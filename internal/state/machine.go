@@ -19,17 +19,17 @@ import (
 // Struct fields are append-only, as in package kv.
 type Command struct {
 	// Token lets the proposing node find the caller that waits for the Result.
-	Token       uint64
-	Request     *kv.Request
-	Mirror      *replication.ChangeBatch
-	Tick        *lease.Tick
-	Acknowledge *replication.Acknowledgement
-	Control     *replication.Command
+	Token       uint64                       `field:"1"`
+	Request     *kv.Request                  `field:"2"`
+	Mirror      *replication.ChangeBatch     `field:"3"`
+	Tick        *lease.Tick                  `field:"4"`
+	Acknowledge *replication.Acknowledgement `field:"5"`
+	Control     *replication.Command         `field:"6"`
 	// MaxDatabaseBytes is the proposing node's limit for Request, or 0 for DefaultMaxDatabaseBytes.
 	// It is in the log so that replicas agree even if their flags differ.
-	MaxDatabaseBytes int64
+	MaxDatabaseBytes int64 `field:"7"`
 	// Version selects the rules that the command is applied by. EncodeCommand sets it.
-	Version uint32
+	Version uint32 `field:"8"`
 
 	// isUnversioned marks a command from a log of release v0.1.0, whose replay must give the result that it had then.
 	isUnversioned bool
@@ -48,22 +48,22 @@ type Result struct {
 // Local is the replicated state that belongs to this cluster and is not mirrored.
 type Local struct {
 	// Origin is the seed that this copy came from, or 0 for the original.
-	Origin replication.SeedID
+	Origin replication.SeedID `field:"1"`
 	// Acknowledged is how far the other cluster is known to be.
-	Acknowledged replication.Position
+	Acknowledged replication.Position `field:"2"`
 	// Gated is true from the start of sync mode on this cluster until every change
 	// made in it is released. GateFloor is the position at that start.
-	Gated     bool
-	GateFloor replication.Position
+	Gated     bool                 `field:"3"`
+	GateFloor replication.Position `field:"4"`
 	// GatedCompactions holds, in order, the compactions that may not be released yet.
 	// Its elements are never overwritten.
-	GatedCompactions []GatedCompaction
+	GatedCompactions []GatedCompaction `field:"5"`
 }
 
 // GatedCompaction says that the compaction revision is Previous until Sequence is released.
 type GatedCompaction struct {
-	Sequence replication.Sequence
-	Previous kv.Revision
+	Sequence replication.Sequence `field:"1"`
+	Previous kv.Revision          `field:"2"`
 }
 
 // Machine is one replica's state. Only the mvcc.Store in it is safe for concurrent use.

@@ -104,7 +104,9 @@ func TestViolationClosesOnlyItsConnection(t *testing.T) {
 			}
 			return frames
 		}
-		open := newFrame(mux.FrameOpen, 0, 0, 0, format.Append(nil, &struct{ Hello *kv.Hello }{&kv.Hello{}}))
+		open := newFrame(mux.FrameOpen, 0, 0, 0, format.Append(nil, &struct {
+			Hello *kv.Hello `field:"1"`
+		}{&kv.Hello{}}))
 		garbage := bytes.Repeat([]byte{0xff}, 20)
 		cases := map[string]struct {
 			frames   []mux.Frame
@@ -122,8 +124,10 @@ func TestViolationClosesOnlyItsConnection(t *testing.T) {
 			"replication call":      {frames: []mux.Frame{newFrame(mux.FrameRequest, mux.MethodStageSeed, 1, 0, nil)}, expected: kv.CodeInvalidRequest},
 			"invalid request":       {frames: []mux.Frame{newFrame(mux.FrameRequest, mux.MethodDo, 1, 0, garbage)}, expected: kv.CodeInvalidRequest},
 			"invalid message":       {frames: []mux.Frame{newFrame(mux.FrameSession, 0, 0, 0, garbage)}, expected: kv.CodeInvalidRequest},
-			"unearned credit":       {frames: []mux.Frame{newFrame(mux.FrameCredit, 0, 0, 0, format.Append(nil, &struct{ Bytes int64 }{9}))}, expected: kv.CodeInvalidRequest},
-			"invalid framing":       {trailer: garbage, expected: kv.CodeInvalidRequest},
+			"unearned credit": {frames: []mux.Frame{newFrame(mux.FrameCredit, 0, 0, 0, format.Append(nil, &struct {
+				Bytes int64 `field:"1"`
+			}{9}))}, expected: kv.CodeInvalidRequest},
+			"invalid framing": {trailer: garbage, expected: kv.CodeInvalidRequest},
 		}
 		// Each case waits for the server's close timeout, so all run at once, which t.Parallel would limit.
 		var subtests sync.WaitGroup

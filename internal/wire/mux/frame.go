@@ -99,12 +99,12 @@ type Transport interface {
 // opening is the payload of FrameOpen.
 type opening struct {
 	// Hello is nil on a connection for replication calls.
-	Hello *kv.Hello
+	Hello *kv.Hello `field:"1"`
 }
 
 // credit is the payload of FrameCredit.
 type credit struct {
-	Bytes int64
+	Bytes int64 `field:"1"`
 }
 
 // ErrMalformed marks an error as the peer's violation of the protocol.

@@ -19,11 +19,15 @@ var exampleFrame = mux.Frame{Header: mux.Header{Type: mux.FrameRequest, Method: 
 
 func TestBatchIsProtobuf(t *testing.T) {
 	type frame struct {
-		Type, Method    uint32
-		Call, Remaining uint64
-		Payload         []byte
+		Type      uint32 `field:"1"`
+		Method    uint32 `field:"2"`
+		Call      uint64 `field:"3"`
+		Remaining uint64 `field:"4"`
+		Payload   []byte `field:"5"`
 	}
-	expected := codec.V1.Append(nil, &struct{ Frames []frame }{[]frame{{4, 2, 300, 5, []byte("ab")}}})
+	expected := codec.V1.Append(nil, &struct {
+		Frames []frame `field:"1"`
+	}{[]frame{{4, 2, 300, 5, []byte("ab")}}})
 	if actual := appendFrame(nil, exampleFrame); !bytes.Equal(actual, expected) {
 		t.Fatalf("encoding is %q; expected %q", actual, expected)
 	}
