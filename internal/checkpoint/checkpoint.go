@@ -9,6 +9,7 @@ package checkpoint
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/zorvanne/cutover/internal/disk"
 	"github.com/zorvanne/cutover/internal/replication"
@@ -138,6 +139,11 @@ func Save(ctx context.Context, store *disk.Store, image *state.Image, candidates
 		err = writer.writeSections(ctx, image, replication.SeedCursor{}, state.SectionBase)
 	} else {
 		writer.manifest.Header.HistoryFloor = base.Header.HistoryFloor
+		// The reused history may span gaps that the image has trimmed.
+		trimmedGaps := slices.DeleteFunc(slices.Clone(previous.Header.Gaps), func(gap replication.Gap) bool {
+			return gap.To <= base.Header.HistoryFloor || gap.To > image.Header.HistoryFloor
+		})
+		writer.manifest.Header.Gaps = append(trimmedGaps, image.Header.Gaps...)
 		writer.reuse(base, baseRoot, func(info chunkInfo) bool { return info.Section == state.SectionBase })
 	}
 	if err == nil {

@@ -83,10 +83,10 @@ func (e *execution) prepareRange(request *kv.RangeRequest) error {
 		return nil
 	}
 	if request.Revision < e.environment.Compaction {
-		return kv.NewCompactedError(request.Revision, e.environment.Compaction)
+		return kv.NewCompactedError(request.Revision, e.store.SkipGap(e.environment.Compaction))
 	}
 	e.oldestRead = min(e.oldestRead, request.Revision)
-	return checkNotFuture(request.Revision, e.base)
+	return cmp.Or(checkNotFuture(request.Revision, e.base), e.store.checkRevision(request.Revision))
 }
 
 func (e *execution) preparePut(request *kv.PutRequest) error {

@@ -82,7 +82,11 @@ func (s *Store) ScanHistory(after, through kv.Revision, maxBytes int) (events []
 // ScanChanges appends to buffer, which must be empty, the changes to keys in the revisions
 // (after, last]. It pages like ScanHistory, but also ends a page after a bounded amount of work.
 // For a rarely written range, the cost follows the matches and not the number of revisions.
+// It returns kv.CodeCompacted if after is a cursor inside a gap.
 func (s *Store) ScanChanges(buffer []Change, keys kv.KeyRange, after, through kv.Revision, maxBytes int) (changes []Change, last kv.Revision, err error) {
+	if err := s.checkCursor(after); err != nil && after < through {
+		return nil, after, err
+	}
 	return readHistory(s, after, through, func() ([]Change, kv.Revision) {
 		if keys.IsSingleKey() || !s.isDense(keys, after) {
 			if changes, complete := s.searchIndex(buffer, keys, after, through); complete {
@@ -107,7 +111,7 @@ func readHistory[T any](s *Store, after, through kv.Revision, read func() ([]T, 
 			return page, last, nil
 		}
 	}
-	return nil, after, kv.NewCompactedError(after+1, s.GetHistoryFloor()+1)
+	return nil, after, kv.NewCompactedError(after+1, s.SkipGap(s.GetHistoryFloor()+1))
 }
 
 func (s *Store) newChange(r, previous *record) Change {
@@ -160,7 +164,7 @@ func (s *Store) scanLog(keys kv.KeyRange, position logPosition, through kv.Revis
 // version chains of the keys that changed after after. It fails, and leaves
 // nothing in the buffer, if a log scan is cheaper.
 func (s *Store) searchIndex(changes []Change, keys kv.KeyRange, after, through kv.Revision) ([]Change, bool) {
-	remainingKeys := through - after + spareKeyVisits
+	remainingKeys := min(int64(through-after), int64(s.log.getEnd()-s.log.findPositionAfter(after))) + spareKeyVisits
 	complete := s.index.traverse(keys, &traversal{
 		skip: func(subtree *node, _ bool) bool { return !subtree.hasChangedAfter(after) },
 		visit: func(latest *record) bool {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -18,14 +19,17 @@ type Loader struct {
 	// base holds the records of AddBase until the index is built.
 	base    []*record
 	indexed bool
+	// gaps holds the gaps that the store has not reached.
+	gaps []replication.Gap
 }
 
 // NewLoader starts a Store whose history floor is floor, or 1 if that is higher.
-func NewLoader(floor kv.Revision) *Loader {
+// gaps are those of its history, in order.
+func NewLoader(floor kv.Revision, gaps ...replication.Gap) *Loader {
 	store := New()
 	store.revision.Store(int64(max(1, floor)))
 	store.floor.Store(int64(max(1, floor)))
-	return &Loader{store: store}
+	return &Loader{store: store, gaps: gaps}
 }
 
 // AddBase copies keys as they were at the floor. Keys must increase across all calls.
@@ -51,7 +55,7 @@ func (l *Loader) AddBase(kvs []kv.KeyValue) error {
 	return nil
 }
 
-// AddHistory copies whole revisions, which must be consecutive across all calls.
+// AddHistory copies whole revisions, which must be consecutive across all calls, apart from the gaps.
 // It skips those at or below the floor.
 func (l *Loader) AddHistory(events []kv.Event) error {
 	for len(events) > 0 {
@@ -62,6 +66,7 @@ func (l *Loader) AddHistory(events []kv.Event) error {
 			}
 		}
 		if l.indexed || revision > l.store.GetHistoryFloor() {
+			l.passGaps()
 			if expected := l.store.GetRevision() + 1; revision != expected {
 				return fmt.Errorf("history has revision %d where revision %d is expected", revision, expected)
 			}
@@ -76,7 +81,17 @@ func (l *Loader) AddHistory(events []kv.Event) error {
 // Finish returns the Store. The Loader must not be used afterwards.
 func (l *Loader) Finish() *Store {
 	l.buildIndex()
+	l.passGaps()
 	return l.store
+}
+
+// passGaps adds the gaps that the store's revision has reached. The floor may be inside one.
+func (l *Loader) passGaps() {
+	for ; len(l.gaps) > 0 && l.gaps[0].From <= l.store.GetRevision(); l.gaps = l.gaps[1:] {
+		if l.gaps[0].To > l.store.GetRevision() {
+			l.store.addGap(l.gaps[0])
+		}
+	}
 }
 
 func checkEvent(eventType kv.EventType, keyValue *kv.KeyValue) error {

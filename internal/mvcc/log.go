@@ -122,9 +122,11 @@ func (l *eventLog) findPositionAfter(revision kv.Revision) logPosition {
 	if end <= table.start {
 		return end
 	}
-	// Every revision has at least one event, which bounds the position from above.
+	// Unless a gap follows, every later revision has at least one event, which bounds the position from above.
 	newerRevisions := max(0, table.getEntry(end-1).revision-revision)
-	end = max(table.start, end-logPosition(newerRevisions))
+	if bound := max(table.start, end-logPosition(newerRevisions)); bound < end && table.getEntry(bound).revision > revision {
+		end = bound
+	}
 	if end == table.start || table.getEntry(end-1).revision <= revision {
 		return end
 	}

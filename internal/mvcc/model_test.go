@@ -29,10 +29,21 @@ type model struct {
 	// snapshots and events are indexed by revision.
 	snapshots []snapshot
 	events    [][]kv.Event
+	// gapEnds maps each revision inside a gap to the gap's end.
+	gapEnds map[kv.Revision]kv.Revision
 }
 
 func newModel() *model {
-	return &model{snapshots: []snapshot{nil, {}}, events: make([][]kv.Event, 2)}
+	return &model{snapshots: []snapshot{nil, {}}, events: make([][]kv.Event, 2), gapEnds: map[kv.Revision]kv.Revision{}}
+}
+
+func (m *model) jump(end kv.Revision) {
+	for revision := m.getRevision() + 1; revision <= end; revision++ {
+		m.snapshots, m.events = append(m.snapshots, m.snapshots[revision-1]), append(m.events, nil)
+		if revision < end {
+			m.gapEnds[revision] = end
+		}
+	}
 }
 
 func (m *model) getRevision() kv.Revision { return kv.Revision(len(m.snapshots) - 1) }
@@ -150,7 +161,7 @@ func (w *modelWrite) readRange(request *kv.RangeRequest) (*kv.RangeResponse, err
 	switch {
 	case request.Revision > w.base:
 		return nil, kv.ErrFutureRevision
-	case request.Revision > 0 && request.Revision < w.compaction:
+	case request.Revision > 0 && request.Revision < w.compaction, w.model.gapEnds[request.Revision] != 0:
 		return nil, kv.ErrCompacted
 	case request.Revision > 0:
 		keys = w.model.snapshots[request.Revision]

@@ -40,7 +40,7 @@ func scanAllKeys(t testing.TB, store *Store, at kv.Revision, maxBytes int) []kv.
 
 // copyStore rebuilds store from an image at floor, as a seed does.
 func copyStore(t testing.TB, store *Store, floor kv.Revision) *Store {
-	loader := NewLoader(floor)
+	loader := NewLoader(floor, store.GetGaps(0)...)
 	loader.store.setMaxSlabBytes(testSlabBytes)
 	for kvs := range slices.Chunk(scanAllKeys(t, store, floor, 1000), 50) {
 		requireError(t, loader.AddBase(kvs), nil)
@@ -100,6 +100,13 @@ func (s *simulation) write() {
 	s.head = s.model.getRevision()
 }
 
+func (s *simulation) jump() {
+	s.head += kv.Revision(s.IntN(30))
+	s.model.jump(s.head)
+	s.store.Jump(s.head)
+	s.replica.Jump(s.head)
+}
+
 func (s *simulation) checkRead(store *Store) {
 	op, head := s.makeRead(), s.pickRevision(s.compaction, s.head)
 	expected, expectedErr := s.model.begin(head, s.compaction).execute(&op)
@@ -107,6 +114,9 @@ func (s *simulation) checkRead(store *Store) {
 	if requireError(s.t, err, expectedErr); err == nil {
 		expected.Revision = head
 		requireEqual(s.t, "read", result, expected)
+	} else if errors.Is(err, kv.ErrCompacted) {
+		oldest := max(op.Range.Revision, s.compaction)
+		requireEqual(s.t, "CompactRevision", kv.ConvertError(err).CompactRevision, max(oldest, s.model.gapEnds[oldest]))
 	}
 }
 
@@ -115,6 +125,11 @@ func (s *simulation) checkChanges(store *Store) {
 	through, maxBytes := s.pickRevision(start, s.head), 1+s.IntN(3000)
 	for after := start; after < through; {
 		changes, last, err := store.ScanChanges(nil, keys, after, through, maxBytes)
+		if end := s.model.gapEnds[after]; end > after+1 {
+			requireError(s.t, err, kv.ErrCompacted)
+			requireEqual(s.t, "CompactRevision", kv.ConvertError(err).CompactRevision, end)
+			return
+		}
 		requireError(s.t, err, nil)
 		requireEqual(s.t, "after < last <= through", after < last && last <= through, true)
 		var events []kv.Event
@@ -172,6 +187,10 @@ func TestStoreMatchesModel(t *testing.T) {
 					s.checkState(store)
 				case 9, 10, 11, 12, 13, 14:
 					s.checkChanges(store)
+				case 15, 16, 17:
+					for seed%2 == 1 && !s.isOneIn(3) {
+						s.jump()
+					}
 				}
 			}
 		})

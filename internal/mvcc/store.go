@@ -1,6 +1,6 @@
 // Package mvcc is the in-memory multi-version key-value store, with etcd's semantics.
 //
-// A Store has one writer, which calls Execute, Apply and DeleteLeaseKeys. Any
+// A Store has one writer, which calls Execute, Apply, DeleteLeaseKeys and Jump. Any
 // goroutine may call the other methods. Reads and scans take no lock: they
 // work at a fixed revision and then check that Trim has not passed it.
 // Input is always copied; results alias immutable records and must not be modified.
@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -32,6 +33,8 @@ type Store struct {
 	log   eventLog
 	// generation changes under writeMutex.
 	generation atomic.Pointer[generation]
+	// gaps holds the gaps that end after the history floor, in order. It is replaced under writeMutex.
+	gaps atomic.Pointer[[]replication.Gap]
 
 	revision     atomic.Int64
 	floor        atomic.Int64
@@ -80,6 +83,7 @@ func New() *Store {
 	}
 	s.index.root.Store(&node{})
 	s.log.initialize()
+	s.gaps.Store(new([]replication.Gap))
 	s.generation.Store(&generation{store: s})
 	s.setMaxSlabBytes(defaultMaxSlabBytes)
 	s.revision.Store(1)

@@ -29,7 +29,7 @@ func (s *Store) Pin(floor kv.Revision) (release func(), err error) {
 // the floor before it frees anything, so success also validates a read that has just ended.
 func (s *Store) checkFloor(revision kv.Revision) error {
 	if floor := s.GetHistoryFloor(); revision < floor {
-		return kv.NewCompactedError(revision, floor)
+		return kv.NewCompactedError(revision, s.SkipGap(floor))
 	}
 	return nil
 }
@@ -99,6 +99,7 @@ func (s *Store) raiseFloor(floor kv.Revision) kv.Revision {
 	}
 	floor = max(s.GetHistoryFloor(), min(floor, s.GetRevision()))
 	s.floor.Store(int64(floor))
+	s.gaps.Store(new(s.GetGaps(floor)))
 	return floor
 }
 

@@ -49,6 +49,14 @@ type Change struct {
 	// RenewalIDs and SendClocks are those of the kv.RenewRequest whose IDs are Renewed.
 	RenewalIDs []kv.RequestID  `field:"14"`
 	SendClocks []time.Duration `field:"15"`
+	// Jump is the revision that the store skips to, without an event.
+	Jump kv.Revision `field:"16"`
+}
+
+// Gap is the revisions between From and To, both excluded, which a jump skipped. To has no event.
+type Gap struct {
+	From kv.Revision `field:"1"`
+	To   kv.Revision `field:"2"`
 }
 
 // Lease is the stored form of a lease.
@@ -93,7 +101,7 @@ type Chunk struct {
 	Header *Header `field:"7"`
 }
 
-// Header is the fixed-size part of an image.
+// Header is the part of an image that is not paged.
 type Header struct {
 	Control       Control     `field:"1"`
 	Position      Position    `field:"2"`
@@ -102,4 +110,6 @@ type Header struct {
 	Compaction    kv.Revision `field:"5"`
 	LeaseClock    LeaseTime   `field:"6"`
 	WriterHorizon kv.Revision `field:"7"`
+	// Gaps holds, in order, the gaps that end after HistoryFloor.
+	Gaps []Gap `field:"8"`
 }

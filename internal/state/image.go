@@ -76,6 +76,7 @@ func (m *Machine) captureAt(floor kv.Revision) (*Image, error) {
 		Header: replication.Header{
 			Control: m.control, Position: m.position, Digest: m.getDigest(), HistoryFloor: floor,
 			Compaction: m.compaction, LeaseClock: m.leases.GetClock(), WriterHorizon: m.replies.GetHorizon(),
+			Gaps: m.keys.GetGaps(floor),
 		},
 		Local: m.local, Release: release,
 		keys: m.keys, listLeases: m.leases.Capture(), replies: m.replies.Capture(), retained: m.retained,
@@ -156,7 +157,7 @@ func NewLoader(name kv.ClusterName, header *replication.Header, local Local) *Lo
 			name: name, control: header.Control, position: header.Position, compaction: header.Compaction, local: local,
 			leases: lease.NewTable(header.LeaseClock), replies: dedup.NewTable(header.WriterHorizon),
 		},
-		keys:   mvcc.NewLoader(header.HistoryFloor),
+		keys:   mvcc.NewLoader(header.HistoryFloor, header.Gaps...),
 		digest: header.Digest,
 	}
 }

@@ -44,6 +44,9 @@ func (m *Machine) applyMirroredChange(change *replication.Change) bool {
 		}
 		m.keys.Apply(change.Events)
 	}
+	if change.Jump != 0 {
+		m.keys.Jump(change.Jump)
+	}
 	m.applyEffects(change)
 	return m.keys.GetRevision() == change.Position.Revision && m.getDigest() == change.Digest
 }

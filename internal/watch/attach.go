@@ -102,7 +102,7 @@ func (s *Stream) checkRequest(request *kv.WatchRequest) *kv.Error {
 	case request.StartRevision < 1:
 		return kv.NewError(kv.CodeInvalidRequest, "watch StartRevision is %d; it must be at least 1", request.StartRevision)
 	case !request.Resume && request.StartRevision < compaction:
-		return kv.NewCompactedError(request.StartRevision, compaction)
+		return kv.NewCompactedError(request.StartRevision, s.hub.source.Load().store.SkipGap(compaction))
 	case len(s.watches) >= MaxWatchesPerStream || len(s.ended) >= maxUnpolledEnds:
 		return kv.NewError(kv.CodeLimitExceeded, "session has %d watches; the limit is %d", len(s.watches), MaxWatchesPerStream)
 	case s.hub.totalWeight+getWeight(keys) > s.hub.maxTotalWeight:

@@ -150,9 +150,9 @@ func (s *Stream) finishScan(finished scan, changes []mvcc.Change, last kv.Revisi
 
 // failScan ends the watch, after the events that are already queued.
 func (s *Stream) failScan(failed scan, cause *kv.Error) {
-	if cause.Code == kv.CodeCompacted {
-		// The client restarts without Resume, which needs a revision at or past the compaction.
-		cause = kv.NewCompactedError(failed.after+1, max(cause.CompactRevision, kv.Revision(s.hub.compaction.Load())))
+	// The client restarts without Resume, which needs a revision at or past the compaction.
+	if compaction := kv.Revision(s.hub.compaction.Load()); cause.Code == kv.CodeCompacted && cause.CompactRevision < compaction {
+		cause = kv.NewCompactedError(failed.after+1, failed.source.store.SkipGap(compaction))
 	}
 	s.updateWatches(func() {
 		if s.isScanCurrent(failed) {

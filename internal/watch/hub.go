@@ -142,8 +142,8 @@ func (h *Hub) Advance(visible, compaction kv.Revision) {
 	}
 }
 
-// ReplaceStore switches to store, which holds the same revisions as the last one, though it may
-// start or end elsewhere. Watches continue from their cursors after the next Advance.
+// ReplaceStore switches to store, which may start or end elsewhere than the last one. Each revision of the last
+// one must be the same in store, or inside a gap. Watches continue from their cursors after the next Advance.
 func (h *Hub) ReplaceStore(store *mvcc.Store) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -30,12 +30,17 @@ func makeRange(random *rand.Rand) kv.KeyRange {
 }
 
 // history is the model: the events of each revision, with Previous, indexed by revision.
+// A revision inside a gap is nil, and the end of a gap is empty.
 type history [][]kv.Event
 
 func makeHistory(t testing.TB, random *rand.Rand, revisionCount int) history {
 	store, events := mvcc.New(), make(history, 2)
 	previous := map[string]*kv.KeyValue{}
 	for len(events) < revisionCount {
+		for random.IntN(25) == 0 {
+			events = append(append(events, make(history, random.IntN(8))...), []kv.Event{})
+			store.Jump(events.getLastRevision())
+		}
 		txn := &kv.TxnRequest{}
 		for range 1 + random.IntN(3) {
 			op := kv.Op{Put: &kv.PutRequest{Key: formatKey(random.IntN(1 + random.IntN(testKeyCount))), Value: make([]byte, 1+random.IntN(200))}}
@@ -65,6 +70,26 @@ func makeHistory(t testing.TB, random *rand.Rand, revisionCount int) history {
 
 func (h history) getLastRevision() kv.Revision { return kv.Revision(len(h) - 1) }
 
+// skipGap returns the end of the gap that revision is inside, or else revision.
+func (h history) skipGap(revision kv.Revision) kv.Revision {
+	for revision > 1 && revision < h.getLastRevision() && h[revision] == nil {
+		revision++
+	}
+	return revision
+}
+
+// isLostStart reports whether a watch that starts at start continues a history that was lost.
+func (h history) isLostStart(start kv.Revision) bool { return h.skipGap(start-1) > start }
+
+// applyNext applies the revision or the jump that follows the revision of store.
+func (h history) applyNext(store *mvcc.Store) {
+	if next := h.skipGap(store.GetRevision() + 1); len(h[next]) == 0 {
+		store.Jump(next)
+	} else {
+		store.Apply(h[next])
+	}
+}
+
 func (h history) listEvents(request kv.WatchRequest, after, through kv.Revision) []kv.Event {
 	var events []kv.Event
 	for revision := after + 1; revision <= through; revision++ {
@@ -83,8 +108,8 @@ func (h history) listEvents(request kv.WatchRequest, after, through kv.Revision)
 // makeStore returns a store that holds the revisions in (floor, head].
 func (h history) makeStore(floor, head kv.Revision) *mvcc.Store {
 	store := mvcc.New()
-	for _, events := range h[2 : head+1] {
-		store.Apply(events)
+	for store.GetRevision() < head {
+		h.applyNext(store)
 	}
 	store.Trim(floor)
 	return store
@@ -133,6 +158,9 @@ func (c *client) cancelRandomWatch(random *rand.Rand) {
 
 // advanceCursor checks that events are all of w's events up to through.
 func (c *client) advanceCursor(w *clientWatch, through kv.Revision, events []kv.Event) {
+	if len(events) > 0 && c.history.isLostStart(w.request.StartRevision) {
+		c.t.Errorf("watch %+v starts inside a gap, but has events", w.request)
+	}
 	if expected := c.history.listEvents(w.request, w.cursor, through); !reflect.DeepEqual(events, expected) {
 		c.t.Errorf("watch %+v, revisions (%d, %d]: got %d events, expected %d", w.request, w.cursor, through, len(events), len(expected))
 	}
@@ -163,11 +191,18 @@ func (c *client) check(update kv.Update, visible, floor, compaction kv.Revision)
 		if w.caughtUp || w.request.StartRevision-1 > visible {
 			c.t.Errorf("watch %+v is in CaughtUp twice, or ahead of revision %d", w.request, visible)
 		}
+		if c.history.isLostStart(w.request.StartRevision) {
+			c.t.Errorf("watch %+v starts inside a gap, but has caught up", w.request)
+		}
 		w.caughtUp = true
 	}
 	for _, end := range update.Ended {
 		w := c.watches[end.ID]
 		justified := w.cursor < floor || (!w.request.Resume && w.request.StartRevision < compaction)
+		justified = justified || c.history.isLostStart(w.request.StartRevision)
+		if oldest := end.Error.CompactRevision; c.history.isLostStart(oldest) {
+			c.t.Errorf("watch %+v ended with CompactRevision %d, which is inside a gap", w.request, oldest)
+		}
 		if !justified || end.Error.Code != kv.CodeCompacted || end.Error.CompactRevision <= w.cursor+1 {
 			c.t.Errorf("watch %+v at cursor %d, floor %d: ended with %+v", w.request, w.cursor, floor, end.Error)
 		}
@@ -213,9 +248,9 @@ func (s *simulation) runStep() {
 	head, c := s.store.GetRevision(), s.clients[s.random.IntN(1+s.random.IntN(len(s.clients)))]
 	switch choice := s.random.IntN(200); {
 	case choice < 60 && head < s.history.getLastRevision():
-		s.store.Apply(s.history[head+1])
+		s.history.applyNext(s.store)
 	case choice < 80:
-		s.advance(pickRevision(s.random, max(1, head-5), head))
+		s.advance(s.history.skipGap(pickRevision(s.random, max(1, head-5), head)))
 	case choice < 100:
 		s.hub.dispatchBatch()
 	case choice < 120:
@@ -229,7 +264,7 @@ func (s *simulation) runStep() {
 	case choice < 196:
 		c.cancelRandomWatch(s.random)
 	case choice < 199:
-		s.compaction = max(s.compaction, s.visible-kv.Revision(s.random.IntN(80)))
+		s.compaction = max(s.compaction, s.history.skipGap(s.visible-kv.Revision(s.random.IntN(80))))
 		s.store.Trim(s.compaction - 1 - kv.Revision(s.random.IntN(20)))
 		s.floor = max(s.floor, s.store.GetHistoryFloor())
 	default:
@@ -323,16 +358,16 @@ func TestConcurrentClientsReceiveEveryEvent(t *testing.T) {
 			c.stream.Close()
 		})
 	}
-	for batch := range slices.Chunk(events[2:], 5) {
-		for _, revision := range batch {
-			store.Apply(revision)
+	for batchIndex := 1; store.GetRevision() < last; batchIndex++ {
+		for end := min(last, store.GetRevision()+5); store.GetRevision() < end; {
+			events.applyNext(store)
 		}
-		if head := store.GetRevision(); head%400 == 1 {
+		if head := store.GetRevision(); batchIndex%80 == 0 {
 			store = events.makeStore(1, head-20)
 			hub.ReplaceStore(store)
-			for _, revision := range events[head-19 : head+1] {
+			for store.GetRevision() < head {
 				hub.Advance(store.GetRevision(), 0)
-				store.Apply(revision)
+				events.applyNext(store)
 			}
 		}
 		hub.Advance(store.GetRevision(), 0)

@@ -1,0 +1,66 @@
+package mvcc
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// Jump raises the revision to revision without an event, and has no effect if it is not higher.
+// The skipped revisions may have been assigned in a history that was lost, so they read as compacted.
+func (s *Store) Jump(revision kv.Revision) {
+	w := s.beginWrite()
+	defer s.writeMutex.Unlock()
+	if revision > w.base {
+		s.addGap(replication.Gap{From: w.base, To: revision})
+	}
+}
+
+// addGap publishes gap before its revision, so a reader that sees the revision also sees the gap.
+func (s *Store) addGap(gap replication.Gap) {
+	s.gaps.Store(new(append(slices.Clip(s.GetGaps(0)), gap)))
+	s.revision.Store(int64(gap.To))
+}
+
+// GetGaps returns, in order, the gaps that end after revision and after the history floor.
+func (s *Store) GetGaps(revision kv.Revision) []replication.Gap {
+	gaps := *s.gaps.Load()
+	first := sort.Search(len(gaps), func(index int) bool { return gaps[index].To > revision })
+	if first == len(gaps) {
+		return nil
+	}
+	return gaps[first:]
+}
+
+// SkipGap returns the end of the gap that revision is inside, or else revision.
+func (s *Store) SkipGap(revision kv.Revision) kv.Revision {
+	if gaps := s.GetGaps(revision); len(gaps) > 0 && gaps[0].From < revision {
+		return gaps[0].To
+	}
+	return revision
+}
+
+// checkRevision returns kv.CodeCompacted if revision is inside a gap.
+func (s *Store) checkRevision(revision kv.Revision) error {
+	if end := s.SkipGap(revision); end != revision {
+		return newGapError(revision, end)
+	}
+	return nil
+}
+
+// checkCursor returns kv.CodeCompacted if a reader that has every event up to cursor got them from
+// a lost history. The cursor just before a gap's end is valid: it is that of a watch that starts there.
+func (s *Store) checkCursor(cursor kv.Revision) error {
+	if end := s.SkipGap(cursor); end > cursor+1 {
+		return newGapError(cursor+1, end)
+	}
+	return nil
+}
+
+func newGapError(revision, end kv.Revision) error {
+	err := kv.NewError(kv.CodeCompacted, "revision %d is not in this history: the cluster restarted and continued at revision %d", revision, end)
+	err.CompactRevision = end
+	return err
+}

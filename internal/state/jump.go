@@ -1,0 +1,17 @@
+package state
+
+import (
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// minJumpLength is the length of a jump if the proposer's clock is behind the revision.
+const minJumpLength = 1 << 16
+
+// jumpRevision moves a primary past every revision that a lost history can have assigned. unixMicroseconds
+// is the proposer's clock: no cluster assigns a revision each microsecond, so it is ahead of any such history.
+func (m *Machine) jumpRevision(unixMicroseconds int64) {
+	revision := max(m.position.Revision+minJumpLength, kv.Revision(unixMicroseconds))
+	m.keys.Jump(revision)
+	m.emit(&replication.Change{Jump: revision})
+}

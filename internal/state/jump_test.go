@@ -1,0 +1,68 @@
+package state_test
+
+import (
+	"testing"
+
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/state"
+	"github.com/zorvanne/cutover/kv"
+)
+
+const jumpTime = 1_800_000_000_000_000
+
+// requireOldestReadable checks the CompactRevision of a read at revision, which is 0 if the read succeeds.
+func (c *testCluster) requireOldestReadable(revision, expected kv.Revision) {
+	c.t.Helper()
+	var actual kv.Revision
+	if _, err := c.getView().Read(&kv.Request{Op: kv.Op{Range: &kv.RangeRequest{Keys: kv.Prefix(""), Revision: revision}}}); err != nil {
+		requireEqual(c.t, "the error code", kv.ConvertError(err).Code, kv.CodeCompacted)
+		actual = kv.ConvertError(err).CompactRevision
+	}
+	requireEqual(c.t, "CompactRevision", actual, expected)
+}
+
+func TestGapsSurviveRestartMirrorAndSeed(t *testing.T) {
+	s := newTestSite(t)
+	s.source.requireApply(s.newPut("a", "1"))
+	s.source.JumpRevision(jumpTime)
+	// The clock has not advanced, so the second jump has the minimum length.
+	s.source.JumpRevision(jumpTime)
+	const secondEnd = jumpTime + 1<<16
+	requireEqual(t, "the revision of a put", s.source.requireApply(s.newPut("b", "2")).Response.Revision, secondEnd+1)
+	s.source.JumpRevision(2 * jumpTime)
+	s.source.restart()
+	s.source.mirrorTo(s.target)
+	s.target.restart()
+	s.source.requireApply(state.Command{Control: &replication.Command{OpenLink: s.newSeedCommand(2)}})
+	seeded := &testCluster{t: t, name: "target"}
+	seeded.loadImage(s.source.getView().PinnedSeed)
+
+	for _, cluster := range []*testCluster{s.source, s.target, seeded} {
+		requireEqual(t, "the revision", cluster.getView().Position.Revision, 2*jumpTime)
+		for revision, expected := range map[kv.Revision]kv.Revision{
+			2: 0, 3: jumpTime, jumpTime - 1: jumpTime, jumpTime: 0, jumpTime + 1: secondEnd, secondEnd + 1: 0, secondEnd + 2: 2 * jumpTime,
+		} {
+			cluster.requireOldestReadable(revision, expected)
+		}
+	}
+}
+
+func TestCompactionInsideGapKeepsItAndOneAfterItDropsIt(t *testing.T) {
+	s := newTestSite(t)
+	s.source.requireApply(s.newPut("a", "1"))
+	s.source.JumpRevision(jumpTime)
+	s.source.requireApply(s.newPut("b", "2"))
+	s.source.requireApply(s.newCompact(jumpTime - 1000))
+	s.source.mirrorTo(s.target)
+	s.target.restart()
+	requireEqual(t, "the history floor", s.target.getView().Keys.GetHistoryFloor(), jumpTime-1001)
+	s.target.requireOldestReadable(2, jumpTime)
+	s.target.requireOldestReadable(jumpTime-10, jumpTime)
+	s.target.requireOldestReadable(jumpTime, 0)
+
+	s.source.requireApply(s.newCompact(jumpTime + 1))
+	s.source.mirrorTo(s.target)
+	s.target.restart()
+	requireEqual(t, "the number of gaps", len(s.target.getView().Keys.GetGaps(0)), 0)
+	s.target.requireOldestReadable(jumpTime-10, jumpTime+1)
+}
