@@ -78,6 +78,11 @@ func NewCompactedError(requested, oldest Revision) *Error {
 	return err
 }
 
+// NewEmptyClusterError reports that cluster holds no keyspace.
+func NewEmptyClusterError(cluster ClusterName) *Error {
+	return NewError(CodeUnavailable, "cluster %s holds no keyspace: a new site needs `cutover init`, and the standby of a migration needs a seed", cluster)
+}
+
 // ConvertError returns the *Error in err's chain, or else err's text with
 // CodeUnavailable. It returns nil for nil.
 func ConvertError(err error) *Error {

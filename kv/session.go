@@ -72,6 +72,11 @@ type Notice struct {
 	// Disconnected is true if Serving is false because the node, which has a leader, has been out of contact
 	// with the other cluster for longer than an election takes. The client then need not wait for one.
 	Disconnected bool `field:"5"`
+	// Keyspace is zero if the cluster is empty, or the node is catching up after a restart.
+	// A client uses only nodes that show the keyspace that it started with.
+	Keyspace KeyspaceID `field:"6"`
+	// Empty is true if the node has caught up with its cluster, and that awaits `cutover init` or a seed.
+	Empty bool `field:"7"`
 }
 
 // Report describes a client to a node. A client sends it when Active changes, in

@@ -13,6 +13,9 @@ type Revision int64
 // LeaseID identifies a lease. Zero means no lease.
 type LeaseID int64
 
+// KeyspaceID is a random number that tells one site's data from another's. Zero means none, or not known yet.
+type KeyspaceID uint64
+
 // ClusterName identifies one cluster of a site.
 type ClusterName string
 

@@ -8,6 +8,11 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/zorvanne/cutover/internal/cluster"
+	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 // kvFixture runs kv commands against a one-node cluster in this process.
@@ -26,7 +31,7 @@ func startKVFixture(t *testing.T, version string, nodeFlags ...string) kvFixture
 	listener.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	server := newRootCommand()
-	server.SetArgs(append([]string{"serve", "node", "--version", version, "--cluster", "source", "--role", "primary", "--name", "n1",
+	server.SetArgs(append([]string{"serve", "node", "--version", version, "--cluster", "source", "--name", "n1",
 		"--listen", address, "--peers", "n1=127.0.0.1:0", "--data-dir", t.TempDir() + "/n1"}, nodeFlags...))
 	var running sync.WaitGroup
 	running.Go(func() {
@@ -38,6 +43,10 @@ func startKVFixture(t *testing.T, version string, nodeFlags ...string) kvFixture
 		cancel()
 		running.Wait()
 	})
+	format, err := codec.ParseFormat(version)
+	testsupport.RequireNoError(t, err)
+	_, err = cluster.Initialize(ctx, cluster.Address{Format: format, Endpoints: []string{address}}, network.DialTCP)
+	testsupport.RequireNoError(t, err)
 	return kvFixture{T: t, ctx: ctx, flags: []string{"--endpoints", address, "--protocol", version}}
 }
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -13,7 +14,6 @@ import (
 
 	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/consensus"
-	"github.com/zorvanne/cutover/internal/disk"
 	"github.com/zorvanne/cutover/internal/gcpace"
 	"github.com/zorvanne/cutover/internal/metrics"
 	"github.com/zorvanne/cutover/internal/network"
@@ -31,13 +31,15 @@ import (
 // nodeHeapBytes is above the heap of a node at the planned load.
 const nodeHeapBytes = 8 << 30
 
+var errRoleFlagRemoved = errors.New("the flag no longer exists; remove it. An existing data directory keeps its data, and a new source needs `cutover init` once")
+
 type nodeOptions struct {
-	version                                    codec.Format
-	cluster, name, role, listen, dataDirectory string
-	peers                                      map[string]string
-	etcdEndpoints                              []string
-	policy                                     security.Policy
-	maxDatabaseBytes                           int64
+	version                              codec.Format
+	cluster, name, listen, dataDirectory string
+	peers                                map[string]string
+	etcdEndpoints                        []string
+	policy                               security.Policy
+	maxDatabaseBytes                     int64
 }
 
 func newServeNodeCommand() *cobra.Command {
@@ -45,7 +47,7 @@ func newServeNodeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "node",
 		Short: "Run one node of a v1 or v2 cluster",
-		Example: "  cutover serve node --version v1 --cluster source --role primary --name n1 --data-dir data/n1 \\\n" +
+		Example: "  cutover serve node --version v1 --cluster source --name n1 --data-dir data/n1 \\\n" +
 			"    --listen 127.0.0.1:2379 --peers n1=127.0.0.1:2380,n2=127.0.0.1:2381,n3=127.0.0.1:2382",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
@@ -59,13 +61,14 @@ func newServeNodeCommand() *cobra.Command {
 	flags.Var(&options.version, "version", "store version: v1 or v2")
 	flags.StringVar(&options.cluster, "cluster", "", "name of the cluster, as in the plan")
 	flags.StringVar(&options.name, "name", "", "name of this node in --peers")
-	flags.StringVar(&options.role, "role", "", "how the cluster was created: primary (with an empty keyspace) or standby (to be seeded); never change it")
+	flags.Func("role", "", func(string) error { return errRoleFlagRemoved })
+	cobra.CheckErr(flags.MarkHidden("role"))
 	flags.StringVar(&options.listen, "listen", "127.0.0.1:2379", "host:port for clients, bridges and the orchestrator")
 	flags.StringToStringVar(&options.peers, "peers", nil, "name=host:port of every node's Raft listener, this one included")
 	flags.StringSliceVar(&options.etcdEndpoints, "etcd-endpoints", nil, "host:port of every v1 node and every gateway of the site; etcd's MemberList fails without it")
 	flags.StringVar(&options.dataDirectory, "data-dir", "", "directory for the log and checkpoints")
 	flags.Int64Var(&options.maxDatabaseBytes, "max-database-bytes", state.DefaultMaxDatabaseBytes, "size of the keys and their history at which puts are refused; give both clusters the same")
-	for _, name := range []string{"version", "cluster", "name", "role", "peers", "data-dir"} {
+	for _, name := range []string{"version", "cluster", "name", "peers", "data-dir"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
 	return command
@@ -84,9 +87,6 @@ func listPeers(addresses map[string]string, self string) ([]consensus.Peer, erro
 }
 
 func serveNode(ctx context.Context, options nodeOptions) error {
-	if options.role != "primary" && options.role != "standby" {
-		return fmt.Errorf("--role is %q; expected primary or standby", options.role)
-	}
 	if options.maxDatabaseBytes <= 0 {
 		return fmt.Errorf("--max-database-bytes is %d; it must be positive", options.maxDatabaseBytes)
 	}
@@ -123,15 +123,9 @@ func serveNode(ctx context.Context, options nodeOptions) error {
 		return err
 	}
 	defer listener.Close()
-	if recorded, err := disk.RecordRole(options.dataDirectory, options.role); err != nil {
-		return fmt.Errorf("record --role: %w", err)
-	} else if recorded != options.role {
-		return fmt.Errorf("--role is %s, but --data-dir %s was created with --role %s; keep that role, even after a promote, or use an empty directory if this node never joined its cluster or the cluster holds no data",
-			options.role, options.dataDirectory, recorded)
-	}
 
 	node, err := store.Open(store.Config{
-		Cluster: kv.ClusterName(options.cluster), Name: options.name, Standby: options.role == "standby",
+		Cluster: kv.ClusterName(options.cluster), Name: options.name,
 		Peers: peers, PeerListener: peerListener, DialPeer: credentials.WrapDialer(network.NewDialer(network.ClassPeer), own),
 		DialRelay: func(address string) store.RelayClient {
 			return wire.NewEndpointClient(options.version, address, credentials.WrapDialer(network.NewDialer(network.ClassLink), siteBridges))

@@ -4,6 +4,7 @@ package compatibility
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -17,6 +18,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/zorvanne/cutover/client"
+	"github.com/zorvanne/cutover/internal/cluster"
+	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -61,10 +65,13 @@ var comparedStores = map[string]comparedStore{
 	},
 	"v2": {
 		startNode: func(b *testing.B, name, endpoint, _ string, peers []string) *program {
-			return startProgram(b, os.Args[0], "serve", "node", "--version", "v2", "--cluster", "compared", "--role", "primary",
+			return startProgram(b, os.Args[0], "serve", "node", "--version", "v2", "--cluster", "compared",
 				"--name", name, "--data-dir", b.TempDir()+"/data", "--listen", endpoint, "--peers", strings.Join(peers, ","))
 		},
 		connect: func(b *testing.B, endpoints []string) putFunc {
+			if _, err := cluster.Initialize(b.Context(), cluster.Address{Format: codec.V2, Endpoints: endpoints}, network.DialTCP); !errors.Is(err, kv.ErrRefused) {
+				testsupport.RequireNoError(b, err)
+			}
 			connection, err := client.New(b.Context(), client.Config{Clusters: []client.Cluster{{Protocol: "v2", Endpoints: endpoints}}})
 			testsupport.RequireNoError(b, err)
 			b.Cleanup(connection.Close)

@@ -51,9 +51,9 @@ type Config struct {
 	// Disk comes from OpenDisk. The caller closes it after Run has returned.
 	Disk    *disk.Store
 	Machine StateMachine
-	// Role names the state of Machine before the first entry. One log yields different
-	// states from different initial states, so a node joins only peers with its own Role.
-	Role string
+	// InitialCommand is applied before the log of a cluster that release v0.1.0 created, which did not log its initial state.
+	// It counts only for a directory of that release. A node with any other learns the command from its peers.
+	InitialCommand []byte
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 

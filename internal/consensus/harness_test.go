@@ -134,10 +134,10 @@ type testProcess struct {
 
 // testNode is one machine. Its listener outlives its processes, so that no other program takes the port.
 type testNode struct {
-	directory string
-	role      string
-	listener  *net.TCPListener
-	process   atomic.Pointer[testProcess]
+	directory      string
+	initialCommand []byte
+	listener       *net.TCPListener
+	process        atomic.Pointer[testProcess]
 	// isIsolated makes the network hold the node's traffic in both directions.
 	isIsolated    atomic.Bool
 	isDiskStalled atomic.Bool
@@ -284,7 +284,7 @@ func (c *testCluster) start(index int) *testProcess {
 	}
 	config := Config{
 		Cluster: c.name, Node: c.peers[index].Name, Peers: c.peers, Listener: borrowedListener{node.listener},
-		Dial: c.newDialer(node), Disk: store, Machine: process.machine, Role: node.role, Logger: logger, tuning: &nodeTuning,
+		Dial: c.newDialer(node), Disk: store, Machine: process.machine, InitialCommand: node.initialCommand, Logger: logger, tuning: &nodeTuning,
 	}
 	if c.newMachine != nil {
 		config.Machine = c.newMachine(index, store)

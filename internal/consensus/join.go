@@ -39,6 +39,11 @@ func (n *Node) joinCluster(ctx context.Context) (joinDecision, error) {
 			return joinDecision{}, err
 		}
 	}
+	if command := decision.identity.InitialCommand; command != "" && n.checkpoints.getID().Index == 0 {
+		if err := n.machine.Apply(0, [][]byte{[]byte(command)}); err != nil {
+			return joinDecision{}, fmt.Errorf("apply the initial command: %w", err)
+		}
+	}
 	if decision.identity.Instance == 0 {
 		decision.identity.Instance = instanceID(generateID())
 		n.logger.Info("creating the cluster", "instance", decision.identity.Instance)
@@ -139,7 +144,9 @@ func (n *Node) finishRecovery(ctx context.Context, floorReached <-chan struct{})
 	if err := n.waitForFloor(ctx, floorReached); err != nil {
 		return err
 	}
-	if err := n.updateIdentity(identity{Instance: n.reporter.getReport().Identity.Instance, IsComplete: true}); err != nil {
+	complete := n.reporter.getReport().Identity
+	complete.IsComplete, complete.IsDamaged = true, false
+	if err := n.updateIdentity(complete); err != nil {
 		return err
 	}
 	if err := n.ReadBarrier(ctx); err != nil {

@@ -101,7 +101,7 @@ func checkError(err error) {
 func (m *model) boot(node *modelNode, contents modelDisk) {
 	node.storage = newLogStorage(len(m.nodes), func() entryID { return entryID{} })
 	checkError(node.storage.load(storedState{term: contents.term, vote: contents.vote, entries: contents.entries}))
-	node.reporter = newReporter(bootID(m.generateID()), "", contents.identity, node.storage)
+	node.reporter = newReporter(bootID(m.generateID()), contents.identity, node.storage)
 	node.replica, node.writes, node.reports = nil, nil, map[nodeID]report{}
 }
 

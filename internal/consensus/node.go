@@ -82,12 +82,15 @@ func Open(config Config) (*Node, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("load the state of node %s: %w", config.Node, err)
 	}
+	if stored.lacksInitialCommand {
+		stored.identity.InitialCommand = string(config.InitialCommand)
+	}
 	n.checkpoints = newCheckpointStore(n.disk, stored.checkpoint)
 	n.storage = newLogStorage(len(members.peers), n.checkpoints.getID)
 	if err := n.storage.load(stored); err != nil {
 		return nil, fmt.Errorf("load the log of node %s: %w", config.Node, err)
 	}
-	n.reporter = newReporter(bootID(generateID()), config.Role, stored.identity, n.storage)
+	n.reporter = newReporter(bootID(generateID()), stored.identity, n.storage)
 	n.transport = newTransport(n, config)
 	n.proposals = newProposalQueue(n.inbox.wake)
 	n.reads = newReadQueue(n.inbox.wake)

@@ -93,7 +93,7 @@ func FuzzHandshake(f *testing.F) {
 	members, err := newMembership("n1", []Peer{{"n1", "a"}, {"n2", "b"}})
 	testsupport.RequireNoError(f, err)
 	node := &Node{members: members, logger: slog.Default()}
-	node.reporter = newReporter(1, "", identity{}, newLogStorage(2, nil))
+	node.reporter = newReporter(1, identity{}, newLogStorage(2, nil))
 	acceptor := newTransport(node, Config{Cluster: "test"})
 	for _, isV1 := range []bool{true, false} {
 		greeting := hello{Cluster: "test", Members: members.getNames(), From: 2, To: 1, Purpose: purposePoll, Boot: 5}

@@ -1,9 +1,9 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -19,6 +19,8 @@ type identity struct {
 	IsComplete bool `field:"2"`
 	// IsDamaged is set from when corruption is found until the node IsComplete again.
 	IsDamaged bool `field:"3"`
+	// InitialCommand is the instance's Config.InitialCommand.
+	InitialCommand string `field:"4"`
 }
 
 // report is a node's answer to a poll.
@@ -26,8 +28,6 @@ type report struct {
 	Identity identity `field:"1"`
 	Term     uint64   `field:"2"`
 	Last     entryID  `field:"3"`
-	// Role is Config.Role.
-	Role string `field:"4"`
 }
 
 // joinDecision is how a restarted node may take part.
@@ -45,7 +45,6 @@ var (
 	errTooFewReports = errors.New("too few peers have answered with an intact disk")
 	errOtherInstance = errors.New("the data directory belongs to an earlier instance of this cluster, " +
 		"which has since been created again on empty disks; move the directory away to join the new one")
-	errOtherRole       = errors.New("all nodes of a cluster need the same role")
 	errOnlyCopyDamaged = errors.New("the data of this one-node cluster is corrupt and no peer has a copy; " +
 		"restore the data directory, or remove it to start an empty cluster")
 )
@@ -61,19 +60,6 @@ func decideJoin(self nodeID, size int, own report, reports []report) (joinDecisi
 		return joinDecision{}, errOnlyCopyDamaged
 	}
 	quorumSize := getQuorumSize(size)
-	// A peer with another role counts as absent, so no instance has members with two roles.
-	var roleNote string
-	for _, other := range reports {
-		if other.Role == own.Role {
-			continue
-		}
-		if countComplete(reports, other.Identity.Instance) >= quorumSize {
-			return joinDecision{}, fmt.Errorf("%w: this node has role %q, but the cluster was created with role %q; "+
-				"restart it with that role and an empty data directory", errOtherRole, own.Role, other.Role)
-		}
-		roleNote = fmt.Sprintf("; %v, but this node has role %q and an uncounted peer %q", errOtherRole, own.Role, other.Role)
-	}
-	reports = slices.DeleteFunc(slices.Clone(reports), func(other report) bool { return other.Role != own.Role })
 	instance, isUnused := own.Identity.Instance, own.isUnused()
 	for _, other := range reports {
 		isUnused = isUnused && other.isUnused()
@@ -92,6 +78,7 @@ func decideJoin(self nodeID, size int, own report, reports []report) (joinDecisi
 	}
 	for _, other := range reports {
 		if other.Identity.Instance == instance {
+			decision.identity.InitialCommand = cmp.Or(decision.identity.InitialCommand, other.Identity.InitialCommand)
 			decision.term = max(decision.term, other.Term)
 			if decision.floor.isBefore(other.Last) {
 				decision.floor = other.Last
@@ -115,8 +102,8 @@ func decideJoin(self nodeID, size int, own report, reports []report) (joinDecisi
 			return decision, nil
 		}
 	}
-	return joinDecision{}, fmt.Errorf("%w: %d of %d answered, %d of them intact; joining needs %d intact, and creating the cluster needs every node%s",
-		errTooFewReports, len(reports), size-1, completeCount, min(requiredCount, size-1), roleNote)
+	return joinDecision{}, fmt.Errorf("%w: %d of %d answered, %d of them intact; joining needs %d intact, and creating the cluster needs every node",
+		errTooFewReports, len(reports), size-1, completeCount, min(requiredCount, size-1))
 }
 
 // isUnused reports whether the node is not known ever to have held an entry.
@@ -138,7 +125,6 @@ func countComplete(reports []report, instance instanceID) int {
 // reporter answers polls, at any time and without the loop.
 type reporter struct {
 	boot    bootID
-	role    string
 	storage *logStorage
 	// pollCount is stamp.PollCount.
 	pollCount atomic.Uint64
@@ -149,8 +135,8 @@ type reporter struct {
 	pollers map[nodeID]bootID
 }
 
-func newReporter(boot bootID, role string, stored identity, storage *logStorage) *reporter {
-	return &reporter{boot: boot, role: role, storage: storage, identity: stored, pollers: map[nodeID]bootID{}}
+func newReporter(boot bootID, stored identity, storage *logStorage) *reporter {
+	return &reporter{boot: boot, storage: storage, identity: stored, pollers: map[nodeID]bootID{}}
 }
 
 // answerPoll raises pollCount before it reads the log, so whatever this node
@@ -169,7 +155,7 @@ func (r *reporter) getReport() report {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	term, last := r.storage.getPosition()
-	return report{Identity: r.identity, Term: term, Last: last, Role: r.role}
+	return report{Identity: r.identity, Term: term, Last: last}
 }
 
 func (r *reporter) setIdentity(value identity) {

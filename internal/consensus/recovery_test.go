@@ -265,32 +265,6 @@ func TestEarlierInstanceCannotJoin(t *testing.T) {
 	}
 }
 
-func TestNodeWithAnotherRoleCannotJoin(t *testing.T) {
-	t.Parallel()
-	c := newTestCluster(t, codec.V2, 3)
-	c.nodes[2].role = "standby"
-	for index := range c.nodes {
-		c.start(index)
-	}
-	c.requireBlocked()
-	c.stopAll()
-
-	c.nodes[2].role = ""
-	c.startAll()
-	c.write(0, 10)
-	c.stop(2)
-	c.eraseDirectory(2)
-	c.nodes[2].role = "standby"
-	process := c.start(2)
-	if err := c.waitForFailure(2); !errors.Is(err, errOtherRole) || len(process.machine.getIDs()) > 0 {
-		t.Fatalf("the node stopped with %v after the commands %v, expected errOtherRole and none", err, process.machine.getIDs())
-	}
-	c.nodes[2].role = ""
-	c.start(2)
-	c.waitForRecovery(2)
-	c.verify()
-}
-
 func TestOnlyCopyIsNeverErased(t *testing.T) {
 	for name, damage := range map[string]func(*testCluster, int){"log": (*testCluster).corruptLog, "checkpoint": (*testCluster).saveInvalidCheckpoint} {
 		t.Run(name, func(t *testing.T) {

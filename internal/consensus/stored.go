@@ -18,6 +18,8 @@ const (
 type identityRecord struct {
 	Version  uint32   `field:"1"`
 	Identity identity `field:"2"`
+	// HasInitialCommandField is false in a record of release v0.1.0.
+	HasInitialCommandField bool `field:"3"`
 }
 
 type checkpointRecord struct {
@@ -28,9 +30,11 @@ type checkpointRecord struct {
 
 // storedState is what a node finds on its disk.
 type storedState struct {
-	identity   identity
-	checkpoint checkpoint
-	term, vote uint64
+	identity identity
+	// lacksInitialCommand means that release v0.1.0 wrote identity.
+	lacksInitialCommand bool
+	checkpoint          checkpoint
+	term, vote          uint64
 	// entries are contiguous, and contain or directly follow the checkpoint's entry.
 	entries []*raftpb.Entry
 }
@@ -59,6 +63,7 @@ func loadStoredState(store *disk.Store) (storedState, error) {
 		vote:       log.HardState.GetVote(),
 		entries:    log.Entries,
 	}
+	stored.lacksInitialCommand = stored.identity.Instance != 0 && !identityData.HasInitialCommandField
 	if stored.identity.Instance == 0 && (base.Index > 0 || len(log.Entries) > 0) {
 		return storedState{}, fmt.Errorf("%w: the directory has a log or checkpoint but no %q root", disk.ErrCorrupt, identityRootName)
 	}
@@ -98,7 +103,7 @@ func loadRecord(store *disk.Store, name string, record any, version *uint32) ([]
 }
 
 func saveIdentity(store *disk.Store, value identity) error {
-	data := store.Format().Append(nil, &identityRecord{Version: recordVersion, Identity: value})
+	data := store.Format().Append(nil, &identityRecord{Version: recordVersion, Identity: value, HasInitialCommandField: true})
 	if err := store.SaveRoot(identityRootName, disk.Root{Data: data}); err != nil {
 		return fmt.Errorf("save root %q: %w", identityRootName, err)
 	}

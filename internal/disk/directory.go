@@ -19,8 +19,8 @@ const (
 	markerPrefix = "CUTOVER-"
 	// layoutVersion increases with each incompatible change within one version's format.
 	layoutVersion = 1
-	// rolePrefix starts the name of the empty file that records a node's initial role.
-	rolePrefix = "ROLE-"
+	// primaryMarkerName is the empty file with which release v0.1.0 recorded that a node was created as a primary.
+	primaryMarkerName = "ROLE-primary"
 	// lostAndFoundName is present in an otherwise empty mount point.
 	lostAndFoundName = "lost+found"
 )
@@ -75,19 +75,13 @@ func readMarker(directory string) (format string, err error) {
 	return "", err
 }
 
-// RecordRole records role in an open data directory that has none, and returns the recorded role.
-// The log is replayed onto the initial state of a role, so another role would yield another state.
-func RecordRole(directory, role string) (string, error) {
-	entries, err := os.ReadDir(directory)
-	if err != nil {
-		return "", err
+// HasPrimaryMarker reports whether release v0.1.0 created the directory for a node of a primary cluster.
+func (s *Store) HasPrimaryMarker() (bool, error) {
+	_, err := os.Stat(filepath.Join(s.directory, primaryMarkerName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
 	}
-	for _, entry := range entries {
-		if recorded, found := strings.CutPrefix(entry.Name(), rolePrefix); found {
-			return recorded, nil
-		}
-	}
-	return role, createEmptyFile(directory, rolePrefix+role)
+	return err == nil, err
 }
 
 func lockDirectory(directory string) (*os.File, error) {

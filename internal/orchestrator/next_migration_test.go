@@ -65,7 +65,7 @@ func (p *topology) startNextMigration() {
 		p.t.Fatal(err)
 	}
 	for index, name := range names {
-		startServer(name, "node", "--version", "v2", "--cluster", "newer", "--role", "standby",
+		startServer(name, "node", "--version", "v2", "--cluster", "newer",
 			"--listen", site.Target.Endpoints[index], "--peers", strings.Join(peers, ","), "--data-dir", filepath.Join(directory, name))
 	}
 	startServer("next-bridge", "bridge", "--plan", p.planPath)

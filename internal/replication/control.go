@@ -7,7 +7,7 @@ type Phase uint8
 
 // The phases. Only a ready cluster answers from its own data.
 const (
-	// PhaseEmpty is a new standby that awaits its first seed.
+	// PhaseEmpty is a new cluster, which awaits Init or a seed.
 	PhaseEmpty Phase = iota
 	PhaseSeeding
 	PhaseReady
@@ -33,9 +33,6 @@ const (
 // the same SeedID hold prefixes of one change stream, unless the link is broken.
 type SeedID uint64
 
-// KeyspaceID is a random number that tells one site's data from another's.
-type KeyspaceID uint64
-
 // Member is one of the two clusters of a link.
 type Member struct {
 	Name kv.ClusterName `field:"1" json:"name"`
@@ -47,9 +44,9 @@ type Member struct {
 type Link struct {
 	State  LinkState `field:"1" json:"state"`
 	SeedID SeedID    `field:"2" json:"seed_id"`
-	// Keyspace is set by the first OpenLink and never changes.
-	Keyspace KeyspaceID `field:"3" json:"keyspace"`
-	Members  []Member   `field:"4" json:"members"`
+	// Keyspace is set by Init or by a seed, with or without a link, and never changes.
+	Keyspace kv.KeyspaceID `field:"3" json:"keyspace"`
+	Members  []Member      `field:"4" json:"members"`
 	// RetentionBytes bounds the changes kept for the standby; past it the link breaks.
 	RetentionBytes int64 `field:"5" json:"retention_bytes"`
 }

@@ -54,8 +54,8 @@ type Confirmation struct {
 	SeedID        SeedID        `field:"4"`
 	Position      Position      `field:"5"`
 	// Digest is the cluster's digest at Position.
-	Digest   Digest     `field:"6"`
-	Keyspace KeyspaceID `field:"7"`
+	Digest   Digest        `field:"6"`
+	Keyspace kv.KeyspaceID `field:"7"`
 }
 
 // ForwardRequest carries a client's request to the other cluster, once.
@@ -64,7 +64,7 @@ type ForwardRequest struct {
 	Epoch   Epoch       `field:"1"`
 	Request *kv.Request `field:"2"`
 	// Keyspace is the sender's keyspace. A cluster that holds another one refuses the request.
-	Keyspace KeyspaceID `field:"3"`
+	Keyspace kv.KeyspaceID `field:"3"`
 }
 
 // Command changes a cluster's migration state. Exactly one field is set.
@@ -81,6 +81,14 @@ type Command struct {
 	// Bridges send both.
 	BeginSeed    *SeedCommand `field:"4"`
 	CompleteSeed *SeedCommand `field:"5"`
+	// Init makes an empty cluster the standalone primary of a new keyspace.
+	// It is a no-op if the cluster holds that keyspace, and refused if it holds another.
+	Init *InitCommand `field:"6"`
+}
+
+// InitCommand creates a keyspace.
+type InitCommand struct {
+	Keyspace kv.KeyspaceID `field:"1"`
 }
 
 // SeedCommand identifies a seed.

@@ -209,7 +209,7 @@ sites:
     target: {name: new, version: v2, endpoints: [127.0.0.1:3]}
     bridges: [{name: b1, source_relay: 0.0.0.0:4, target_relay: 127.0.0.1:5}]
 `), 0o600))
-	node := "serve node --version v1 --cluster old --role primary --name n1 --data-dir " + directory + "/data "
+	node := "serve node --version v1 --cluster old --name n1 --data-dir " + directory + "/data "
 	orchestrator := "serve orchestrator --name o1 --data-dir " + directory + "/data "
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()

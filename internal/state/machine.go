@@ -86,7 +86,7 @@ type Machine struct {
 	maxLeaseCount int
 }
 
-// NewStandby returns the state of a new cluster that serves nothing until it is seeded.
+// NewStandby returns the state of a new cluster that serves nothing until it is initialized or seeded.
 func NewStandby(name kv.ClusterName) *Machine {
 	return &Machine{
 		name:     name,
@@ -97,14 +97,10 @@ func NewStandby(name kv.ClusterName) *Machine {
 	}
 }
 
-// NewPrimary returns the state of a new standalone cluster with an empty keyspace.
+// NewPrimary returns the state of a new standalone cluster with an empty keyspace, whose id is not known yet.
 func NewPrimary(name kv.ClusterName) *Machine {
 	m := NewStandby(name)
-	m.control = replication.Control{
-		Phase:         replication.PhaseReady,
-		Configuration: replication.Configuration{Epoch: 1, Primary: name},
-		Routes:        replication.NewRoutes(name, 1),
-	}
+	m.createKeyspace(0)
 	return m
 }
 
@@ -121,6 +117,8 @@ func (m *Machine) Apply(command *Command) Result {
 		result.Error = m.applyTick(*command.Tick)
 	case command.Acknowledge != nil:
 		m.applyAcknowledgement(command.Acknowledge)
+	case command.Control != nil && command.Control.Init != nil:
+		result.Error = m.applyInit(command.Control.Init.Keyspace, command.isUnversioned)
 	case command.Control != nil:
 		result.Error = m.applyControl(command.Control)
 	default:

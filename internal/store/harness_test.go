@@ -71,12 +71,13 @@ type testNode struct {
 	stop             func()
 }
 
+func (n *testNode) isReady() bool { return n.GetView().IsReady() }
+
 // testCluster is a cluster in this process, on real disks and sockets.
 type testCluster struct {
 	t       *testing.T
 	name    kv.ClusterName
 	format  codec.Format
-	standby bool
 	nodes   []*testNode
 	address cluster.Address
 	// relay is where this cluster's nodes reach the bridge.
@@ -84,12 +85,19 @@ type testCluster struct {
 }
 
 func startCluster(t *testing.T, name kv.ClusterName, format codec.Format, standby bool) *testCluster {
-	c := &testCluster{t: t, name: name, format: format, standby: standby, relay: reservePort(t), address: cluster.Address{Format: format}}
+	c := &testCluster{t: t, name: name, format: format, relay: reservePort(t), address: cluster.Address{Format: format}}
 	for range nodeCount {
 		node := &testNode{directory: t.TempDir(), client: reservePort(t), peerPort: reservePort(t)}
 		c.nodes, c.address.Endpoints = append(c.nodes, node), append(c.address.Endpoints, node.client.Addr().String())
 	}
 	c.startAll()
+	if !standby {
+		_, err := cluster.Initialize(c.newContext(), c.address, network.DialTCP)
+		testsupport.RequireNoError(t, err)
+		for index := range c.nodes {
+			testsupport.WaitUntil(t, testTimeout, "the node has the keyspace", c.nodes[index].isReady)
+		}
+	}
 	return c
 }
 
@@ -115,7 +123,7 @@ func (c *testCluster) startNode(index int) {
 	disk, err := consensus.OpenDisk(c.format, node.directory, logger)
 	testsupport.RequireNoError(t, err)
 	node.Node, err = store.Open(store.Config{
-		Cluster: c.name, Name: peers[index].Name, Standby: c.standby, Peers: peers, PeerListener: node.peerPort.listen(t),
+		Cluster: c.name, Name: peers[index].Name, Peers: peers, PeerListener: node.peerPort.listen(t),
 		DialPeer: network.NewDialer(network.ClassPeer), Disk: disk, Logger: logger,
 		DialRelay: func(address string) store.RelayClient {
 			return wire.NewEndpointClient(c.format, address, network.NewDialer(network.ClassLink))

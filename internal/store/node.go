@@ -24,11 +24,8 @@ import (
 
 // Config describes one node.
 type Config struct {
-	Cluster kv.ClusterName
-	Name    string
-	// Standby makes a new cluster wait for a seed instead of starting an empty
-	// keyspace. A node joins only peers that agree, and must keep it across restarts.
-	Standby      bool
+	Cluster      kv.ClusterName
+	Name         string
 	Peers        []consensus.Peer
 	PeerListener net.Listener
 	DialPeer     network.DialFunc
@@ -101,11 +98,7 @@ var (
 // Open prepares a node. It serves once Run has been called.
 func Open(config Config) (*Node, error) {
 	n := &Node{config: config, format: config.Disk.Format(), ownWriter: kv.WriterID(rand.Uint64() | 1)}
-	initialRole := "primary"
-	n.machine = state.NewPrimary(config.Cluster)
-	if config.Standby {
-		initialRole, n.machine = "standby", state.NewStandby(config.Cluster)
-	}
+	n.machine = state.NewStandby(config.Cluster)
 	n.hub = watch.NewHub(n.machine.GetView(n.peer).Keys)
 	n.proposals.nextToken = rand.Uint64()
 	n.renewals = newBatcher(renewalInterval, maxRenewalRounds, n.renewBatch)
@@ -117,10 +110,13 @@ func Open(config Config) (*Node, error) {
 	}
 	n.publishView()
 
-	var err error
+	initialCommand, err := loadInitialCommand(config.Disk)
+	if err != nil {
+		return nil, err
+	}
 	n.raft, err = consensus.Open(consensus.Config{
 		Cluster: string(config.Cluster), Node: config.Name, Peers: config.Peers, Listener: config.PeerListener,
-		Dial: config.DialPeer, Disk: config.Disk, Machine: (*replica)(n), Role: initialRole, Logger: config.Logger,
+		Dial: config.DialPeer, Disk: config.Disk, Machine: (*replica)(n), InitialCommand: initialCommand, Logger: config.Logger,
 	})
 	if err != nil {
 		return nil, err

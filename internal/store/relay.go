@@ -60,7 +60,7 @@ func (s *relaySet) preferRelay(client RelayClient) {
 }
 
 // confirm asks the other cluster for a confirmation, and prefers the relay that answers for keyspace.
-func (s *relaySet) confirm(ctx context.Context, keyspace replication.KeyspaceID, logger *slog.Logger) (*replication.Confirmation, error) {
+func (s *relaySet) confirm(ctx context.Context, keyspace kv.KeyspaceID, logger *slog.Logger) (*replication.Confirmation, error) {
 	clients := s.clients.Get()
 	reply, client, err := hedge.Call(ctx, clients, hedge.DefaultDelay, func(ctx context.Context, client RelayClient) (*replication.Confirmation, error) {
 		reply, err := client.Confirm(ctx, &replication.Empty{})

@@ -27,9 +27,10 @@ const (
 
 // noticeInputs is the node state that notices are computed from.
 type noticeInputs struct {
-	cluster                       kv.ClusterName
-	routes                        replication.Routes
-	serving, linked, disconnected bool
+	cluster                              kv.ClusterName
+	routes                               replication.Routes
+	keyspace                             kv.KeyspaceID
+	serving, linked, disconnected, empty bool
 }
 
 func (n *Node) getNoticeInputs(v *view) noticeInputs {
@@ -40,19 +41,21 @@ func (n *Node) getNoticeInputs(v *view) noticeInputs {
 	serving := n.health.serving.Load() && v.IsReady()
 	return noticeInputs{
 		cluster: v.Name, routes: v.Control.Routes, serving: serving, disconnected: !serving && n.health.disconnected.Load(),
-		linked: v.Control.Configuration.Mode != replication.ModeStandalone,
+		linked:   v.Control.Configuration.Mode != replication.ModeStandalone,
+		keyspace: v.Control.Link.Keyspace, empty: v.Control.Phase == replication.PhaseEmpty,
 	}
 }
 
 func (i noticeInputs) equal(other noticeInputs) bool {
 	return i.serving == other.serving && i.linked == other.linked && i.disconnected == other.disconnected &&
+		i.keyspace == other.keyspace && i.empty == other.empty &&
 		i.routes.Default == other.routes.Default && slices.Equal(i.routes.Groups, other.routes.Groups)
 }
 
 func (i noticeInputs) getNotice(hello *kv.Hello) kv.Notice {
 	return kv.Notice{
 		Cluster: i.cluster, Assignment: i.routes.Get(hello.Group).GetAssignment(hello.Client),
-		Serving: i.serving, Linked: i.linked, Disconnected: i.disconnected,
+		Serving: i.serving, Linked: i.linked, Disconnected: i.disconnected, Keyspace: i.keyspace, Empty: i.empty,
 	}
 }
 

@@ -63,7 +63,7 @@ func (n *Node) routeRequest(ctx context.Context, v *view, request *kv.Request, s
 	case v.IsPrimary():
 		return execute(ctx, v, request)
 	case senderEpoch == localOrigin && v.Control.Phase == replication.PhaseEmpty:
-		return nil, kv.NewError(kv.CodeUnavailable, "cluster %s holds no data: it awaits a seed", v.Name)
+		return nil, n.confirmEmptyState(ctx)
 	case senderEpoch == localOrigin:
 		return n.forward(ctx, v, request)
 	case epoch >= senderEpoch || !v.IsReady() || v.IsSuperseded():

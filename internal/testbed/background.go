@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -30,6 +31,8 @@ var ErrNoTopology = errors.New("no topology was started in this directory")
 type backgroundState struct {
 	Version   int                 `json:"version"`
 	Processes []backgroundProcess `json:"processes"`
+	// NeedsInit is true until the first start has initialized the sources.
+	NeedsInit bool `json:"needs_init,omitempty"`
 }
 
 type backgroundProcess struct {
@@ -99,7 +102,7 @@ func StartInBackground(ctx context.Context, config Config) (migration *plan.Plan
 			return nil, 0, err
 		}
 		defer layout.ports.releaseBlocks()
-		state = &backgroundState{Version: processesFileVersion}
+		state = &backgroundState{Version: processesFileVersion, NeedsInit: true}
 		for _, spec := range layout.specs {
 			state.Processes = append(state.Processes, backgroundProcess{Spec: spec})
 		}
@@ -124,6 +127,7 @@ func StartInBackground(ctx context.Context, config Config) (migration *plan.Plan
 	}()
 	for i := range state.Processes {
 		if process := &state.Processes[i]; !process.isRunning() {
+			process.removeRoleFlag()
 			if err := process.start(config.Binary, cancel); err != nil {
 				return nil, 0, err
 			}
@@ -133,6 +137,15 @@ func StartInBackground(ctx context.Context, config Config) (migration *plan.Plan
 			}
 		}
 	}
+	if state.NeedsInit {
+		if err := initializeSources(ctx, migration); err != nil {
+			return nil, 0, err
+		}
+		state.NeedsInit = false
+		if err := writeJSON(filepath.Join(config.Directory, ProcessesFile), state); err != nil {
+			return nil, 0, err
+		}
+	}
 	credentials, err := certs.Load(migration.Certs, certs.DefaultOperator)
 	if err != nil {
 		return nil, 0, err
@@ -140,6 +153,13 @@ func StartInBackground(ctx context.Context, config Config) (migration *plan.Plan
 	monitor := StartMonitor(migration, credentials)
 	defer monitor.Close()
 	return migration, len(started), monitor.WaitUntilReady(ctx)
+}
+
+// removeRoleFlag upgrades the arguments that release v0.1.0 recorded.
+func (p *backgroundProcess) removeRoleFlag() {
+	if index := slices.Index(p.Arguments, "--role"); index >= 0 {
+		p.Arguments = slices.Delete(p.Arguments, index, min(index+2, len(p.Arguments)))
+	}
 }
 
 func (p *backgroundProcess) start(binary string, reportExit func(error)) error {

@@ -105,13 +105,13 @@ func createLayout(config Config) (*layout, error) {
 
 func (l *layout) addSite(siteIndex int, groups []string) {
 	site := plan.Site{Name: fmt.Sprintf("site-%d", siteIndex+1), Groups: groups}
-	addCluster := func(role Role, version codec.Format, initialRole string) plan.Cluster {
+	addCluster := func(role Role, version codec.Format) plan.Cluster {
 		endpoints := l.addRaftGroup(site.Name+"-"+string(role), role, siteIndex, nodesPerCluster,
-			"node", "--version", version.String(), "--cluster", string(role), "--role", initialRole)
+			"node", "--version", version.String(), "--cluster", string(role))
 		return plan.Cluster{Name: kv.ClusterName(role), Version: version, Endpoints: endpoints}
 	}
-	site.Source = addCluster(RoleSource, codec.V1, "primary")
-	site.Target = addCluster(RoleTarget, codec.V2, "standby")
+	site.Source = addCluster(RoleSource, codec.V1)
+	site.Target = addCluster(RoleTarget, codec.V2)
 	for index := range bridgesPerSite {
 		bridge := plan.Bridge{Name: fmt.Sprintf("bridge-%d", index+1), SourceRelay: l.ports.takeAddress(), TargetRelay: l.ports.takeAddress(), Gateway: l.ports.takeAddress()}
 		site.Bridges = append(site.Bridges, bridge)

@@ -3,6 +3,7 @@
 package testbed
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -34,9 +35,25 @@ type Testbed struct {
 	layout    *layout
 }
 
-// Start starts all processes, without waiting for them to serve; see Monitor.WaitUntilReady.
+// Start starts all processes and initializes each source, without waiting for all of them to serve; see Monitor.WaitUntilReady.
 // reportFailure is called, and must not block, when a process exits unexpectedly.
 func Start(config Config, reportFailure func(error)) (*Testbed, error) {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	defer cancel(nil)
+	t, err := startProcesses(config, func(err error) {
+		cancel(err)
+		reportFailure(err)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := initializeSources(ctx, t.Plan); err != nil {
+		return nil, errors.Join(err, t.Close())
+	}
+	return t, nil
+}
+
+func startProcesses(config Config, reportFailure func(error)) (*Testbed, error) {
 	layout, err := createLayout(config)
 	if err != nil {
 		return nil, err

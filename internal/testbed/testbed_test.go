@@ -46,7 +46,7 @@ func TestMain(m *testing.M) {
 func startMockTestbed(t *testing.T) (*Testbed, <-chan error) {
 	t.Helper()
 	failures := make(chan error, 100)
-	bed, err := Start(Config{Binary: os.Args[0], Directory: t.TempDir(), SiteCount: 1, Groups: []string{"web"}}, func(err error) { failures <- err })
+	bed, err := startProcesses(Config{Binary: os.Args[0], Directory: t.TempDir(), SiteCount: 1, Groups: []string{"web"}}, func(err error) { failures <- err })
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -58,6 +58,9 @@ func (c *EndpointClient) GetStatus(ctx context.Context, request *replication.Emp
 
 // Execute implements replication.Endpoint.
 func (c *EndpointClient) Execute(ctx context.Context, request *replication.Command) (*replication.Status, error) {
+	if request != nil && request.Init != nil {
+		return callEndpoint[replication.Status](ctx, c, mux.MethodInit, request.Init)
+	}
 	return callEndpoint[replication.Status](ctx, c, mux.MethodExecute, request)
 }
 

@@ -32,7 +32,7 @@ func (t *tick) checkAdoption() *refusal {
 		}
 	}
 	if observed.Primary != t.source.Name && observed.Primary != t.target.Name {
-		return refuseTemporarily("check whether the plan swaps source and target; a source is created with --role primary",
+		return refuseTemporarily("check whether the plan swaps source and target; a new source needs `cutover init`",
 			"cluster %s is %s with primary %q, expected it to be the primary", t.source.Name, t.source.getPhase(), observed.Primary)
 	}
 	return nil

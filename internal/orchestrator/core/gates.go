@@ -197,7 +197,7 @@ func (f *siteFacts) checkIdentity() *refusal {
 
 func (f *siteFacts) checkOwnership() *refusal {
 	if f.primary == f.source && f.isTargetForeign() {
-		next := "check that the plan names the right target; only if its data is disposable, start its nodes with --role standby and empty data directories"
+		next := "check that the plan names the right target; only if its data is disposable, start its nodes with empty data directories"
 		if f.source.getPhase() == replication.PhaseEmpty {
 			next = "check whether the plan swaps source and target, because the source is an empty standby"
 		}

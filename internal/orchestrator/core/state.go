@@ -13,6 +13,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
 )
 
 // maxHistoryCount bounds the finished operations that a site remembers.
@@ -35,9 +36,9 @@ type SiteState struct {
 	Site     plan.Site     `json:"site"`
 	Settings plan.Settings `json:"settings"`
 	// Keyspace is offered to the primary with each OpenLink.
-	Keyspace replication.KeyspaceID `json:"keyspace"`
-	Paused   bool                   `json:"paused"`
-	Record   Record                 `json:"record"`
+	Keyspace kv.KeyspaceID `json:"keyspace"`
+	Paused   bool          `json:"paused"`
+	Record   Record        `json:"record"`
 	// History holds the latest finished operations, oldest first.
 	History []Progress `json:"history"`
 	// Audit is in log order.

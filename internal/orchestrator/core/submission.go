@@ -9,6 +9,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
 )
 
 const (
@@ -156,7 +157,7 @@ func (s *SiteState) replacePlan(submission Submission, planned plan.Site) (confl
 				"next: cutover retire or cutover cancel, with the earlier plan", s.Site.Name, s.Site.Source.Name, s.Site.Target.Name, stored.Endpoints)
 		}
 		s.Record, s.Paused = Record{}, false
-		s.Keyspace = replication.KeyspaceID(xxh3.HashString(string(submission.ID)+planned.Name) | 1)
+		s.Keyspace = kv.KeyspaceID(xxh3.HashString(string(submission.ID)+planned.Name) | 1)
 	}
 	s.Site, s.Settings = planned, submission.Plan.ApplyDefaults()
 	return ""

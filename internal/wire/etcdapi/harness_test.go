@@ -17,6 +17,7 @@ import (
 	"github.com/zorvanne/cutover/internal/consensus"
 	"github.com/zorvanne/cutover/internal/disk/diskv1"
 	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/store"
 	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/internal/wire"
@@ -70,7 +71,7 @@ func startNode(t *testing.T) *store.Node {
 	})
 	testsupport.RequireNoError(t, err)
 	runUntilCleanup(t, node.Run)
-	_, err = node.Do(newContext(t), &kv.Request{GetRevision: &kv.RevisionRequest{}})
+	_, err = node.Execute(newContext(t), &replication.Command{Init: &replication.InitCommand{Keyspace: 1}})
 	testsupport.RequireNoError(t, err)
 	return node
 }

@@ -14,7 +14,7 @@ var permittedMethods = map[security.Role][]Method{
 	security.RoleClient:       {MethodDo, MethodRenew},
 	security.RoleNode:         {MethodForward, MethodForwardRenew, MethodConfirm},
 	security.RoleOrchestrator: {MethodGetStatus, MethodExecute, MethodScan},
-	security.RoleOperator:     {MethodGetStatus},
+	security.RoleOperator:     {MethodGetStatus, MethodInit},
 	security.RoleMonitor:      {MethodGetStatus},
 }
 

@@ -26,6 +26,8 @@ const (
 	MethodReadSeed
 	MethodStageSeed
 	MethodScan
+	// MethodInit is MethodExecute for the only command that an operator may send.
+	MethodInit
 	methodCount
 )
 
@@ -95,6 +97,7 @@ var methods = [methodCount]methodSpecification{
 	MethodReadSeed:     {"ReadSeed", forwardLimits, false, bindMethod(getEndpoint, replication.Endpoint.ReadSeed)},
 	MethodStageSeed:    {"StageSeed", bulkLimits, false, bindMethod(getEndpoint, replication.Endpoint.StageSeed)},
 	MethodScan:         {"Scan", controlLimits, false, bindMethod(getEndpoint, replication.Endpoint.Scan)},
+	MethodInit:         {"Init", controlLimits, true, bindMethod(getEndpoint, executeInit)},
 }
 
 func (m Method) isKnown() bool { return m >= MethodDo && m < methodCount }
@@ -124,6 +127,10 @@ func forwardRequest(relay replication.Relay, ctx context.Context, request *repli
 		return nil, kv.NewError(kv.CodeInvalidRequest, "ForwardRequest.Request is not set")
 	}
 	return relay.Forward(ctx, request)
+}
+
+func executeInit(endpoint replication.Endpoint, ctx context.Context, command *replication.InitCommand) (*replication.Status, error) { //nolint:revive // has the shape of a method expression
+	return endpoint.Execute(ctx, &replication.Command{Init: command})
 }
 
 var errNotServed = kv.NewError(kv.CodeInvalidRequest, "the server at this address does not serve this call")
