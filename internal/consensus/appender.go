@@ -8,6 +8,12 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
+// Past either bound of the appender's queue, a follower drops appends and a leader holds commands.
+const (
+	maxBacklogTasks = 16384
+	maxBacklogBytes = 256 << 20
+)
+
 // appendTask is one of Raft's storage messages, with the data of its snapshot if it has one.
 type appendTask struct {
 	message  *raftpb.Message
@@ -18,10 +24,9 @@ type appendTask struct {
 type appender struct {
 	node    *Node
 	applier *applier
-	// queue is bounded by maxAppendBacklog on a follower and maxUnappliedBytes on a leader.
-	queue *mailbox[appendTask]
-	// pendingCount is the number of tasks that are queued or being written.
-	pendingCount atomic.Int64
+	queue   *mailbox[appendTask]
+	// pendingCount and pendingBytes describe the tasks that are queued or being written.
+	pendingCount, pendingBytes atomic.Int64
 	// writeStart is when the write in progress began, or nil.
 	writeStart atomic.Pointer[time.Time]
 	slowWrites *slowStage
@@ -58,17 +63,21 @@ func (a *appender) enqueue(message *raftpb.Message, snapshot *checkpoint) {
 		return
 	}
 	a.pendingCount.Add(1)
+	a.pendingBytes.Add(sumEntrySizes(message))
 	a.queue.push(appendTask{message: message, snapshot: snapshot})
 }
 
 func (a *appender) isIdle() bool { return a.pendingCount.Load() == 0 }
 
-// getWriteDuration returns how long the write in progress has taken, or zero.
-func (a *appender) getWriteDuration(now time.Time) time.Duration {
-	if start := a.writeStart.Load(); start != nil {
-		return now.Sub(*start)
+func (a *appender) isBacklogFull() bool {
+	return a.pendingCount.Load() >= maxBacklogTasks || a.pendingBytes.Load() >= maxBacklogBytes
+}
+
+func sumEntrySizes(message *raftpb.Message) (byteCount int64) {
+	for _, entry := range message.GetEntries() {
+		byteCount += int64(getEntrySize(entry))
 	}
-	return 0
+	return byteCount
 }
 
 func (a *appender) run(ctx context.Context) error {
@@ -81,7 +90,9 @@ func (a *appender) run(ctx context.Context) error {
 		}
 		tasks = a.queue.take(tasks)
 		a.writeStart.Store(new(time.Now()))
+		var byteCount int64
 		for _, task := range tasks {
+			byteCount += sumEntrySizes(task.message)
 			if err := a.addTask(task); err != nil {
 				return err
 			}
@@ -90,6 +101,7 @@ func (a *appender) run(ctx context.Context) error {
 			return err
 		}
 		a.slowWrites.recordDuration(time.Since(*a.writeStart.Swap(nil)))
+		a.pendingBytes.Add(-byteCount)
 		a.pendingCount.Add(-int64(len(tasks)))
 	}
 }
@@ -115,7 +127,7 @@ func (a *appender) addTask(task appendTask) error {
 	return nil
 }
 
-// write makes the collected state durable, then visible to polls and to Raft,
+// write makes the collected state durable, then visible to polls,
 // and only then releases the responses that depend on it.
 func (a *appender) write() error {
 	if a.state != nil || len(a.entries) > 0 {
@@ -128,8 +140,8 @@ func (a *appender) write() error {
 		if a.state != nil {
 			a.node.storage.setVote(a.state.GetTerm(), a.state.GetVote())
 		}
-		if err := a.node.storage.appendEntries(a.entries); err != nil {
-			return err
+		if len(a.entries) > 0 {
+			a.node.storage.setDurableEnd(getEntryID(a.entries[len(a.entries)-1]))
 		}
 	}
 	if len(a.responses) > 0 {
@@ -153,5 +165,6 @@ func (a *appender) installSnapshot(snapshot *checkpoint) error {
 		return err
 	}
 	a.applier.queue.push(applyTask{snapshot: snapshot})
-	return a.node.storage.resetTo(snapshot.id)
+	a.node.storage.setDurableEnd(snapshot.id)
+	return nil
 }

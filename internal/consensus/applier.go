@@ -38,7 +38,7 @@ type applier struct {
 	// previous is the machine's last checkpoint or restore. It holds a reference.
 	previous checkpoint
 	// required was fetched after ErrCheckpointRequired. Entries are skipped up to
-	// its own, so that a saved checkpoint is never ahead of the log.
+	// its own, so that Raft has reached any saved checkpoint.
 	required *checkpoint
 
 	// byteCount and hasCommands describe the entries applied since the last capture.

@@ -7,15 +7,12 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/zorvanne/cutover/internal/pacing"
 	"github.com/zorvanne/cutover/internal/wakeup"
 )
 
 const (
-	// diskStallTimeout is how long a log write may take before a leader resigns.
-	diskStallTimeout = time.Second
 	// snapshotRetryTicks is the interval at which a leader repeats a snapshot offer.
 	snapshotRetryTicks = 20
 	// maxBurstSteps is how many steps the loop may take without pacing after an
@@ -23,8 +20,6 @@ const (
 	maxBurstSteps = 16
 	// maxStepBytes of commands are proposed in one step.
 	maxStepBytes = 4 << 20
-	// maxAppendBacklog bounds the appender's queue: past it, a follower drops appends.
-	maxAppendBacklog = 8192
 	// maxInboxEvents bounds the inbox: past it, connections drop what they receive.
 	maxInboxEvents = 65536
 )
@@ -39,6 +34,8 @@ type event struct {
 	fetched *fetchResult
 	// floor is the result of a repeated poll.
 	floor *entryID
+	// successor is the argument of TransferLeadership, with 0 for any peer.
+	successor *nodeID
 }
 
 // loop owns the Raft state.
@@ -48,11 +45,14 @@ type loop struct {
 	appender *appender
 	applier  *applier
 
-	leader    nodeID
-	term      uint64
-	tickCount uint64
-	rounds    readRounds
-	snapshots snapshotReceiver
+	leader nodeID
+	term   uint64
+	// leaderTerm is the last term with a known leader, or the term at the start.
+	leaderTerm uint64
+	stall      stallDetector
+	tickCount  uint64
+	rounds     readRounds
+	snapshots  snapshotReceiver
 	// fetchRequests has capacity for the one request that may be outstanding.
 	fetchRequests chan fetchRequest
 	// floorReached is closed when the replica stops being behind.
@@ -86,6 +86,7 @@ func newLoop(n *Node, decision joinDecision, appender *appender, applier *applie
 		replica:       replica,
 		appender:      appender,
 		applier:       applier,
+		leaderTerm:    replica.raft.BasicStatus().GetTerm(),
 		rounds:        newReadRounds(),
 		fetchRequests: make(chan fetchRequest, 1),
 		floorReached:  make(chan struct{}),
@@ -172,6 +173,8 @@ func (l *loop) handleEvent(event event) {
 		l.handleFetchResult(event.fetched)
 	case event.floor != nil:
 		l.replica.floor = *event.floor
+	case event.successor != nil:
+		l.transferLeadership(*event.successor)
 	}
 	for _, response := range event.responses {
 		if nodeID(response.GetTo()) == l.node.members.self {
@@ -212,7 +215,7 @@ func (l *loop) handleEnvelope(from nodeID, received *envelope) {
 	switch {
 	case message.GetType() == raftpb.MsgSnap:
 		l.handleSnapshotOffer(message)
-	case message.GetType() != raftpb.MsgApp || l.appender.queue.getLength() < maxAppendBacklog:
+	case message.GetType() != raftpb.MsgApp || !l.appender.isBacklogFull():
 		l.replica.stepPeer(message, received.Stamp.Echo)
 	}
 }
@@ -225,10 +228,14 @@ func (l *loop) startGeneration() {
 }
 
 func (l *loop) tick(now time.Time) {
-	l.replica.isStalled = l.appender.getWriteDuration(now) > diskStallTimeout
+	lastIndex, _ := l.node.storage.LastIndex() // MemoryStorage never fails here
+	l.stall.update(now, l.appender.writeStart.Load(), lastIndex, l.node.commitIndex.Load())
+	l.replica.isStalled = l.stall.isStalled()
 	l.isRefusing = false
 	clear(l.sent)
-	l.replica.raft.Tick()
+	if l.tickCount%getTickDivisor(l.term, l.leaderTerm) == 0 {
+		l.replica.raft.Tick()
+	}
 	status := l.replica.raft.BasicStatus()
 	isNew := l.tickCount < electionTicks && l.node.members.self == 1
 	if isNew && status.Lead == raft.None && status.RaftState != raft.StateCandidate {
@@ -236,7 +243,7 @@ func (l *loop) tick(now time.Time) {
 		_ = l.replica.raft.Campaign() // fails only for proposals
 	}
 	if status.RaftState == raft.StateLeader {
-		l.resignIfStalled(now)
+		l.resignIfUnfit(now)
 		if l.tickCount%snapshotRetryTicks == 0 {
 			// Followers fetch checkpoints themselves, so an offer is repeated until it is acknowledged.
 			for _, peer := range l.replica.others {
@@ -253,30 +260,6 @@ func (l *loop) tick(now time.Time) {
 		l.node.storage.trimTail(status.Applied, checkpointIndex, l.node.checkpoints.getPinnedIndex(now), l.node.tuning.tailBytes)
 	}
 	l.tickCount++
-}
-
-// resignIfStalled hands leadership to the most current follower if this node
-// cannot write or apply. When every disk has stalled, no follower is ahead and
-// an election would only add to the delay.
-func (l *loop) resignIfStalled(now time.Time) {
-	isFetching := l.applier.isFetching.Load()
-	if !l.replica.isStalled && !isFetching || now.Sub(l.resignTime) < diskStallTimeout {
-		return
-	}
-	var successor, successorMatch, ownMatch uint64
-	l.replica.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if nodeID(id) == l.node.members.self {
-			ownMatch = progress.Match
-		} else if progress.RecentActive && progress.Match > successorMatch {
-			successor, successorMatch = id, progress.Match
-		}
-	})
-	if successor != 0 && (isFetching || successorMatch > ownMatch) {
-		l.node.logger.Warn("giving up leadership", "disk_stalled", l.replica.isStalled, "fetching_checkpoint", isFetching,
-			"successor", l.node.members.getPeer(nodeID(successor)).Name)
-		l.resignTime = now
-		l.replica.raft.TransferLeader(successor)
-	}
 }
 
 // mustDeferEntry reports whether a busy leader has commands too soon after an entry, each of which costs every node an fsync.
@@ -311,6 +294,9 @@ func (l *loop) proposeBatch(batch [][]byte) bool {
 		l.send(l.leader, purposeData, envelope{Commands: slices.Clone(batch)})
 		return true
 	}
+	if l.appender.isBacklogFull() {
+		return false
+	}
 	if !l.isRefusing {
 		// Raft copies the entry, so the buffer is reused.
 		l.entryBuffer = l.node.format.Append(l.entryBuffer[:0], &commandBatch{Commands: batch})
@@ -331,6 +317,7 @@ func (l *loop) flush() {
 		for _, message := range ready.Messages {
 			switch message.GetTo() {
 			case raft.LocalAppendThread:
+				l.replica.acceptWrite(message)
 				l.appender.enqueue(message, l.takeAcceptedSnapshot(message))
 			case raft.LocalApplyThread:
 				l.applier.queue.push(applyTask{message: message})
@@ -361,6 +348,7 @@ func (l *loop) publishLeadership(ready raft.Ready) {
 	l.rounds.restart()
 	close(l.node.leadership.Swap(&leadership{leader: leader, term: term, changed: make(chan struct{})}).changed)
 	if leader != 0 {
+		l.leaderTerm = term
 		l.node.logger.Info("leader elected", "leader", l.node.members.getPeer(leader).Name, "term", term)
 	}
 }

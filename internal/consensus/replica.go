@@ -14,7 +14,7 @@ const (
 	electionTicks  = 20
 	heartbeatTicks = 3
 
-	maxInflightMessages = 1024
+	maxInflightMessages = 4096
 	maxInflightBytes    = 32 << 20
 	maxApplyingBytes    = 64 << 20
 	maxUnappliedBytes   = 128 << 20
@@ -43,9 +43,10 @@ type stamp struct {
 
 // replica is a raft.RawNode that stays safe when nodes lose their disks. It does no I/O.
 type replica struct {
-	raft   *raft.RawNode
-	self   nodeID
-	others []nodeID
+	raft    *raft.RawNode
+	storage *logStorage
+	self    nodeID
+	others  []nodeID
 
 	// own is this node's stamp, without Echo; seen holds each peer's newest.
 	own  stamp
@@ -59,6 +60,8 @@ type replica struct {
 	isIncomplete bool
 	// isStalled means that the disk is too slow for this node to lead.
 	isStalled bool
+	// unsavedSnapshotCount counts the accepted snapshots whose writes have not finished.
+	unsavedSnapshotCount int
 
 	// Votes cannot be withdrawn from Raft, so grants are held until they form a
 	// quorum in one generation. voteRequests are repeated in a new generation.
@@ -89,6 +92,7 @@ func newReplica(self nodeID, storage *logStorage, own stamp, decision joinDecisi
 	}
 	r := &replica{
 		raft:         rawNode,
+		storage:      storage,
 		self:         self,
 		others:       listOthers(self, storage.clusterSize),
 		own:          own,
@@ -197,8 +201,29 @@ func (r *replica) stepPeer(message *raftpb.Message, echo uint64) {
 	r.step(message)
 }
 
+// acceptWrite puts the contents of one of Raft's storage messages in memory, and tells Raft that they are stored.
+// Raft then applies an entry as soon as any quorum has synced it, so a slow disk delays no command on its own node.
+// Votes and acknowledgements, a leader's own too, stay in message and are delivered once it is durable.
+func (r *replica) acceptWrite(message *raftpb.Message) {
+	// MemoryStorage fails only for a snapshot older than its own, which Raft does not accept.
+	if snapshot := message.GetSnapshot(); snapshot != nil {
+		r.unsavedSnapshotCount++
+		_ = r.storage.ApplySnapshot(snapshot)
+	}
+	_ = r.storage.Append(message.GetEntries())
+	// Raft takes an unsaved snapshot for the end of its log once the entries after it are stored.
+	last := len(message.GetResponses()) - 1
+	if r.unsavedSnapshotCount == 0 && last >= 0 && message.Responses[last].GetType() == raftpb.MsgStorageAppendResp {
+		r.step(message.Responses[last])
+		message.Responses = message.Responses[:last]
+	}
+}
+
 // step delivers a message from this node's own storage, or one that stepPeer accepted.
 func (r *replica) step(message *raftpb.Message) {
+	if message.GetType() == raftpb.MsgStorageAppendResp && message.GetSnapshot() != nil {
+		r.unsavedSnapshotCount--
+	}
 	// Step fails only for proposals and for unknown senders; neither comes this way.
 	if message.GetType() != raftpb.MsgVoteResp || message.GetReject() {
 		_ = r.raft.Step(message)

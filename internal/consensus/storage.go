@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"errors"
 	"math"
 	"sync"
 
@@ -51,7 +50,8 @@ func newSnapshot(id entryID, clusterSize int) *raftpb.Snapshot {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Term: &id.Term, Index: &id.Index, ConfState: newConfState(clusterSize)}}
 }
 
-// logStorage is the in-memory copy of the durable log. It implements raft.Storage.
+// logStorage is the log in memory, which may be ahead of the disk, and the position
+// that is durable. It implements raft.Storage.
 //
 // Invariant: FirstIndex-1 <= the checkpoint's index <= LastIndex, except while
 // the appender installs a snapshot.
@@ -122,21 +122,25 @@ func (s *logStorage) setVote(term, vote uint64) {
 	s.term, s.vote = term, vote
 }
 
+// setDurableEnd records that the log on disk ends at last.
+func (s *logStorage) setDurableEnd(last entryID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.last = last
+}
+
+// appendEntries adds entries that are already durable.
 func (s *logStorage) appendEntries(entries []*raftpb.Entry) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.last = getEntryID(entries[len(entries)-1])
+	s.setDurableEnd(getEntryID(entries[len(entries)-1]))
 	return s.Append(entries)
 }
 
 // resetTo drops all entries; the log continues after id.
 func (s *logStorage) resetTo(id entryID) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.last = id
+	s.setDurableEnd(id)
 	return s.ApplySnapshot(newSnapshot(id, s.clusterSize))
 }
 
@@ -155,16 +159,13 @@ func (s *logStorage) trimTail(appliedIndex, checkpointIndex, pinnedIndex uint64,
 	if min(appliedIndex, checkpointIndex) < firstIndex {
 		return
 	}
-	entries, err := s.Entries(firstIndex, appliedIndex+1, math.MaxUint64)
-	if errors.Is(err, raft.ErrCompacted) {
-		return // the appender has just installed a snapshot
-	}
+	entries, _ := s.Entries(firstIndex, appliedIndex+1, math.MaxUint64) // the range is in memory
 	keptBytes := 0
 	for position := len(entries) - 1; position >= 0; position-- {
 		index := entries[position].GetIndex()
 		isPastTail := keptBytes > tailBytes || appliedIndex-index >= maxTailEntries
 		if index <= checkpointIndex && isPastTail && (index <= pinnedIndex || keptBytes > maxPinnedBytes) {
-			_ = s.Compact(index) // fails only if a snapshot has dropped these entries already
+			_ = s.Compact(index) // fails only for an index that is not in memory
 			return
 		}
 		keptBytes += getEntrySize(entries[position])

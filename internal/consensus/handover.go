@@ -1,0 +1,81 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	// transferTimeout covers Raft's own limit of one election timeout, and the successor's election.
+	transferTimeout = 2 * electionTicks * tickInterval
+	// resignInterval separates a leader's attempts to resign, during which it accepts no commands.
+	resignInterval = time.Second
+)
+
+// ErrNotTransferred is returned by TransferLeadership when the node is still the leader.
+var ErrNotTransferred = errors.New("no peer has taken over the leadership")
+
+// TransferLeadership makes the peer named successor the leader, or, if successor is empty, the
+// connected peer with the longest log. It returns nil once this node is not the leader, at once on
+// a follower. Commands wait meanwhile, for at most one election timeout.
+func (n *Node) TransferLeadership(ctx context.Context, successor string) error {
+	id := nodeID(slices.Index(n.members.getNames(), successor) + 1)
+	if successor != "" && (id == 0 || id == n.members.self) {
+		return fmt.Errorf("successor %q is not another member of %q", successor, n.members.getNames())
+	}
+	current := n.leadership.Load()
+	if current.leader != n.members.self {
+		return nil
+	}
+	n.inbox.push(event{successor: &id})
+	select {
+	case <-current.changed:
+		return nil
+	case <-time.After(transferTimeout):
+		return ErrNotTransferred
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-n.stopped:
+		return ErrStopped
+	}
+}
+
+// transferLeadership starts a transfer to successor, or, if that is 0, to the best follower.
+// It returns the peer that it chose, or 0 if this node does not lead or has no connected follower.
+func (l *loop) transferLeadership(successor nodeID) nodeID {
+	if l.replica.raft.BasicStatus().RaftState != raft.StateLeader {
+		return 0
+	}
+	if successor == 0 {
+		var bestMatch uint64
+		l.replica.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			if peer := nodeID(id); peer != l.node.members.self && progress.Match > bestMatch &&
+				l.node.transport.links[linkKey{peer, purposeControl}].isConnected.Load() {
+				successor, bestMatch = peer, progress.Match
+			}
+		})
+	}
+	if successor != 0 {
+		l.replica.raft.TransferLeader(uint64(successor))
+	}
+	return successor
+}
+
+// resignIfUnfit hands over the leadership of a node that cannot apply, or whose disk a quorum has left behind.
+func (l *loop) resignIfUnfit(now time.Time) {
+	isFetching := l.applier.isFetching.Load()
+	if !l.stall.isOutpaced && !isFetching || now.Sub(l.resignTime) < resignInterval {
+		return
+	}
+	l.resignTime = now
+	if successor := l.transferLeadership(0); successor != 0 {
+		l.node.logger.Warn("giving up leadership", "disk_stalled", l.stall.isOutpaced, "fetching_checkpoint", isFetching,
+			"successor", l.node.members.getPeer(successor).Name)
+	}
+}

@@ -1,0 +1,71 @@
+package consensus
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/testsupport"
+)
+
+func TestLeadershipIsTransferredOnRequest(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, codec.V2, 3)
+	c.startAll()
+	stopLoad := c.startLoad()
+	for _, isNamed := range []bool{true, false} {
+		var successor string
+		// An attempt ends after one election timeout, which a busy machine can exceed.
+		testsupport.WaitUntil(t, testTimeout, "the successor leads", func() bool {
+			leader := c.waitForLeader()
+			if successor = ""; isNamed {
+				successor = c.peers[(leader+1)%3].Name
+			}
+			return c.getProcess(leader).TransferLeadership(t.Context(), successor) == nil &&
+				(c.peers[c.waitForLeader(leader)].Name == successor || !isNamed)
+		})
+		c.waitForWrites(20)
+	}
+	stopLoad()
+	c.verify()
+}
+
+func TestTransferWithoutSuccessorFails(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, codec.V2, 1)
+	c.startAll()
+	leader := c.getProcess(c.waitForLeader())
+	if err := leader.TransferLeadership(t.Context(), ""); !errors.Is(err, ErrNotTransferred) {
+		t.Fatalf("error = %v, expected ErrNotTransferred", err)
+	}
+	for _, successor := range []string{"n1", "n2"} {
+		if err := leader.TransferLeadership(t.Context(), successor); err == nil || errors.Is(err, ErrNotTransferred) {
+			t.Fatalf("error = %v for successor %q, expected a refusal", err, successor)
+		}
+	}
+	c.write(0, 1)
+}
+
+func TestOnlyQuorumThatOvertakesStalledWriteOutpacesIt(t *testing.T) {
+	var detector stallDetector
+	first, second := time.Unix(100, 0), time.Unix(103, 0)
+	for _, step := range []struct {
+		elapsed                time.Duration
+		writeStart             *time.Time
+		lastIndex, commitIndex uint64
+		isStalled, isOutpaced  bool
+	}{
+		{900 * time.Millisecond, &first, 10, 10, false, false},
+		{1100 * time.Millisecond, &first, 12, 11, true, false},
+		{2 * time.Second, &first, 20, 12, true, false},
+		{3 * time.Second, &first, 30, 13, true, true},
+		{5 * time.Second, &second, 50, 40, true, false},
+		{6 * time.Second, nil, 60, 60, false, false},
+	} {
+		detector.update(first.Add(step.elapsed), step.writeStart, step.lastIndex, step.commitIndex)
+		if detector.isStalled() != step.isStalled || detector.isOutpaced != step.isOutpaced {
+			t.Fatalf("detector = %+v, expected the result of step %+v", detector, step)
+		}
+	}
+}
