@@ -41,6 +41,8 @@ const (
 	// CodeIncompatible means that the other side speaks another protocol version.
 	CodeIncompatible
 	CodePermissionDenied
+	// CodeReplyTooLarge means that the reply, or the number of keys examined for it, would exceed a stated limit.
+	CodeReplyTooLarge
 )
 
 // Error is an error that crosses the network. errors.Is compares only Code.

@@ -49,8 +49,11 @@ func convertError(err error) error {
 		return etcdError
 	}
 	code := codes.Unavailable
-	if converted.Code == kv.CodeInvalidRequest {
+	switch converted.Code {
+	case kv.CodeInvalidRequest:
 		code = codes.InvalidArgument
+	case kv.CodeReplyTooLarge:
+		code = codes.ResourceExhausted
 	}
 	// The prefix also keeps the text from matching one that makes clientv3 retry a write.
 	return status.Error(code, "cutover: "+converted.Message)
