@@ -24,6 +24,9 @@ type checker struct {
 	*record
 	violations []violation
 	revisions  map[int64][]entry
+	// eventRevisions lists the keys of revisions from FirstRevision to FinalRevision, in order.
+	eventRevisions []int64
+	gaps           []gap
 	// versions holds each key's events in revision order.
 	versions map[string][]entry
 	// keys lists the keys of versions in order.
@@ -39,6 +42,7 @@ func checkRecord(r *record) []violation {
 		valueRevisions: map[string][]int64{}, firstSeenAt: map[int64]time.Duration{},
 	}
 	c.mergeWatches()
+	c.findGaps()
 	c.replayRevisions()
 	c.resolveStockConflicts()
 	c.checkOperations()
@@ -77,8 +81,7 @@ func (c *checker) mergeWatches() {
 }
 
 func (c *checker) replayRevisions() {
-	for revision := c.FirstRevision; revision <= c.FinalRevision; revision++ {
-		c.require(len(c.revisions[revision]) > 0, "P1 no gap", "no watch received revision %d", revision)
+	for _, revision := range c.eventRevisions {
 		for _, event := range c.revisions[revision] {
 			previous := c.getEntry(event.Key, revision)
 			c.versions[event.Key] = append(c.versions[event.Key], event)
@@ -167,7 +170,7 @@ func (c *checker) checkOperations() {
 				unknownDeleteCounts[o.Key]++
 			}
 		case o.Outcome == outcomeCompacted:
-			c.require(o.ReadRevision > 0 && c.mayBeCompacted(o.ReadRevision, o.End), "compaction", "%+v, but no compaction had passed that revision", o)
+			c.require(o.ReadRevision > 0 && (c.mayBeCompacted(o.ReadRevision, o.End) || c.mayBeSkipped(o.ReadRevision)), "compaction", "%+v, but no compaction had passed that revision", o)
 		case o.isRead():
 			c.checkRead(o)
 		case o.Kind == kindRevoke:
@@ -209,6 +212,7 @@ func (c *checker) checkRead(o *operation) {
 		expected = []entry{c.getHolder(electionName, o.Revision)}
 	}
 	c.require(slices.Equal(o.Entries, expected), "read result", "%+v, expected %+v", o, expected)
+	c.require(!c.isSkipped(o.Revision), "compaction", "%+v succeeded at a revision that a jump skipped", o)
 	for _, compaction := range c.Compactions {
 		isCompacted := compaction.IsAcknowledged && compaction.End < o.Start && compaction.Revision > o.Revision
 		c.require(o.Kind != kindHistoricalRead || !isCompacted, "compaction", "%+v succeeded after %+v", o, compaction)
@@ -280,13 +284,18 @@ func (c *checker) checkWatches() {
 			receivedAt = append(receivedAt, slices.Repeat([]time.Duration{batch.ReceivedAt}, len(batch.Events))...)
 		}
 		last = max(last, watch.Cursor)
-		c.require(!watch.IsCompacted || c.mayBeCompacted(last, math.MaxInt64), "P3 explicit end", "%s was compacted at %d, but no compaction passed that", name, last)
+		c.require(!watch.IsCompacted || c.mayBeCompacted(last, math.MaxInt64) || c.mayBeSkipped(last) && c.mayBeSkipped(last+1),
+			"P3 explicit end", "%s was compacted at %d, but no compaction passed that", name, last)
+		c.require(len(received) == 0 || !c.isSkipped(watch.StartRevision-1) || !c.isSkipped(watch.StartRevision),
+			"P3 lost cursor", "%s received events, although a jump skipped its start", name)
 		for index, previous := range watch.Previous[:min(len(watch.Previous), len(received))] {
 			event := received[index]
 			isDiscarded := previous.Version == 0 && c.mayBeCompacted(event.ModRevision-1, receivedAt[index])
 			c.require(isDiscarded || previous == c.getEntry(event.Key, event.ModRevision-1), "P3 previous version", "%s received %+v as previous to %+v", name, previous, event)
 		}
-		for revision := watch.StartRevision; revision <= last; revision++ {
+		firstIndex, _ := slices.BinarySearch(c.eventRevisions, watch.StartRevision)
+		endIndex, _ := slices.BinarySearch(c.eventRevisions, last+1)
+		for _, revision := range c.eventRevisions[firstIndex:endIndex] {
 			for _, event := range slices.SortedFunc(slices.Values(c.revisions[revision]), func(a, b entry) int { return cmp.Compare(a.Key, b.Key) }) {
 				if strings.HasPrefix(event.Key, watch.Prefix) {
 					expected = append(expected, event)

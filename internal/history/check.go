@@ -47,14 +47,15 @@ type site struct {
 	index        int
 	name         string
 	faultWindows intervalSet[microseconds]
-	// The model holds the revisions from start to head.
+	// The model holds the revisions from start to head that are in spans.
 	start, head kv.Revision
+	spans       []revisionSpan
 	// lastLoadRevision is the highest revision of a write that was sent before LoadEnd
 	// and acknowledged within DrainTimeout of it.
 	lastLoadRevision kv.Revision
 	// finalRevision is that of the latest complete final scan, or 0.
 	finalRevision kv.Revision
-	// revisions is indexed by revision-start, and has one more element, for head+1.
+	// revisions has an element for each revision of each span, and one after each span; see findRevisionIndex.
 	revisions []revisionFacts
 	locks     revisionLocks
 	leases    map[kv.LeaseID]*lease

@@ -11,11 +11,19 @@ func (s *site) replayRevisions() {
 	s.propagateTimes()
 	s.model = newModel(s.Keyspaces)
 	unclaimed := newExplainer(s)
-	for revision := s.start + 1; revision <= s.head; revision++ {
-		if w := s.getFacts(revision).writer; w != nil {
-			s.applyWrite(w, revision)
-		} else {
-			unclaimed.explainRevision(revision)
+	for index, span := range s.spans {
+		if index > 0 {
+			unclaimed.explainGap(s.spans[index-1], span)
+		}
+		if index == 0 || unclaimed.isJumpEnd(span) {
+			span.first++
+		}
+		for revision := span.first; revision <= span.last; revision++ {
+			if w := s.getFacts(revision).writer; w != nil {
+				s.applyWrite(w, revision)
+			} else {
+				unclaimed.explainRevision(revision)
+			}
 		}
 	}
 	for _, l := range s.leases {

@@ -33,6 +33,7 @@ type Result struct {
 
 	RecordCount         int64 `json:"record_count"`
 	RevisionCount       int64 `json:"revision_count"`
+	RevisionGapCount    int64 `json:"revision_gap_count"`
 	UnknownOutcomeCount int64 `json:"unknown_outcome_count"`
 	ExpiredLeaseCount   int64 `json:"expired_lease_count"`
 	// UnresolvedRevisionCount counts the revisions, up to the final scans, that no client

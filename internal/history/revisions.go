@@ -35,11 +35,15 @@ type revisionLocks [256]struct {
 }
 
 func (s *site) hasRevision(revision kv.Revision) bool {
-	return s.start <= revision && revision <= s.head
+	_, found := s.findRevisionIndex(revision)
+	return found
 }
 
 // getFacts accepts the revisions from s.start to s.head+1.
-func (s *site) getFacts(revision kv.Revision) *revisionFacts { return &s.revisions[revision-s.start] }
+func (s *site) getFacts(revision kv.Revision) *revisionFacts {
+	index, _ := s.findRevisionIndex(revision)
+	return &s.revisions[index]
+}
 
 // claimRevisions sizes the site's tables and gives each acknowledged write its revision.
 func (s *site) claimRevisions() {
@@ -47,16 +51,16 @@ func (s *site) claimRevisions() {
 	// Each write and each lease can create one revision. The bound keeps a wild revision
 	// in a reply from sizing the tables. It is doubled so that the replay, which can name
 	// the operation, is what reports a write that was applied twice.
-	possibleCount := len(s.leases)
-	s.head = s.start
+	possibleCount, highest := len(s.leases), s.start
 	for _, source := range s.shards {
 		part := &source.parts[s.index]
 		possibleCount += len(part.writes)
-		s.head = max(s.head, part.highestRevision)
+		highest = max(highest, part.highestRevision)
 		part.highestRevision = 0
 	}
-	s.head = min(s.head, s.start+2*kv.Revision(possibleCount))
-	s.revisions = make([]revisionFacts, s.head-s.start+2)
+	s.findSpans(highest, 2*possibleCount)
+	lastIndex, _ := s.findRevisionIndex(s.head + 1)
+	s.revisions = make([]revisionFacts, lastIndex+1)
 	for i := range s.revisions {
 		s.revisions[i] = revisionFacts{firstSeen: observation{time: never}, firstAcknowledged: never}
 	}

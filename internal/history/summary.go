@@ -16,7 +16,8 @@ func (r *run) buildResult() *Result {
 	})
 	for _, s := range r.sites {
 		s.verifyLeases(total, result)
-		result.RevisionCount += int64(s.head - s.start)
+		result.RevisionCount += int64(len(s.revisions) - len(s.spans) - 1)
+		result.RevisionGapCount += int64(len(s.spans) - 1)
 		result.UnknownOutcomeCount += s.unknownOutcomeCount
 		unresolvedCount, _ := slices.BinarySearch(s.unresolved, s.finalRevision+1)
 		result.UnresolvedRevisionCount += int64(unresolvedCount)

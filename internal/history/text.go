@@ -30,8 +30,8 @@ func (r *Result) WriteText(output io.Writer) error {
 	fmt.Fprintf(table, "throughput\t%.0f writes/s\n", r.AchievedWritesPerS)
 	fmt.Fprintf(table, "failures\t%d failed writes, %d failed reads, %d lost leases, %d compacted watches\n",
 		r.FailedWriteCount, r.FailedReadCount, r.LostLeaseCount, r.CompactedWatchCount)
-	fmt.Fprintf(table, "checked\t%d records, %d revisions (%d unresolved), %d unknown outcomes, %d expired leases\n",
-		r.RecordCount, r.RevisionCount, r.UnresolvedRevisionCount, r.UnknownOutcomeCount, r.ExpiredLeaseCount)
+	fmt.Fprintf(table, "checked\t%d records, %d revisions (%d unresolved, %d gaps), %d unknown outcomes, %d expired leases\n",
+		r.RecordCount, r.RevisionCount, r.UnresolvedRevisionCount, r.RevisionGapCount, r.UnknownOutcomeCount, r.ExpiredLeaseCount)
 	if err := table.Flush(); err != nil {
 		return err
 	}

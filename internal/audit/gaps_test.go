@@ -1,0 +1,85 @@
+//go:build faults
+
+package audit_test
+
+import (
+	"maps"
+	"slices"
+	"testing"
+)
+
+// minJumpLength is the least by which a restarted primary raises its revision.
+const minJumpLength = 1 << 16
+
+// gap is one or more adjacent jumps from revision from, which has events, to revision to, which has none.
+type gap struct{ from, to int64 }
+
+// findGaps lists the revisions that have events, and requires that only a jump after a fault separates two of them.
+func (c *checker) findGaps() {
+	c.eventRevisions = slices.DeleteFunc(slices.Sorted(maps.Keys(c.revisions)), func(revision int64) bool {
+		return revision < c.FirstRevision || revision > c.FinalRevision
+	})
+	previous := c.FirstRevision - 1
+	for _, revision := range append(slices.Clip(c.eventRevisions), c.FinalRevision+1) {
+		seenAt, isSeen := c.firstSeenAt[revision]
+		followsFault := slices.ContainsFunc(c.Faults, func(fault faultRecord) bool { return !isSeen || fault.Start < seenAt })
+		if revision > previous+minJumpLength && followsFault {
+			c.gaps = append(c.gaps, gap{previous, revision - 1})
+		} else {
+			c.require(revision == previous+1, "P1 no gap", "no watch received revisions %d to %d", previous+1, revision-1)
+		}
+		previous = revision
+	}
+}
+
+// mayBeSkipped reports whether a jump may have skipped revision. Adjacent jumps look like one.
+func (c *checker) mayBeSkipped(revision int64) bool {
+	return slices.ContainsFunc(c.gaps, func(g gap) bool { return g.from < revision && revision < g.to })
+}
+
+// isSkipped reports whether a jump certainly skipped revision.
+func (c *checker) isSkipped(revision int64) bool {
+	return slices.ContainsFunc(c.gaps, func(g gap) bool {
+		return g.from < revision && revision < g.from+minJumpLength || g.to-minJumpLength < revision && revision < g.to
+	})
+}
+
+func TestCheckerJudgesRecordsWithGap(t *testing.T) {
+	const jumpEnd = 1_800_000_000_000_000
+	first, second := entry{rootPrefix + "kept/2", "", jumpEnd + 1, jumpEnd + 1, 1}, entry{rootPrefix + "kept/3", "", jumpEnd + 2, jumpEnd + 2, 1}
+	addWatch := func(r *record, start int64, isCompacted bool, batches ...eventBatch) {
+		r.Watches = append(r.Watches, watchRecord{Client: "late", Prefix: rootPrefix, StartRevision: start, IsCompacted: isCompacted, Batches: batches})
+	}
+	batch := eventBatch{200, []entry{first, second}}
+	for _, planted := range []struct {
+		name, rule string
+		plant      func(*record)
+	}{
+		{"valid", "", func(r *record) {
+			addWatch(r, nextRevision, false, batch)
+			addWatch(r, nextRevision+1, true)
+			addWatch(r, jumpEnd, false, batch)
+			r.Operations[compactedReadIndex].ReadRevision = nextRevision
+		}},
+		{"jump without a fault", "P1 no gap", func(r *record) { r.Faults = nil }},
+		{"event missed after the gap", "P3 exactly once", func(r *record) { r.Watches[1].Batches[1].Events = []entry{second} }},
+		{"event missed before the gap", "P3 exactly once", func(r *record) { addWatch(r, nextRevision-1, false, batch) }},
+		{"watch continues from inside the gap", "P3 lost cursor", func(r *record) { addWatch(r, nextRevision+1, false, batch) }},
+		{"watch from before the gap is compacted", "P3 explicit end", func(r *record) { addWatch(r, nextRevision, true) }},
+		{"read inside the gap", "compaction", func(r *record) { r.Operations[historicalReadIndex].Revision = nextRevision }},
+		{"write lost in the gap", "P1 acknowledged write", func(r *record) {
+			r.Operations = append(r.Operations, operation{Kind: kindPut, Key: counterKey, Value: "0 lost", End: 50, Outcome: outcomeAcknowledged, Revision: nextRevision, HadEffect: true})
+		}},
+	} {
+		r := createValidRecord()
+		r.Faults, r.FinalRevision, r.FinalEntries = []faultRecord{{Start: 150, End: 160}}, second.ModRevision, append(r.FinalEntries, first, second)
+		for index := range r.Watches {
+			r.Watches[index].Batches = append(r.Watches[index].Batches, batch)
+		}
+		planted.plant(r)
+		violations := checkRecord(r)
+		if found := slices.ContainsFunc(violations, func(found violation) bool { return found.rule == planted.rule }); !found && (planted.rule != "" || len(violations) > 0) {
+			t.Errorf("%s: violations are %v, expected rule %q", planted.name, violations, planted.rule)
+		}
+	}
+}

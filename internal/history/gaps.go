@@ -1,0 +1,92 @@
+package history
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/zorvanne/cutover/kv"
+)
+
+// minJumpLength is the least by which a restarted primary raises its revision.
+const minJumpLength = 1 << 16
+
+// revisionSpan is a range of revisions without a gap. Clients saw both of its ends.
+type revisionSpan struct {
+	first, last kv.Revision
+	firstSeen   microseconds
+	// offset is the index of first in site.revisions. The element before it stands for the whole gap.
+	offset int
+}
+
+// spanTable holds the span of the seen revisions in each aligned block of minJumpLength revisions.
+type spanTable map[kv.Revision]*revisionSpan
+
+func (t spanTable) addSpan(added revisionSpan) {
+	if span := t[added.first/minJumpLength]; span != nil {
+		span.first, span.last, span.firstSeen = min(span.first, added.first), max(span.last, added.last), min(span.firstSeen, added.firstSeen)
+	} else {
+		t[added.first/minJumpLength] = new(added)
+	}
+}
+
+func (p *sitePart) addSeenRevision(revision kv.Revision, now microseconds) {
+	if p.seenSpans == nil {
+		p.seenSpans = spanTable{}
+	}
+	p.seenSpans.addSpan(revisionSpan{first: revision, last: revision, firstSeen: now})
+}
+
+// findSpans divides the revisions from s.start to highest into spans, which hold at most
+// maxCount revisions besides their first ones, and sets s.head to the end of the last.
+func (s *site) findSpans(highest kv.Revision, maxCount int) {
+	seen := spanTable{}
+	for _, source := range s.shards {
+		for _, span := range source.parts[s.index].seenSpans {
+			seen.addSpan(*span)
+		}
+	}
+	s.spans = []revisionSpan{{first: s.start, last: s.start}}
+	remainingCount := kv.Revision(maxCount)
+	for _, block := range slices.Sorted(maps.Keys(seen)) {
+		next, current := *seen[block], &s.spans[len(s.spans)-1]
+		if next.first > highest {
+			break
+		}
+		if next.first > current.last && next.first-current.last >= minJumpLength && remainingCount > 0 && s.mayHaveRestarted(next.firstSeen) {
+			s.spans = append(s.spans, revisionSpan{first: next.first, last: next.first, offset: current.offset + int(current.last-current.first) + 2})
+			current = &s.spans[len(s.spans)-1]
+		}
+		addedCount := min(max(current.last, min(next.last, highest))-current.last, remainingCount)
+		current.last, remainingCount = current.last+addedCount, remainingCount-addedCount
+	}
+	s.head = s.spans[len(s.spans)-1].last
+}
+
+// mayHaveRestarted reports whether a fault can have made the site's primary jump before the given time.
+func (s *site) mayHaveRestarted(time microseconds) bool {
+	return s.AllowsUnrecordedFaults || s.faultWindows.overlaps(period{s.load.start, time + s.clockError})
+}
+
+// findRevisionIndex returns the index in s.revisions of a revision from s.start to s.head+1,
+// and reports whether a span holds the revision.
+func (s *site) findRevisionIndex(revision kv.Revision) (index int, found bool) {
+	spanIndex := len(s.spans) - 1
+	for spanIndex > 0 && s.spans[spanIndex].first > revision {
+		spanIndex--
+	}
+	span := &s.spans[spanIndex]
+	return span.offset + int(min(revision, span.last+1)-span.first), span.first <= revision && revision <= span.last
+}
+
+// explainGap accounts for the revisions between two spans. Unless the watches of all keyspaces
+// crossed the gap, writes of unknown outcome and lease expiries may have taken some of them.
+func (e *explainer) explainGap(before, after revisionSpan) {
+	if !e.isSeenInFull(before.last+1) || !e.isSeenInFull(after.first-1) {
+		e.markUnresolved(before.last + 1)
+	}
+}
+
+// isJumpEnd reports whether the first revision of span, which follows a gap, has neither a write nor an event.
+func (e *explainer) isJumpEnd(span revisionSpan) bool {
+	return e.getFacts(span.first).writer == nil && len(e.seen[span.first]) == 0
+}
