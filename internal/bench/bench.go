@@ -80,6 +80,7 @@ type run struct {
 	events      sync.WaitGroup
 	eventCount  int
 	armedEvents []armedEvent
+	backups     backupTable
 
 	// mutex guards manifest.Events, manifest.Violations and report.CatchUps.
 	mutex    sync.Mutex

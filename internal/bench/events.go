@@ -124,6 +124,11 @@ func (r *run) startEvent(ctx, eventCtx context.Context, e *event, processes test
 	end := func() error { return nil }
 	var err error
 	switch {
+	case e.Action == scenario.EventBackup:
+		err = r.backups.takeBackup(e.Target, processes)
+	case e.Action == scenario.EventRestoreBackup:
+		restart := processes.Kill()
+		end, err = func() error { restart(); return nil }, r.backups.restoreBackup(e.Target)
 	case e.HitsProcesses():
 		end, err = e.injectFault(processes)
 	case e.Action == scenario.EventCompact:

@@ -89,7 +89,7 @@ func (r *run) runStep(ctx, eventCtx context.Context, index int, step scenario.St
 		r.progress.printLine("%s took %.2f s", name, record.End.Sub(record.Start).Seconds())
 	}
 	r.manifest.Steps = append(r.manifest.Steps, record)
-	if retires && err == nil && r.testbed != nil {
+	if retires && !step.KeepProcesses && err == nil && r.testbed != nil {
 		r.testbed.Select(0, testbed.RoleOrchestrator).Terminate()
 	}
 	return err
@@ -148,6 +148,7 @@ func (r *run) issueStep(ctx context.Context, s *site, step scenario.Step) error 
 		return fmt.Errorf("%s: %s completed, but a refusal was expected", s.Name, command)
 	case movesClients:
 		return r.waitForClients(ctx, s, step.Target, destination)
+	case step.KeepProcesses:
 	case step.Action == scenario.StepRetire && r.testbed != nil && r.scenario.HasEtcdClients():
 		r.testbed.Select(s.index, testbed.RoleSource).Terminate()
 	case step.Action == scenario.StepRetire && r.testbed != nil:

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"go.yaml.in/yaml/v3"
 
@@ -28,12 +29,22 @@ var committedNames = []string{
 	"mirror-lag", "retention-limit", "source-lost", "split-ownership", "target-destroyed",
 }
 
+// recoveryNames lists the scenario files that wipe or restore a whole Raft group. Their load is small, so it is not scaled.
+var recoveryNames = []string{
+	"source-wiped", "source-wiped-etcd-clients", "source-restored", "source-restored-etcd-clients",
+	"source-restored-before-seed", "source-restored-before-promote", "source-restored-after-rollback",
+	"target-wiped", "target-restored", "orchestrators-wiped", "orchestrators-restored",
+	"retired-source-returns", "retired-source-restored",
+}
+
 // Case is one run of `cutover bench`.
 type Case struct {
 	Name string
 	Seed uint64
 	// Scenario is the content of the scenario file.
 	Scenario []byte
+	// IsUnscaled makes Run ignore Options.Scale.
+	IsUnscaled bool
 	// Faults is empty for a committed scenario.
 	Faults []ScheduledFault
 }
@@ -76,12 +87,12 @@ func ListCases(scenarioDirectory string, scale float64, seed uint64) ([]Case, er
 
 func readCommittedCases(directory string, seed uint64) ([]Case, error) {
 	var cases []Case
-	for _, name := range committedNames {
+	for _, name := range slices.Concat(committedNames, recoveryNames) {
 		content, err := os.ReadFile(filepath.Join(directory, name+".yaml"))
 		if err != nil {
 			return nil, err
 		}
-		cases = append(cases, Case{Name: name, Seed: seed, Scenario: content})
+		cases = append(cases, Case{Name: name, Seed: seed, Scenario: content, IsUnscaled: slices.Contains(recoveryNames, name)})
 	}
 	return cases, nil
 }

@@ -97,6 +97,9 @@ func runCase(ctx context.Context, c Case, options Options) (Result, error) {
 	if err := os.WriteFile(getPath(scenarioFile), c.Scenario, 0o600); err != nil {
 		return Result{}, err
 	}
+	if c.IsUnscaled {
+		options.Scale = 1
+	}
 	command := exec.CommandContext(ctx, options.Binary,
 		"bench", "--scenario", getPath(scenarioFile), "--scale", strconv.FormatFloat(options.Scale, 'g', -1, 64),
 		"--seed", strconv.FormatUint(c.Seed, 10), "--dir", getPath(runDirectory), "--report", getPath(reportFile),

@@ -35,6 +35,8 @@ type Step struct {
 	ExpectRefusal bool `yaml:"expect_refusal"`
 	// RefusalPattern is a regular expression that the refusal's message must match.
 	RefusalPattern string `yaml:"refusal_pattern"`
+	// KeepProcesses leaves the source, the bridges and the orchestrators running after a retire.
+	KeepProcesses bool `yaml:"keep_processes"`
 }
 
 // EventAction names what an Event does.
@@ -57,6 +59,10 @@ const (
 	EventRestoreOldDisk EventAction = "restore_old_disk"
 	// EventCorruptDisk restarts the target after overwriting bytes in its files.
 	EventCorruptDisk EventAction = "corrupt_disk"
+	// EventBackup copies the data directories of a whole Raft group.
+	EventBackup EventAction = "backup"
+	// EventRestoreBackup restarts the target from its latest EventBackup.
+	EventRestoreBackup EventAction = "restore_backup"
 )
 
 // The event targets other than groups.

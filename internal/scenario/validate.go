@@ -51,6 +51,7 @@ func (s *Scenario) validate(root cursor) {
 	for i, at := range steps.getItems() {
 		s.validateStep(at, &s.Steps[i])
 	}
+	s.checkBackups(steps)
 	root.getField("plan").getField("promote_first").checkUnused(!s.Plan.PromoteFirst, "a scenario, whose steps set the order")
 	s.Limits.validate(root.getField("limits"))
 }
@@ -162,6 +163,7 @@ func (s *Scenario) validateStep(at cursor, step *Step) {
 		_, err := regexp.Compile(step.RefusalPattern)
 		pattern.check(err == nil, "must be a regular expression: %v", err)
 	}
+	at.getField("keep_processes").checkUnused(!step.KeepProcesses || action == StepRetire, action)
 	duration, timeout := at.getField("duration_s"), at.getField("timeout_s")
 	if action != StepWait {
 		timeout.checkPositive(float64(step.Timeout))
@@ -177,6 +179,19 @@ func (s *Scenario) validateStep(at cursor, step *Step) {
 	at.getField("expect_refusal").checkUnused(!step.ExpectRefusal, action)
 }
 
+// checkBackups checks that an earlier step takes the backup that each restore_backup event needs.
+func (s *Scenario) checkBackups(steps cursor) {
+	var earlier []Event
+	for stepIndex, step := range steps.getItems() {
+		events := s.Steps[stepIndex].Events
+		for index, at := range step.getField("events").getItems() {
+			hasBackup := slices.ContainsFunc(earlier, func(other Event) bool { return other.Action == EventBackup && other.Target == events[index].Target })
+			at.check(events[index].Action != EventRestoreBackup || hasBackup, "restores %s, but no earlier step has a backup event with that target", events[index].Target)
+		}
+		earlier = append(earlier, events...)
+	}
+}
+
 // listTargets returns the targets that action accepts.
 func (s *Scenario) listTargets(action EventAction) []string {
 	switch action {
@@ -188,6 +203,8 @@ func (s *Scenario) listTargets(action EventAction) []string {
 		return slices.Concat(processTargets, s.GroupNames, []string{TargetClusterLink})
 	case EventRestoreOldDisk, EventCorruptDisk:
 		return slices.DeleteFunc(slices.Clone(processTargets), func(target string) bool { return target == TargetMirror })
+	case EventBackup, EventRestoreBackup:
+		return []string{TargetOldCluster, TargetNewCluster, TargetOrchestratorCluster}
 	default:
 		return processTargets
 	}
@@ -196,7 +213,7 @@ func (s *Scenario) listTargets(action EventAction) []string {
 func (s *Scenario) validateEvent(at cursor, event *Event) {
 	action := event.Action
 	if !checkOneOf(at.getField("action"), action, EventBurst, EventKill, EventPause, EventPartition, EventDelay,
-		EventCompact, EventDestroy, EventWipe, EventRestoreOldDisk, EventCorruptDisk) {
+		EventCompact, EventDestroy, EventWipe, EventRestoreOldDisk, EventCorruptDisk, EventBackup, EventRestoreBackup) {
 		return
 	}
 	if target := at.getField("target"); action == EventCompact {
@@ -209,7 +226,7 @@ func (s *Scenario) validateEvent(at cursor, event *Event) {
 	offset.check(event.Offset.Min >= 0 && event.Offset.Min <= event.Offset.Max && event.Offset.Max <= maxNumber,
 		"must satisfy 0 <= min <= max <= %g, got [%v, %v]", maxNumber, event.Offset.Min, event.Offset.Max)
 
-	if duration := at.getField("duration_s"); action == EventCompact || action == EventDestroy {
+	if duration := at.getField("duration_s"); action == EventCompact || action == EventDestroy || action == EventBackup {
 		duration.checkUnused(event.Duration == 0, action)
 	} else if duration.checkPresent() {
 		duration.checkNotNegative(float64(event.Duration))

@@ -25,7 +25,7 @@ func (processes Processes) EraseDisks() error {
 }
 
 // CopyDisks takes a crash-consistent copy of each data directory, for which it
-// pauses the processes. restore puts the copies back while the processes are down.
+// pauses the processes. restore puts the copies back while the processes are down, and may be repeated.
 func (processes Processes) CopyDisks() (restore func() error, err error) {
 	processes = processes.selectWithDisks()
 	defer processes.Pause()()
@@ -43,7 +43,7 @@ func (processes Processes) CopyDisks() (restore func() error, err error) {
 	return func() error {
 		problems := []error{processes.EraseDisks()}
 		for i, process := range processes {
-			problems = append(problems, os.Rename(copies[i], process.DataDirectory))
+			problems = append(problems, os.CopyFS(process.DataDirectory, os.DirFS(copies[i])))
 		}
 		return errors.Join(problems...)
 	}, nil

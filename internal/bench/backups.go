@@ -1,0 +1,36 @@
+package bench
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/zorvanne/cutover/internal/testbed"
+)
+
+// backupTable holds the latest backup of each event target.
+type backupTable struct {
+	// mutex is held during a copy, so that a restore waits for a backup in progress.
+	mutex    sync.Mutex
+	restores map[string]func() error
+}
+
+func (t *backupTable) takeBackup(target string, processes testbed.Processes) (err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.restores == nil {
+		t.restores = map[string]func() error{}
+	}
+	t.restores[target], err = processes.CopyDisks()
+	return err
+}
+
+// restoreBackup needs the processes of target to be down.
+func (t *backupTable) restoreBackup(target string) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	restore := t.restores[target]
+	if restore == nil {
+		return fmt.Errorf("restore_backup of %s started before its backup event", target)
+	}
+	return restore()
+}

@@ -1,0 +1,30 @@
+# source-restored.yaml with stock etcd clients, which list the source and the gateways.
+# Writes have no latency limit, because clientv3 does not retry one whose server dies.
+keyspaces:
+  data: {key_count: 5000, prefix_count: 50, value_bytes: {200: 1}, zipf_exponent: 0.9}
+  members: {key_count: 0, prefix_count: 10}
+  locks: {key_count: 10}
+groups:
+  workers:
+    client: etcd
+    client_count: 100
+    client_lifetime_s: 10
+    operations:
+      - {type: put, keyspace: data, rate_per_s: 200}
+      - {type: get, keyspace: data, rate_per_s: 200}
+      - {type: lock, keyspace: locks, rate_per_s: 20, duration_s: 1}
+    watches:
+      - {keyspace: data, scope: prefix, watch_count: 100}
+    leases:
+      - {keyspace: members, lease_count: 100, ttl_s: 30}
+steps:
+  - {action: seed, timeout_s: 30}
+  - {action: cutover, target: all, timeout_s: 30}
+  - {action: promote, timeout_s: 10}
+  - action: wait
+    duration_s: 25
+    events:
+      - {action: restore_old_disk, target: old_cluster, offset_s: 1, duration_s: 5}
+      - {action: kill, target: new_cluster, offset_s: 6.2, duration_s: 6}
+  - {action: rollback, target: all, timeout_s: 30}
+limits: {max_compacted_watch_count: 0}
