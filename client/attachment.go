@@ -19,14 +19,20 @@ type attachment struct {
 	caughtUp bool
 	// lagging is true while the attachment counts in session.laggingCount.
 	lagging bool
+	// cursor is the revision of the last event that arrived on this session, or the watch's cursor at the attach.
+	cursor kv.Revision
 }
+
+// isBehind reports whether only another session has delivered the watch's last event. If that event was lost
+// in a restore, this session will pass it in silence, so it must not advance the watch until it has delivered it too.
+func (a *attachment) isBehind() bool { return a.cursor < a.watch.lastEvent }
 
 // getReceivedRevision returns the revision through which the watch has buffered every event.
 // Progress is stored once for each session, so that a heartbeat costs the same for any number of watches.
 func (w *Watch) getReceivedRevision() kv.Revision {
 	revision := w.cursor
 	for _, a := range w.attachments {
-		if a.caughtUp {
+		if a.caughtUp && !a.isBehind() {
 			revision = max(revision, a.session.progress)
 		}
 	}
@@ -45,23 +51,39 @@ func (c *Client) attachWatch(w *Watch) {
 		return
 	}
 	for _, s := range c.sessions {
-		if s.attachments == nil || slices.ContainsFunc(w.attachments, func(a *attachment) bool { return a.session == s }) {
-			continue
+		if s.attachments != nil && !slices.ContainsFunc(w.attachments, func(a *attachment) bool { return a.session == s }) {
+			c.addAttachment(w, s)
 		}
-		cursor := w.getReceivedRevision()
-		c.lastWatchID++
-		// A watch that starts in the future may never catch up, so a move does not wait for it.
-		a := &attachment{id: c.lastWatchID, watch: w, session: s, lagging: cursor <= c.floor}
-		if a.lagging {
-			s.laggingCount++
-		}
-		s.attachments[a.id] = a
-		w.attachments = append(w.attachments, a)
-		s.outbox.Attach = append(s.outbox.Attach, kv.WatchRequest{
-			ID: a.id, Keys: w.keys, StartRevision: cursor + 1, Resume: w.accepted,
-			WithPrevious: w.options.WithPrevious, SkipPuts: w.options.SkipPuts, SkipDeletes: w.options.SkipDeletes,
-		})
-		c.flushOutbox(s)
+	}
+}
+
+func (c *Client) addAttachment(w *Watch, s *session) {
+	cursor := w.getReceivedRevision()
+	c.lastWatchID++
+	// A watch that starts in the future may never catch up, so a move does not wait for it.
+	a := &attachment{id: c.lastWatchID, watch: w, session: s, lagging: cursor <= c.floor, cursor: cursor}
+	if a.lagging {
+		s.laggingCount++
+	}
+	s.attachments[a.id] = a
+	w.attachments = append(w.attachments, a)
+	s.outbox.Attach = append(s.outbox.Attach, kv.WatchRequest{
+		ID: a.id, Keys: w.keys, StartRevision: cursor + 1, Resume: w.accepted,
+		WithPrevious: w.options.WithPrevious, SkipPuts: w.options.SkipPuts, SkipDeletes: w.options.SkipDeletes,
+	})
+	c.flushOutbox(s)
+}
+
+// restartAttachment attaches a's watch again from its cursor, which the node refuses if it is from a lost history.
+func (c *Client) restartAttachment(a *attachment) {
+	c.cancelAttachment(a)
+	c.addAttachment(a.watch, a.session)
+}
+
+// restartIfBehind follows the removal of an attachment of w, after which the other one alone must advance it.
+func (c *Client) restartIfBehind(w *Watch) {
+	if index := slices.IndexFunc(w.attachments, (*attachment).isBehind); index >= 0 {
+		c.restartAttachment(w.attachments[index])
 	}
 }
 
@@ -72,6 +94,7 @@ func (c *Client) detachWatches(s *session) {
 	}
 	for _, a := range s.attachments {
 		c.cancelAttachment(a)
+		c.restartIfBehind(a.watch)
 	}
 	s.attachments, s.progress = nil, 0
 	// A watch that the other session ended while s carried it must now try again there.
@@ -122,7 +145,7 @@ func (c *Client) applyUpdate(s *session, update *kv.Update, ready []*Watch) ([]*
 		return ready, nil
 	}
 	for _, batch := range update.Watches {
-		if a := s.attachments[batch.ID]; a != nil && c.bufferEvents(a.watch, batch.Events) {
+		if a := s.attachments[batch.ID]; a != nil && c.bufferEvents(a, batch.Events) {
 			ready = append(ready, a.watch)
 		}
 	}
@@ -147,6 +170,7 @@ func (c *Client) applyUpdate(s *session, update *kv.Update, ready []*Watch) ([]*
 			continue
 		}
 		a.removeFromSession()
+		c.restartIfBehind(a.watch)
 		if failure := end.Error; failure.Code == kv.CodeUnavailable {
 			sessionErr = &failure
 		} else if len(a.watch.attachments) == 0 {
@@ -159,13 +183,18 @@ func (c *Client) applyUpdate(s *session, update *kv.Update, ready []*Watch) ([]*
 	return ready, sessionErr
 }
 
-// bufferEvents appends the events past w's cursor, and reports whether the buffer was empty before.
-func (c *Client) bufferEvents(w *Watch, events []kv.Event) (becameReady bool) {
+// bufferEvents appends the events past the watch's cursor, and reports whether the buffer was empty before.
+func (c *Client) bufferEvents(a *attachment, events []kv.Event) (becameReady bool) {
+	w := a.watch
 	w.accepted = true
 	for cursor := w.getReceivedRevision(); len(events) > 0 && events[0].KV.ModRevision <= cursor; {
-		events = events[1:]
+		a.cursor, events = events[0].KV.ModRevision, events[1:]
 	}
 	if len(events) == 0 {
+		return false
+	}
+	if a.isBehind() {
+		c.restartAttachment(a)
 		return false
 	}
 	if w.bufferBytes >= w.options.BufferBytes {
@@ -174,6 +203,7 @@ func (c *Client) bufferEvents(w *Watch, events []kv.Event) (becameReady bool) {
 		return false
 	}
 	w.cursor = events[len(events)-1].KV.ModRevision
+	a.cursor, w.lastEvent = w.cursor, w.cursor
 	c.floor = max(c.floor, w.cursor)
 	for i := range events {
 		w.bufferBytes += getKeyValueSize(&events[i].KV) + getKeyValueSize(events[i].Previous)

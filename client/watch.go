@@ -41,6 +41,8 @@ type Watch struct {
 	// cursor is the revision through which events have been buffered, apart from
 	// the progress of the attachments' sessions; see getReceivedRevision.
 	cursor kv.Revision
+	// lastEvent is the revision of the last buffered event, or 0.
+	lastEvent kv.Revision
 	// attachments has one element for each session that carries the watch.
 	attachments []*attachment
 	// accepted is true once a node has accepted the start revision.
