@@ -54,6 +54,12 @@ type Config struct {
 	// InitialCommand is applied before the log of a cluster that release v0.1.0 created, which did not log its initial state.
 	// It counts only for a directory of that release. A node with any other learns the command from its peers.
 	InitialCommand []byte
+	// NewRestartCommand returns the command that records a restart for which no running members could vouch,
+	// so that the disks may be old. A leader that hears from such a node appends it before any further command,
+	// and passes no read barrier until it is committed. One restart may yield several.
+	// The function runs on the loop and must not block. Its node may not have applied the log yet.
+	// If it is nil, restarts are not recorded.
+	NewRestartCommand func() []byte
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 
@@ -87,6 +93,8 @@ type State struct {
 	IsLeader bool
 	// Recovering is true from the start until the node has applied everything
 	// that was committed before it started. It must not answer clients until then.
+	// That includes a restart command, if the node is unproven. A node that hears from an
+	// unproven one is Recovering again, until a later read barrier has passed.
 	Recovering      bool
 	Term            uint64
 	AppliedIndex    uint64

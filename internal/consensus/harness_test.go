@@ -172,6 +172,9 @@ type testCluster struct {
 	// newMachine, if set, replaces listMachine.
 	newMachine func(index int, store *disk.Store) StateMachine
 
+	// recordsRestarts sets Config.NewRestartCommand.
+	recordsRestarts bool
+
 	lastID       atomic.Uint64
 	mutex        sync.Mutex
 	acknowledged []uint64
@@ -285,6 +288,9 @@ func (c *testCluster) start(index int) *testProcess {
 	config := Config{
 		Cluster: c.name, Node: c.peers[index].Name, Peers: c.peers, Listener: borrowedListener{node.listener},
 		Dial: c.newDialer(node), Disk: store, Machine: process.machine, InitialCommand: node.initialCommand, Logger: logger, tuning: &nodeTuning,
+	}
+	if c.recordsRestarts {
+		config.NewRestartCommand = func() []byte { return binary.BigEndian.AppendUint64(nil, restartIDBit|c.lastID.Add(1)) }
 	}
 	if c.newMachine != nil {
 		config.Machine = c.newMachine(index, store)

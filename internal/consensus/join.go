@@ -1,10 +1,12 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -48,6 +50,8 @@ func (n *Node) joinCluster(ctx context.Context) (joinDecision, error) {
 		decision.identity.Instance = instanceID(generateID())
 		n.logger.Info("creating the cluster", "instance", decision.identity.Instance)
 	}
+	decision.isUnproven = decision.isUnproven && n.newRestartCommand != nil
+	n.reporter.canVouch.Store(decision.isCreation)
 	if err := n.updateIdentity(decision.identity); err != nil {
 		return joinDecision{}, err
 	}
@@ -138,23 +142,53 @@ func (n *Node) pollPeers(ctx context.Context) (joinDecision, error) {
 	return decideJoin(n.members.self, len(n.members.peers), n.reporter.getReport(), reports)
 }
 
-// finishRecovery waits until the log has reached the floor and the state machine
-// has caught up, and then clears State.Recovering.
-func (n *Node) finishRecovery(ctx context.Context, floorReached <-chan struct{}) error {
+// recoveryState counts the events that each make a node Recovering until a later read barrier has passed.
+type recoveryState struct {
+	begunCount, finishedCount atomic.Uint64
+	begun                     chan struct{}
+}
+
+func newRecoveryState() *recoveryState {
+	state := &recoveryState{begun: make(chan struct{}, 1)}
+	state.begin()
+	return state
+}
+
+func (s *recoveryState) begin() {
+	s.begunCount.Add(1)
+	wakeup.SendSignal(s.begun)
+}
+
+func (s *recoveryState) isActive() bool { return s.finishedCount.Load() != s.begunCount.Load() }
+
+// runRecovery clears State.Recovering whenever the state machine has caught up, from when the log has reached the floor.
+func (n *Node) runRecovery(ctx context.Context, decision joinDecision, floorReached <-chan struct{}) error {
 	if err := n.waitForFloor(ctx, floorReached); err != nil {
 		return err
+	}
+	if !decision.isUnproven {
+		n.reporter.canVouch.Store(true)
 	}
 	complete := n.reporter.getReport().Identity
 	complete.IsComplete, complete.IsDamaged = true, false
 	if err := n.updateIdentity(complete); err != nil {
 		return err
 	}
-	if err := n.ReadBarrier(ctx); err != nil {
-		return err
+	for {
+		select {
+		case <-n.recovery.begun:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		begunCount := n.recovery.begunCount.Load()
+		if err := n.ReadBarrier(ctx); err != nil {
+			return cmp.Or(ctx.Err(), err)
+		}
+		n.inbox.push(event{isProven: true})
+		n.reporter.canVouch.Store(true)
+		n.recovery.finishedCount.Store(begunCount)
+		n.logger.Info("caught up with the cluster", "applied_index", n.reads.appliedIndex.Load())
 	}
-	n.isRecovered.Store(true)
-	n.logger.Info("caught up with the cluster", "applied_index", n.reads.appliedIndex.Load())
-	return nil
 }
 
 // waitForFloor polls again while there is no leader, because the floor may be an

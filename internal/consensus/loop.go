@@ -34,6 +34,8 @@ type event struct {
 	fetched *fetchResult
 	// floor is the result of a repeated poll.
 	floor *entryID
+	// isProven means that the node has passed its first read barrier.
+	isProven bool
 	// successor is the argument of TransferLeadership, with 0 for any peer.
 	successor *nodeID
 }
@@ -173,6 +175,8 @@ func (l *loop) handleEvent(event event) {
 		l.handleFetchResult(event.fetched)
 	case event.floor != nil:
 		l.replica.floor = *event.floor
+	case event.isProven:
+		l.replica.own.IsUnproven = false
 	case event.successor != nil:
 		l.transferLeadership(*event.successor)
 	}
@@ -198,6 +202,11 @@ func (l *loop) handleEnvelope(from nodeID, received *envelope) {
 		l.startGeneration()
 	} else {
 		l.replica.recordStamp(from, received.Stamp)
+	}
+	if l.node.newRestartCommand != nil && l.replica.recordUnprovenStamp(received.Stamp) {
+		// The rounds in flight have a read index from before the restart command.
+		l.rounds.restart()
+		l.node.recovery.begin()
 	}
 	if from == l.leader {
 		l.isLeaderBusy = received.IsBusy
@@ -270,7 +279,7 @@ func (l *loop) mustDeferEntry(now time.Time) bool {
 
 // advanceProposals appends the queued commands, or forwards them to the leader.
 func (l *loop) advanceProposals(now time.Time) {
-	if l.leader == 0 {
+	if l.leader == 0 || l.isLeader() && !l.proposeDueRestart() {
 		return
 	}
 	for byteCount := 0; byteCount < maxStepBytes; {
@@ -283,6 +292,24 @@ func (l *loop) advanceProposals(now time.Time) {
 		l.entryTime = now
 	}
 	wakeup.SendSignal(l.node.inbox.wake)
+}
+
+// proposeDueRestart appends a restart command if one is due. It reports whether other commands may follow.
+func (l *loop) proposeDueRestart() bool {
+	if !l.replica.isRestartDue(l.term) {
+		return true
+	}
+	if l.isRefusing {
+		return false
+	}
+	pollers := l.node.reporter.listPollers()
+	entry := l.node.format.Marshal(&commandBatch{Commands: [][]byte{l.node.newRestartCommand()}})
+	if l.isRefusing = l.replica.proposeRestart(entry, pollers) != nil; l.isRefusing {
+		return false
+	}
+	l.flush()
+	l.node.logger.Warn("recording a restart for which no running members can vouch", "term", l.term, "index", l.replica.restart.index)
+	return true
 }
 
 // proposeBatch reports whether batch was taken. If not, a later tick tries again.
@@ -309,7 +336,7 @@ func (l *loop) proposeBatch(batch [][]byte) bool {
 // flush hands all of Raft's pending output to the other goroutines.
 func (l *loop) flush() {
 	for l.replica.raft.HasReady() {
-		ready := l.replica.raft.Ready()
+		ready := l.replica.takeReady()
 		if ready.HardState != nil {
 			l.node.commitIndex.Store(ready.GetCommit())
 		}

@@ -24,6 +24,8 @@ type Node struct {
 	logger  *slog.Logger
 	disk    *disk.Store
 	machine StateMachine
+	// newRestartCommand is Config.NewRestartCommand.
+	newRestartCommand func() []byte
 	// corruption is why the stored state is unusable, or nil.
 	corruption error
 
@@ -38,7 +40,7 @@ type Node struct {
 
 	leadership  atomic.Pointer[leadership]
 	commitIndex atomic.Uint64
-	isRecovered atomic.Bool
+	recovery    *recoveryState
 	// unpacedUntil is the end of the latest SuspendPacing, or nil.
 	unpacedUntil atomic.Pointer[time.Time]
 	stopped      chan struct{}
@@ -69,6 +71,9 @@ func Open(config Config) (*Node, error) {
 		machine: config.Machine,
 		inbox:   newMailbox[event](),
 		stopped: make(chan struct{}),
+
+		newRestartCommand: config.NewRestartCommand,
+		recovery:          newRecoveryState(),
 	}
 	if config.tuning != nil {
 		n.tuning = *config.tuning
@@ -130,7 +135,7 @@ func (n *Node) serve(ctx context.Context, group *errgroup.Group) error {
 	n.transport.startLinks(ctx, group)
 	group.Go(func() error { return appender.run(ctx) })
 	group.Go(func() error { return applier.run(ctx) })
-	group.Go(func() error { return n.finishRecovery(ctx, loop.floorReached) })
+	group.Go(func() error { return n.runRecovery(ctx, decision, loop.floorReached) })
 	group.Go(func() error { return n.fetchSnapshots(ctx, loop.fetchRequests) })
 	return loop.run(ctx)
 }
@@ -164,7 +169,7 @@ func (n *Node) GetState() State {
 	current := n.leadership.Load()
 	state := State{
 		IsLeader:        current.leader == n.members.self,
-		Recovering:      !n.isRecovered.Load(),
+		Recovering:      n.recovery.isActive(),
 		Term:            current.term,
 		AppliedIndex:    n.reads.appliedIndex.Load(),
 		CommitIndex:     n.commitIndex.Load(),

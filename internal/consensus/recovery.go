@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -28,6 +30,10 @@ type report struct {
 	Identity identity `field:"1"`
 	Term     uint64   `field:"2"`
 	Last     entryID  `field:"3"`
+	Boot     bootID   `field:"5"`
+	// CanVouch means that this process is proven, and that its log has reached the floor.
+	// The disk then holds everything that the node has ever acknowledged.
+	CanVouch bool `field:"6"`
 }
 
 // joinDecision is how a restarted node may take part.
@@ -38,6 +44,12 @@ type joinDecision struct {
 	term uint64
 	// floor is the most current reported log.
 	floor entryID
+	// isCreation means that no disk of the cluster has ever held an entry.
+	isCreation bool
+	// isUnproven means that too few peers can vouch, so that floor may lack committed entries.
+	isUnproven bool
+	// boots lists the processes that answered.
+	boots []bootID
 }
 
 var (
@@ -76,8 +88,13 @@ func decideJoin(self nodeID, size int, own report, reports []report) (joinDecisi
 	if instance != own.Identity.Instance {
 		decision.identity = identity{Instance: instance, IsDamaged: own.Identity.IsDamaged}
 	}
+	voucherCount := 0
 	for _, other := range reports {
 		if other.Identity.Instance == instance {
+			if other.CanVouch && other.Identity.IsComplete {
+				voucherCount++
+			}
+			decision.boots = append(decision.boots, other.Boot)
 			decision.identity.InitialCommand = cmp.Or(decision.identity.InitialCommand, other.Identity.InitialCommand)
 			decision.term = max(decision.term, other.Term)
 			if decision.floor.isBefore(other.Last) {
@@ -87,6 +104,8 @@ func decideJoin(self nodeID, size int, own report, reports []report) (joinDecisi
 	}
 	completeCount := countComplete(reports, instance)
 	requiredCount := size - quorumSize + 1
+	decision.isCreation = isUnused && len(reports) == size-1
+	decision.isUnproven = voucherCount < requiredCount && !decision.isCreation
 	if completeCount >= requiredCount {
 		return decision, nil
 	}
@@ -128,6 +147,8 @@ type reporter struct {
 	storage *logStorage
 	// pollCount is stamp.PollCount.
 	pollCount atomic.Uint64
+	// canVouch is report.CanVouch.
+	canVouch atomic.Bool
 
 	mutex    sync.Mutex
 	identity identity
@@ -154,8 +175,16 @@ func (r *reporter) answerPoll(peer nodeID, boot bootID) report {
 func (r *reporter) getReport() report {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	canVouch := r.canVouch.Load() // before the log is read, so that the log has reached the floor
 	term, last := r.storage.getPosition()
-	return report{Identity: r.identity, Term: term, Last: last}
+	return report{Identity: r.identity, Term: term, Last: last, Boot: r.boot, CanVouch: canVouch}
+}
+
+// listPollers returns the process of each peer that polled last.
+func (r *reporter) listPollers() []bootID {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Collect(maps.Values(r.pollers))
 }
 
 func (r *reporter) setIdentity(value identity) {

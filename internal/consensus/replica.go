@@ -39,6 +39,8 @@ type stamp struct {
 	Generation uint64 `field:"3"`
 	// Echo is the receiver's generation as the sender last saw it.
 	Echo uint64 `field:"4"`
+	// IsUnproven means that the sender's disk may be old; see restartRecord.
+	IsUnproven bool `field:"5"`
 }
 
 // replica is a raft.RawNode that stays safe when nodes lose their disks. It does no I/O.
@@ -67,6 +69,8 @@ type replica struct {
 	// quorum in one generation. voteRequests are repeated in a new generation.
 	voteRequests []*raftpb.Message
 	grants       map[nodeID]*raftpb.Message
+
+	restart restartRecord
 }
 
 func newReplica(self nodeID, storage *logStorage, own stamp, decision joinDecision, logger *slog.Logger) (*replica, error) {
@@ -102,6 +106,7 @@ func newReplica(self nodeID, storage *logStorage, own stamp, decision joinDecisi
 		isIncomplete: !decision.identity.IsComplete,
 		grants:       map[nodeID]*raftpb.Message{},
 	}
+	r.own.IsUnproven, r.restart.polled = decision.isUnproven, decision.boots
 	_, last := storage.getPosition()
 	r.checkFloor(last)
 	return r, nil
@@ -118,7 +123,7 @@ func (r *replica) canCampaign() bool { return !r.isBehind && !r.isStalled }
 // getStamp returns the stamp for a message to peer. pollCount must be read
 // after the state that the message acknowledges became visible to polls.
 func (r *replica) getStamp(peer nodeID, pollCount uint64) stamp {
-	return stamp{Boot: r.own.Boot, PollCount: pollCount, Generation: r.own.Generation, Echo: r.seen[peer].Generation}
+	return stamp{Boot: r.own.Boot, PollCount: pollCount, Generation: r.own.Generation, Echo: r.seen[peer].Generation, IsUnproven: r.own.IsUnproven}
 }
 
 // showsRestart reports whether a stamp from peer reveals that some node has restarted.

@@ -81,10 +81,13 @@ func (l *loop) startReadRound() {
 	}
 }
 
-// canReadIndex makes a leader without peers wait until it has committed an entry
-// in its term. Raft waits for that only if there are peers, and would otherwise
-// answer with the commit index that the node restarted with.
+// canReadIndex makes a leader wait until it has committed any restart command, and one without
+// peers until it has committed an entry in its term. Raft waits for that only if there are peers,
+// and would otherwise answer with the commit index that the node restarted with.
 func (l *loop) canReadIndex() bool {
+	if !l.replica.isRestartSettled(l.term, l.node.commitIndex.Load()) {
+		return false
+	}
 	if len(l.replica.others) > 0 {
 		return true
 	}

@@ -1,0 +1,78 @@
+package consensus
+
+import (
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+)
+
+// unknownIndex is restartRecord.index between the proposal and the next Ready.
+const unknownIndex = math.MaxUint64
+
+// restartRecord decides when a leader appends Config.NewRestartCommand.
+//
+// A node is unproven if its poll found too few peers that can vouch, and says so in every stamp.
+// Entries that were committed can be lost only through a quorum with such a node, and a
+// leader reads the stamp of every member of its quorums. It then appends a restart command,
+// and answers no read until that is committed. So any read barrier proves the node that passes it.
+//
+// A command covers only the processes that are known to have started before it was proposed.
+// An earlier one, committed or not, may itself come from the old disks.
+type restartRecord struct {
+	// polled lists the processes that answered this node's poll.
+	polled []bootID
+	// dueTerm is the term in which this node heard from an unproven process that is not covered, or 0.
+	// An earlier term does not count, because followers do not hear when another is proven.
+	dueTerm uint64
+	// This node's latest restart command has this term and index, and covers these processes.
+	term, index uint64
+	covered     []bootID
+}
+
+// recordUnprovenStamp notes a peer's stamp, and reports whether it makes a restart command due.
+func (r *replica) recordUnprovenStamp(received stamp) (becameDue bool) {
+	if !received.IsUnproven {
+		return false
+	}
+	term, record := r.raft.BasicStatus().GetTerm(), &r.restart
+	if record.dueTerm == term || record.term == term && slices.Contains(record.covered, received.Boot) {
+		return false
+	}
+	record.dueTerm = term
+	return true
+}
+
+// isRestartDue reports whether this node, which leads term, must append a restart command before any other.
+func (r *replica) isRestartDue(term uint64) bool {
+	return r.restart.dueTerm == term || r.own.IsUnproven && r.restart.term != term
+}
+
+// isRestartSettled reports whether this node, which leads term, has committed every restart command that was due.
+func (r *replica) isRestartSettled(term, commitIndex uint64) bool {
+	return !r.isRestartDue(term) && (r.restart.term != term || commitIndex >= r.restart.index)
+}
+
+// proposeRestart appends entry, which holds a restart command. pollers lists the processes
+// that had polled this one before the command was made. The caller next calls takeReady.
+func (r *replica) proposeRestart(entry []byte, pollers []bootID) error {
+	if err := r.raft.Propose(entry); err != nil {
+		return err
+	}
+	record := &r.restart
+	record.dueTerm, record.term, record.index = 0, r.raft.BasicStatus().GetTerm(), unknownIndex
+	record.covered = slices.Concat(record.polled, pollers)
+	for _, seen := range r.seen {
+		record.covered = append(record.covered, seen.Boot)
+	}
+	return nil
+}
+
+// takeReady returns Raft's pending output.
+func (r *replica) takeReady() raft.Ready {
+	ready := r.raft.Ready()
+	if count := len(ready.Entries); count > 0 && r.restart.index == unknownIndex {
+		r.restart.index = ready.Entries[count-1].GetIndex()
+	}
+	return ready
+}

@@ -1,0 +1,188 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+
+	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/disk"
+	"github.com/zorvanne/cutover/internal/testsupport"
+)
+
+// restartIDBit marks the id of a restart command.
+const restartIDBit = 1 << 63
+
+func newRecordingCluster(t *testing.T, size int) *testCluster {
+	t.Parallel()
+	c := newTestCluster(t, codec.V2, size)
+	c.recordsRestarts = true
+	return c
+}
+
+// listRestarts returns the restart commands that a node has applied, and that were made after the command afterID.
+func (c *testCluster) listRestarts(index int, afterID uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(c.getProcess(index).machine.getIDs()), func(id uint64) bool { return id <= restartIDBit|afterID })
+}
+
+func TestCreationAndVouchedRestartsAreNotRecorded(t *testing.T) {
+	for _, size := range []int{1, 3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			c := newRecordingCluster(t, size)
+			c.startAll()
+			c.write(0, 3)
+			restart := func(index int) {
+				c.stop(index)
+				if index == 1 {
+					c.eraseDirectory(index)
+				}
+				c.start(index)
+				c.waitForRecovery(index)
+				c.write(index, 1)
+			}
+			for index := 0; size > 1 && index < size; index++ {
+				restart(index)
+			}
+			if size == 5 {
+				c.stop(4)
+				restart(0)
+			}
+			c.verify()
+			if restarts := c.listRestarts(0, 0); len(restarts) > 0 {
+				t.Fatalf("the log has %d restart commands, expected none", len(restarts))
+			}
+		})
+	}
+}
+
+func TestRestartOfAllNodesIsRecordedFirst(t *testing.T) {
+	for _, size := range []int{1, 3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			c := newRecordingCluster(t, size)
+			c.startAll()
+			for range 3 {
+				c.write(0, 1)
+				c.verify()
+				c.stopAll()
+				startID := c.lastID.Add(1)
+				for index := range c.nodes {
+					testsupport.RequireNoError(t, c.start(index).Propose(t.Context(), binary.BigEndian.AppendUint64(nil, c.lastID.Add(1))))
+				}
+				for index := range c.nodes {
+					c.waitForRecovery(index)
+					if len(c.listRestarts(index, startID)) == 0 {
+						t.Fatalf("node %d has recovered without a restart command", index)
+					}
+				}
+				c.write(0, 1)
+				ids := c.getProcess(0).machine.getIDs()
+				if first := ids[slices.IndexFunc(ids, func(id uint64) bool { return id&^restartIDBit > startID })]; first&restartIDBit == 0 {
+					t.Fatalf("command %d precedes the restart command", first)
+				}
+				t.Logf("restart commands: %d", len(c.listRestarts(0, startID)))
+			}
+		})
+	}
+}
+
+func TestLateNodeSharesTheRestartCommand(t *testing.T) {
+	c := newRecordingCluster(t, 5)
+	c.useSmallLimits()
+	c.startAll()
+	c.write(0, 1)
+	c.stopAll()
+	for index := range 4 {
+		c.start(index)
+	}
+	for index := range 4 {
+		c.waitForRecovery(index)
+	}
+	c.write(0, 100)
+	expected := c.listRestarts(0, 0)
+	c.start(4)
+	c.waitForRecovery(4)
+	if actual := c.listRestarts(4, 0); len(expected) == 0 || !slices.Equal(actual, expected) {
+		t.Fatalf("the late node has the restart commands %v, expected %v and at least one", actual, expected)
+	}
+}
+
+// The running node lacks the lost commands too, and its own process has no reason to doubt its disk.
+func TestRunningMinorityRecordsRestoreOfMajority(t *testing.T) {
+	c := newRecordingCluster(t, 3)
+	c.startAll()
+	c.write(0, 1)
+	c.verify()
+	var backups [2]string
+	for index := range backups {
+		c.stop(index)
+		backups[index] = c.copyDirectory(index)
+		c.start(index)
+		c.waitForRecovery(index)
+	}
+	c.write(2, 1)
+	c.nodes[2].isIsolated.Store(true)
+	lostID := c.write(0, 3)
+	c.stop(0)
+	c.stop(1)
+	testsupport.WaitUntil(t, testTimeout, "the isolated node has no connection", func() bool { return len(c.getProcess(2).ListConnectedPeers()) == 0 })
+	for index, backup := range backups {
+		c.restoreDirectory(index, backup)
+		c.start(index)
+	}
+	c.nodes[2].isIsolated.Store(false)
+	testsupport.RequireNoError(t, c.getProcess(2).ReadBarrier(t.Context()))
+	if len(c.listRestarts(2, lostID)) == 0 {
+		t.Fatal("the running node passed a read barrier without a restart command")
+	}
+}
+
+// saveUnversionedIdentity rewrites a stopped node's identity as release v0.1.0 stored it.
+func (c *testCluster) saveUnversionedIdentity(index int) {
+	store, err := OpenDisk(c.format, c.nodes[index].directory, slog.New(slog.DiscardHandler))
+	testsupport.RequireNoError(c.t, err)
+	defer store.Close()
+	stored, err := loadStoredState(store)
+	testsupport.RequireNoError(c.t, err)
+	data := c.format.Marshal(&identityRecord{Version: recordVersion, Identity: stored.identity})
+	testsupport.RequireNoError(c.t, store.SaveRoot(identityRootName, disk.Root{Data: data}))
+}
+
+func TestInitialCommandReachesReplacedNodes(t *testing.T) {
+	t.Parallel()
+	const initialID = 1 << 40
+	c := newTestCluster(t, codec.V2, 3)
+	requireInitial := func(index int, expected bool) {
+		t.Helper()
+		c.waitForRecovery(index)
+		if ids := c.getProcess(index).machine.getIDs(); (ids[0] == initialID) != expected || slices.Contains(ids[1:], initialID) {
+			t.Fatalf("node %d applied %v; expected the initial command first: %t", index, ids, expected)
+		}
+	}
+	for _, node := range c.nodes {
+		node.initialCommand = binary.BigEndian.AppendUint64(nil, initialID)
+	}
+	c.startAll()
+	c.write(0, 2)
+	c.stopAll()
+	c.startAll()
+	requireInitial(0, false) // This release created the directory.
+	c.stopAll()
+
+	for index := range c.nodes {
+		c.saveUnversionedIdentity(index)
+	}
+	c.startAll()
+	for index, node := range c.nodes {
+		requireInitial(index, true)
+		c.stop(index)
+		c.eraseDirectory(index)
+		node.initialCommand = nil
+		c.start(index)
+		requireInitial(index, true)
+	}
+	c.stopAll()
+	c.startAll()
+	requireInitial(0, true)
+}
