@@ -22,6 +22,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No step or automatic recovery runs. Restart the orchestrator replicas.
+      - alert: CutoverSiteAlert
+        expr: min by (site, kind) (cutover_site_alert) == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Site {{ $labels.site }} has the alert {{ $labels.kind }}. cutover status gives the cause and the next command."
       - alert: CutoverMirrorBroken
         expr: count by (site) (cutover_site_state{link="broken"}) > 0
         for: 30s

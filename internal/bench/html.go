@@ -27,7 +27,7 @@ func (r *run) recordTimeline(ctx context.Context, s *site) {
 				observation[role] = append(observation[role], core.NodeView(node))
 			}
 		}
-		s.timeline.AddStatus(now, core.DescribeSite(s.Site, r.plan.Settings, observation, nil))
+		s.timeline.AddStatus(now, core.DescribeSite(s.Site, r.plan.Settings, observation, core.OrchestratorView{}))
 		wakeup.Sleep(ctx, timelineInterval)
 	}
 }

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
-	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -56,14 +54,8 @@ func writeAuditText(writer io.Writer, records []core.AuditRecord) error {
 	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "TIME\tIDENTITY\tADDRESS\tSITE\tSTEP\tOUTCOME\tMESSAGE")
 	for _, record := range records {
-		cells := []string{record.Time.Format(time.RFC3339), cmp.Or(record.Identity, "-"), cmp.Or(record.Address, "-"), record.Site, record.Step, string(record.Outcome), record.Message}
-		for index, cell := range cells {
-			// A name must not forge a row or send commands to the terminal.
-			if strings.ContainsFunc(cell, func(character rune) bool { return !strconv.IsPrint(character) }) {
-				cells[index] = strconv.Quote(cell)
-			}
-		}
-		fmt.Fprintln(table, strings.Join(cells, "\t"))
+		printLine(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s", record.Time.Format(time.RFC3339), cmp.Or(record.Identity, "-"), cmp.Or(record.Address, "-"),
+			record.Site, record.Step, record.Outcome, record.Message)
 	}
 	return table.Flush()
 }

@@ -103,15 +103,15 @@ func dialRelay(ctx context.Context, address string) error {
 func writePreflightText(writer io.Writer, reports []core.PreflightReport) error {
 	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
 	for _, report := range reports {
-		fmt.Fprintf(table, "site %s\n", report.Site)
+		printLine(table, "site %s", report.Site)
 		for _, check := range report.Checks {
-			fmt.Fprintf(table, "  %s\t%s\t%s\n", check.Severity, check.Name, check.Message)
+			printLine(table, "  %s\t%s\t%s", check.Severity, check.Name, check.Message)
 		}
 		if len(report.Tasks) > 0 {
 			fmt.Fprintln(table, "would run")
 		}
 		for _, task := range report.Tasks {
-			fmt.Fprintf(table, "  %s\t%s\n", task.Task, task.Effect)
+			printLine(table, "  %s\t%s", task.Task, task.Effect)
 		}
 	}
 	return table.Flush()

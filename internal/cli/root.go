@@ -58,7 +58,7 @@ func Main(arguments []string) int {
 	root := newRootCommand()
 	root.SetArgs(arguments)
 	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "cutover:", err)
+		printError(os.Stderr, err)
 		return 1
 	}
 	return 0

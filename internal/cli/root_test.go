@@ -5,8 +5,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"github.com/zorvanne/cutover/internal/orchestrator/core"
 )
 
 func TestMistypedCommandLinesFail(t *testing.T) {
@@ -26,16 +24,6 @@ func TestMistypedCommandLinesFail(t *testing.T) {
 		command.SetArgs(arguments)
 		if err := command.ExecuteContext(t.Context()); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("cutover %v returned %v; expected an error with %q", arguments, err, expected)
-		}
-	}
-}
-
-func TestStatusOffersRollbackOnlyDuringAMigration(t *testing.T) {
-	for mode, expected := range map[string]string{"standalone": "rollback\tnothing to undo\n", "async": "rollback\tavailable\n"} {
-		var text strings.Builder
-		writeSiteSummary(&text, core.SiteStatus{Primary: "source", Epoch: 1, Mode: mode}, true)
-		if !strings.Contains(text.String(), expected) {
-			t.Errorf("the summary in %s mode is %q, expected %q", mode, text.String(), expected)
 		}
 	}
 }

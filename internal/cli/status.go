@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 	"sync"
 	"text/tabwriter"
 	"time"
@@ -18,6 +17,7 @@ import (
 	"github.com/zorvanne/cutover/internal/orchestrator"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/internal/quote"
 	"github.com/zorvanne/cutover/internal/wakeup"
 )
 
@@ -108,7 +108,8 @@ func collectStatus(ctx context.Context, client *orchestrator.Client, migration *
 	}
 	report.Time = time.Now()
 	for index, site := range sites {
-		status := core.DescribeSite(site, migration.Settings, observers[index].GetObservation(), orchestrations[site.Name])
+		view := core.OrchestratorView{HasLeader: report.OrchestratorError == "", Orchestration: orchestrations[site.Name]}
+		status := core.DescribeSite(site, migration.Settings, observers[index].GetObservation(), view)
 		if len(migration.Sites) > 1 {
 			status.AddSiteFlag()
 		}
@@ -123,71 +124,75 @@ func writeStatusText(writer io.Writer, report statusReport) error {
 	if report.OrchestratorError != "" {
 		orchestratorState = "DOWN, so no step or recovery runs: " + report.OrchestratorError
 	}
-	fmt.Fprintf(table, "%s  orchestrator: %s\n", report.Time.Format(time.TimeOnly), orchestratorState)
+	printLine(table, "%s  orchestrator: %s", report.Time.Format(time.TimeOnly), orchestratorState)
 	for _, site := range report.Sites {
-		fmt.Fprintf(table, "\nsite %s\n", site.Name)
-		writeSiteSummary(table, site, report.OrchestratorError == "")
+		printLine(table, "\nsite %s", site.Name)
+		writeSiteSummary(table, site)
 		writeClusterTable(table, site)
 		writeGroupTable(table, site)
 		writeEtcdHostTable(table, site.EtcdHosts)
 		if site.Next != "" {
-			fmt.Fprintf(table, "next: %s\n", site.Next)
+			printLine(table, "next: %s", site.Next)
 		}
 	}
 	fmt.Fprintln(table)
 	return table.Flush()
 }
 
-func writeSiteSummary(table io.Writer, site core.SiteStatus, hasOrchestrator bool) {
-	writes := fmt.Sprintf("%s, epoch %d, %s", cmp.Or(string(site.Primary), "unknown"), site.Epoch, site.Mode)
+func writeSiteSummary(table io.Writer, site core.SiteStatus) {
+	writes := fmt.Sprintf("%s, epoch %d, %s", site.Primary, site.Epoch, site.Mode)
+	if site.Mode == core.Unknown {
+		writes = fmt.Sprintf("unknown, epoch %d or later", max(1, site.Epoch))
+	}
 	if site.WritesBlocked != "" {
 		writes += "; BLOCKED: " + site.WritesBlocked
 	}
-	fmt.Fprintf(table, "  writes\t%s\n", writes)
+	printLine(table, "  writes\t%s", writes)
 
-	mirror := site.DescribeMirror()
+	mirror := site.Link
 	if site.IsMirroring {
-		mirror += fmt.Sprintf(", seed %d, lag %d revisions (%s), %s retained", site.Seed, site.LagRevisions, site.Lag.Round(time.Millisecond), core.FormatBytes(site.RetainedBytes))
+		mirror += fmt.Sprintf(", seed %d, lag %d revisions (%s), %s retained", site.Seed, *site.LagRevisions, site.Lag.Round(time.Millisecond), core.FormatBytes(site.RetainedBytes))
 		if site.Verified {
 			mirror += ", verified"
 		} else if site.Orchestration != nil {
 			mirror += ", unverified"
 		}
 	}
-	fmt.Fprintf(table, "  mirror\t%s\n", mirror)
+	printLine(table, "  mirror\t%s", mirror)
 
-	rollback := "available"
+	rollback := string(site.Rollback)
 	switch {
 	case site.RollbackBlocked != "":
-		rollback = "unavailable: " + site.RollbackBlocked
-	case !site.IsMigrating():
+		rollback += ": " + site.RollbackBlocked
+	case site.Rollback == core.RollbackUnnecessary:
 		rollback = "nothing to undo"
-	case !hasOrchestrator:
-		rollback = "available once the orchestrator has a leader"
 	}
 	if site.RollbackWarning != "" {
 		rollback += "; WARNING: " + site.RollbackWarning
 	}
-	fmt.Fprintf(table, "  rollback\t%s\n", rollback)
+	printLine(table, "  rollback\t%s", rollback)
 	if site.Orchestration != nil {
 		writeOrchestration(table, site.Orchestration)
+	}
+	for _, alert := range site.Alerts {
+		printLine(table, "  ALERT\t%s: %s; next: %s", alert.Kind, alert.Message, alert.Next)
 	}
 }
 
 func writeOrchestration(table io.Writer, orchestration *core.Orchestration) {
-	if decided := orchestration.Decided; !orchestration.Applied && decided.To.Epoch > 0 {
-		fmt.Fprintf(table, "  decided\t%s to epoch %d, not yet applied by %s\n", decided.Kind, decided.To.Epoch, decided.To.Primary)
+	if decided := orchestration.Transition; !orchestration.Applied && decided.To.Epoch > 0 {
+		printLine(table, "  decided\t%s to epoch %d, not yet applied by %s", decided.Kind, decided.To.Epoch, decided.To.Primary)
 	}
 	if orchestration.Paused {
 		fmt.Fprintln(table, "  paused\tby the operator")
 	}
 	if running := orchestration.Running; running != nil {
-		fmt.Fprintf(table, "  running\t%s: %s\n", running.Step, formatProgress(*running))
+		printLine(table, "  running\t%s: %s", running.Step, formatProgress(*running))
 	} else if finished := orchestration.Finished; finished != nil {
-		fmt.Fprintf(table, "  last step\t%s %s: %s\n", finished.Step, finished.Outcome, finished.Message)
+		printLine(table, "  last step\t%s %s: %s", finished.Step, finished.Outcome, finished.Message)
 	}
 	if orchestration.LastRecovery != "" {
-		fmt.Fprintf(table, "  last recovery\t%s\n", orchestration.LastRecovery)
+		printLine(table, "  last recovery\t%s", orchestration.LastRecovery)
 	}
 }
 
@@ -195,16 +200,16 @@ func writeClusterTable(table io.Writer, site core.SiteStatus) {
 	fmt.Fprintln(table, "\n  CLUSTER\tVERSION\tPHASE\tNODES\tLEADER\tREVISION\tKEYS\tLEASES")
 	clusters := []core.ClusterStatus{site.Source, site.Target}
 	for _, cluster := range clusters {
-		counts := "-\t-\t-"
+		var revision, keyCount, leaseCount any = "-", "-", "-"
 		if cluster.HasAnswered() {
-			counts = fmt.Sprintf("%d\t%d\t%d", cluster.Revision, cluster.KeyCount, cluster.LeaseCount)
+			revision, keyCount, leaseCount = cluster.Revision, cluster.KeyCount, cluster.LeaseCount
 		}
-		fmt.Fprintf(table, "  %s\t%s\t%s\t%d/%d\t%s\t%s\n", cluster.Name, cluster.Version, cluster.Phase, cluster.ReadyNodeCount, cluster.NodeCount,
-			cmp.Or(cluster.Leader, "none"), counts)
+		printLine(table, "  %s\t%s\t%s\t%d/%d\t%s\t%v\t%v\t%v", cluster.Name, cluster.Version, cluster.Phase, cluster.ReadyNodeCount, cluster.NodeCount,
+			cmp.Or(cluster.Leader, "none"), revision, keyCount, leaseCount)
 	}
 	for _, cluster := range clusters {
 		for _, problem := range cluster.Problems {
-			fmt.Fprintf(table, "  %s: %s\n", cluster.Name, problem)
+			printLine(table, "  %s: %s", cluster.Name, problem)
 		}
 	}
 }
@@ -214,15 +219,14 @@ func writeGroupTable(table io.Writer, site core.SiteStatus) {
 		fmt.Fprintln(table, "\n  GROUP\tON SOURCE\tON TARGET\tUNRESPONSIVE\tWATCHES\tROUTE")
 	}
 	for _, group := range site.Groups {
-		name, route := group.Group, cmp.Or(string(group.Home), "unknown")
+		route := cmp.Or(string(group.Home), core.Unknown)
 		if group.MovingTo != "" {
 			route += fmt.Sprintf(" -> %s, %d%% admitted", group.MovingTo, group.Admitted/10)
 		}
 		if !group.Planned {
-			// A client chose this name, so it may hold control characters.
-			name, route = strconv.Quote(name), route+" (not in the plan)"
+			route += " (not in the plan)"
 		}
-		fmt.Fprintf(table, "  %s\t%d\t%d\t%d\t%d\t%s\n", name, group.SourceClientCount, group.TargetClientCount, group.UnresponsiveCount, group.WatchCount, route)
+		printLine(table, "  %s\t%d\t%d\t%d\t%d\t%s", quote.FormatShellWord(group.Group), group.SourceClientCount, group.TargetClientCount, group.UnresponsiveCount, group.WatchCount, route)
 	}
 }
 
@@ -243,6 +247,6 @@ func writeEtcdHostTable(table io.Writer, hosts []core.EtcdHost) {
 		hosts = append(hosts[:maxRowCount], others)
 	}
 	for _, host := range hosts {
-		fmt.Fprintf(table, "  %s\t%d\t%d\t%d\n", host.Host, host.SourceCount, host.GatewayCount, host.DependentCount)
+		printLine(table, "  %s\t%d\t%d\t%d", host.Host, host.SourceCount, host.GatewayCount, host.DependentCount)
 	}
 }

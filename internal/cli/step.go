@@ -93,11 +93,11 @@ func (o *planOptions) submitStep(command *cobra.Command, migration *plan.Plan, s
 	results, err := client.RunSequence(command.Context(), listSiteNames(sites), step, func(progress core.Progress) {
 		if progress.Outcome == core.OutcomeDone {
 			if !o.asJSON {
-				fmt.Fprintf(command.OutOrStdout(), "%s: %s: %s\n", progress.Site, progress.Step, progress.Message)
+				printLine(command.OutOrStdout(), "%s: %s: %s", progress.Site, progress.Step, progress.Message)
 			}
 		} else if progress.Message != "" && time.Since(printed) >= progressInterval {
 			printed = time.Now()
-			fmt.Fprintf(command.ErrOrStderr(), "%s: [%s] %s\n", progress.Site, time.Since(started).Round(time.Second), formatProgress(progress))
+			printLine(command.ErrOrStderr(), "%s: [%s] %s", progress.Site, time.Since(started).Round(time.Second), formatProgress(progress))
 		}
 	})
 	if _, hasHalted := errors.AsType[*orchestrator.StepError](err); hasHalted && len(results) < len(sites) {

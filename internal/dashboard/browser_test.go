@@ -158,7 +158,7 @@ func TestDashboardFollowsAMigration(t *testing.T) {
 	move := core.Step{Action: core.ActionMove, Group: plannedGroup}
 	runStep(move, false)
 	b.waitForText(".groups", "moving to target")
-	b.waitForText(".step", "Running", "move "+plannedGroup)
+	b.waitForText(".step", "Running", move.String())
 	b.saveScreenshot("moving")
 	bed.Plan.Pace.ClientsPerSecond = 1000
 	runStep(move, true)
@@ -167,12 +167,13 @@ func TestDashboardFollowsAMigration(t *testing.T) {
 	runStep(core.Step{Action: core.ActionPromote}, true)
 	b.waitForText(".writes.target", "target", "sync")
 	b.waitForText(".rollback.good", "available")
-	b.waitForText("svg .mark text", "move "+plannedGroup)
+	b.waitForText("svg .mark text", move.String())
 	b.waitForText("svg .writer.source ~ .writer.target", "target")
 
 	bed.Select(0, testbed.RoleSource).Terminate()
 	b.waitForText(".rollback.bad", "unavailable", "the source is detached")
-	b.waitForText(".tile.bad", "stalled")
+	b.waitForText(".tile.bad", "unknown")
+	b.waitForText(".notice.bad", "cluster source has 0 of 5 nodes ready", "cutover preflight")
 	b.waitForText("svg .mark.bad", "detach")
 	b.saveScreenshot("detached")
 

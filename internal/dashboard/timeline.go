@@ -66,7 +66,7 @@ type Timeline struct {
 // AddStatus records status as of now.
 func (t *Timeline) AddStatus(now time.Time, status core.SiteStatus) {
 	sample := Sample{
-		Time: now, Lag: status.Lag, Writer: getWritingSide(status), WriteLatency: max(status.Source.WriteLatency, status.Target.WriteLatency),
+		Time: now, Lag: status.MinLag, Writer: getWritingSide(status), WriteLatency: max(status.Source.WriteLatency, status.Target.WriteLatency),
 	}
 	var targetCount, totalCount int64
 	for _, group := range status.Groups {

@@ -1,6 +1,8 @@
 package metrics
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/consensus"
@@ -33,23 +35,30 @@ func (o Orchestrator) writeMetrics(output sampleWriter) {
 }
 
 func (s Site) writeMetrics(w sampleWriter) {
-	w.addLabel("primary", string(s.Primary)).addLabel("mode", s.Mode).addLabel("link", s.Link).
+	w.addLabel("primary", cmp.Or(string(s.Primary), core.Unknown)).addLabel("mode", s.Mode).addLabel("link", s.Link).
 		writeFlag("site_state", "The primary cluster, the replication mode and the link state.", true)
 	w.writeGauge("site_epoch", "The migration epoch.", float64(s.Epoch))
-	w.writeFlag("site_is_migrating", "Whether a seed has begun, and neither retire nor cancel has followed.", s.IsMigrating())
-	w.writeFlag("site_is_retired", "Whether the source is retired.", s.IsRetired())
+	w.writeFlag("site_is_migrating", "Whether a seed has begun, and neither retire nor cancel has followed.", s.IsMigrating)
+	w.writeFlag("site_is_retired", "Whether the source is retired.", s.IsRetired)
 	w.writeFlag("site_writes_blocked", "Whether the primary cannot acknowledge writes.", s.WritesBlocked != "")
-	w.writeFlag("site_rollback_available", "Whether a rollback would lose nothing and could run now.", s.RollbackBlocked == "")
+	w.writeFlag("site_rollback_available", "Whether a rollback would lose nothing and could run now.",
+		s.Rollback == core.RollbackAvailable || s.Rollback == core.RollbackUnnecessary)
+	for _, kind := range core.ListAlertKinds() {
+		isRaised := slices.ContainsFunc(s.Alerts, func(alert core.Alert) bool { return alert.Kind == kind })
+		w.addLabel("kind", string(kind)).writeFlag("site_alert", "Whether the site's status has an alert of this kind.", isRaised)
+	}
 	w.writeFlag("site_is_verified", "Whether the standby's current copy passed its comparison.", s.Verified)
 	w.writeFlag("site_is_paused", "Whether an operator paused the site.", s.Orchestration.Paused)
 	w.writeFlag("site_step_running", "Whether a step is running.", s.Orchestration.Running != nil)
 	finished := s.Orchestration.Finished
 	w.writeFlag("site_step_interrupted", "Whether the latest step ended early, and no other has started.",
 		s.Orchestration.Running == nil && finished != nil && finished.Outcome == core.OutcomeInterrupted)
-	w.writeGauge("site_mirror_lag_seconds", "Age of the oldest change that the standby lacks; 0 without a mirror.", s.Lag.Seconds())
+	if s.Lag != nil {
+		w.writeGauge("site_mirror_lag_seconds", "Age of the oldest change that the standby lacks; 0 without a mirror, and absent if unknown.", s.Lag.Seconds())
+	}
 	w.writeGauge("site_peak_write_latency_seconds", "Longest wait of a write on any node in the last minute.", s.PeakWriteLatency.Seconds())
 	for role, cluster := range map[string]core.ClusterStatus{"source": s.Source, "target": s.Target} {
-		if role == "source" && s.IsRetired() {
+		if role == "source" && s.IsRetired {
 			continue // Its nodes are expected to be down.
 		}
 		w := w.addLabel("cluster", string(cluster.Name))

@@ -78,7 +78,8 @@ func (s *server) handleStatus(writer http.ResponseWriter, _ *http.Request) {
 			observation, progress = driver.observer.GetObservation(), *driver.progress.Load()
 		}
 		site := sites[name]
-		status.Sites = append(status.Sites, core.DescribeSite(site.Site, site.Settings, observation, site.DescribeOrchestration(progress)))
+		view := core.OrchestratorView{HasLeader: true, Orchestration: site.DescribeOrchestration(progress)}
+		status.Sites = append(status.Sites, core.DescribeSite(site.Site, site.Settings, observation, view))
 	}
 	writeJSON(writer, http.StatusOK, status)
 }

@@ -60,7 +60,9 @@ func (s *server) recordClusters(ctx context.Context, site plan.Site, recorder *s
 		if driver, found := s.getDriver(site.Name); found {
 			progress = *driver.progress.Load()
 		}
-		status := core.DescribeSite(state.Site, state.Settings, observer.GetObservation(), state.DescribeOrchestration(progress))
+		raft := s.node.GetState()
+		view := core.OrchestratorView{HasLeader: raft.Leader != "" && !raft.Recovering, Orchestration: state.DescribeOrchestration(progress)}
+		status := core.DescribeSite(state.Site, state.Settings, observer.GetObservation(), view)
 		if running := status.Orchestration.Running; running != nil {
 			// Only the leader knows the activity within a task.
 			running.Message = cmp.Or(running.Message, state.Record.Operation.DescribeActiveTask(), "waiting")

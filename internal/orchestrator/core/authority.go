@@ -1,7 +1,6 @@
 package core
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -54,15 +53,7 @@ func (f *siteFacts) describeAsyncRisk() string {
 
 // waitForReattach waits while maintainLink can bring the source back into sync mode.
 func (t *tick) waitForReattach() {
-	failed := t.checkClusters()
-	if failed == nil && t.hasCurrentCopy() {
-		failed = t.checkContact()
-	}
-	if failed == nil && t.isMismatched() {
-		failed = t.checkVerified()
-	}
-	if failed != nil {
-		failed.reason = fmt.Sprintf("cluster %s is the primary, but rollback is unavailable until %s is reattached, and %s", t.target.Name, t.source.Name, failed.reason)
+	if failed := t.checkReattach(); failed != nil {
 		t.blockTask(failed)
 		return
 	}
@@ -81,20 +72,13 @@ func (f *siteFacts) checkNotRetired() *refusal {
 
 func (t *tick) runReturnAuthority() {
 	epoch := t.configuration.Epoch
-	switch {
-	case t.isRetired():
-		t.blockTask(t.checkNotRetired())
+	switch failed := t.checkRollback(); {
+	case failed != nil:
+		t.blockTask(failed)
 	case t.primary == t.source:
 		t.finishTask("cluster %s is the primary at epoch %d", t.source.Name, epoch)
 	case t.isDetached():
 		t.waitForReattach()
-	case t.source.isRewound:
-		t.blockTask(refuseTemporarily(commandStatus, "cluster %s is at sequence %d, but had acknowledged %d, so a rollback would lose writes",
-			t.source.Name, t.source.latest.Position.Sequence, t.target.latest.Acknowledged.Sequence))
-	case !t.canForceRollback(epoch):
-		// Once a rollback is decided only the source can resume writes, so it must be able to.
-		t.blockTask(cmp.Or(t.source.checkHealth(), refuseTemporarily(commandStatus, "cluster %s is %s at epoch %d, expected ready at epoch %d",
-			t.source.Name, t.source.getPhase(), t.source.getEpoch(), epoch)))
 	case t.target.isHealthy():
 		t.startTransition(nil, replication.Rollback, t.source, replication.ModeAsync)
 	case t.measureCondition("target unhealthy", t.task.serial) >= extendedStallTimeout:

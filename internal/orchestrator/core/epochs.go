@@ -5,24 +5,24 @@ import (
 )
 
 // needsAdoption reports whether the log is empty or older than the clusters.
-func (t *tick) needsAdoption() bool {
-	decided := t.record.Transition.To.Epoch
-	return decided == 0 || t.getObservedConfiguration().Epoch > decided
+func (f *siteFacts) needsAdoption() bool {
+	decided := f.record.Transition.To.Epoch
+	return decided == 0 || f.getObservedConfiguration().Epoch > decided
 }
 
 // checkAdoption passes if the observed configuration is certainly the newest.
 // One cluster proves that only as an async or standalone primary: from sync mode,
 // either cluster can advance without the other. No cluster validates an adoption, so it needs
 // the leader's own status: the followers may not have applied the newest epoch.
-func (t *tick) checkAdoption() *refusal {
-	observed := t.getObservedConfiguration()
-	for _, cluster := range []*clusterFacts{t.source, t.target} {
+func (f *siteFacts) checkAdoption() *refusal {
+	observed := f.getObservedConfiguration()
+	for _, cluster := range []*clusterFacts{f.source, f.target} {
 		isSolePrimary := observed.Mode != replication.ModeSync && observed.Primary == cluster.Name
 		if isSolePrimary && cluster.isLeaderObserved() && cluster.getEpoch() == observed.Epoch {
 			return nil
 		}
 	}
-	for _, cluster := range []*clusterFacts{t.source, t.target} {
+	for _, cluster := range []*clusterFacts{f.source, f.target} {
 		if failed := cluster.checkHealth(); failed != nil {
 			return refuseTemporarily(failed.next, "the site's current epoch cannot be determined: %s", failed.reason)
 		}
@@ -31,9 +31,9 @@ func (t *tick) checkAdoption() *refusal {
 				"the site's current epoch cannot be determined: there is no status for %q, the leader of cluster %s", cluster.leaderName, cluster.Name)
 		}
 	}
-	if observed.Primary != t.source.Name && observed.Primary != t.target.Name {
+	if observed.Primary != f.source.Name && observed.Primary != f.target.Name {
 		return refuseTemporarily("check whether the plan swaps source and target; a new source needs `cutover init`",
-			"cluster %s is %s with primary %q, expected it to be the primary", t.source.Name, t.source.getPhase(), observed.Primary)
+			"cluster %s is %s with primary %q, expected it to be the primary", f.source.Name, f.source.getPhase(), observed.Primary)
 	}
 	return nil
 }

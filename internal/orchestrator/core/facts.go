@@ -47,6 +47,11 @@ func (f *siteFacts) isPending(kind replication.TransitionKind) bool {
 	return !f.record.Applied && f.record.Transition.Kind == kind
 }
 
+// isTransitionPending reports whether a step must wait until a decided transition is applied.
+func (f *siteFacts) isTransitionPending() bool {
+	return f.record.Transition.To.Epoch > 0 && !f.record.Applied && !f.isPending(replication.Reattach)
+}
+
 // isTargetForeign reports whether the target holds data from outside this migration.
 func (f *siteFacts) isTargetForeign() bool {
 	link := f.target.getLink()

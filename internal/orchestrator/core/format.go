@@ -2,8 +2,11 @@ package core
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"time"
+
+	"github.com/zorvanne/cutover/internal/quote"
 )
 
 // maxListedCount bounds the items that one message names.
@@ -14,6 +17,26 @@ func formatList(items []string) string {
 		return fmt.Sprintf("%s and %d more", strings.Join(items[:maxListedCount], ", "), len(items)-maxListedCount)
 	}
 	return strings.Join(items, ", ")
+}
+
+func formatMoveCommand(group string) string {
+	return "cutover " + Step{Action: ActionMove, Group: group}.String()
+}
+
+// commandPattern matches up to the first argument of a suggested command.
+var commandPattern = regexp.MustCompile(`cutover \w+`)
+
+// addSiteFlag adds --site to the command that next ends with, if there is one.
+func addSiteFlag(next, site string) string {
+	match := commandPattern.FindStringIndex(next)
+	if match == nil {
+		return next
+	}
+	index := len(next)
+	if strings.HasPrefix(next[match[1]:], " -- ") {
+		index = match[1]
+	}
+	return next[:index] + " --site " + quote.FormatShellWord(site) + next[index:]
 }
 
 func roundDuration(duration time.Duration) time.Duration { return duration.Round(time.Millisecond) }

@@ -168,7 +168,7 @@ func (f *siteFacts) checkRetire() *refusal {
 		if len(groups) == 0 {
 			next = "point the etcd clients at a gateway, then cutover retire"
 		} else if !slices.Contains(f.site.ListGroups(), groups[0]) {
-			next = fmt.Sprintf("cutover move %q", groups[0])
+			next = formatMoveCommand(groups[0])
 		}
 		return refuseTemporarily(next, "responsive clients remain on cluster %s, expected none: %s", f.source.Name, formatList(clients))
 	}

@@ -85,16 +85,19 @@ func (t *tick) runMove(group string, destination *clusterFacts) {
 
 func (t *tick) completeMove(group string, destination *clusterFacts) {
 	origin := t.getOtherCluster(destination)
-	if failed := t.checkClientCounts(origin); failed != nil {
+	uncounted := origin.describeUncountedNodes()
+	if failed := t.checkClientCounts(origin); failed != nil && destination == t.target {
 		t.blockTask(failed)
 		return
+	} else if failed != nil {
+		uncounted = failed.reason
 	}
 	// An update of the step that this one interrupted may still change the route.
 	if !t.record.Operation.TaskStarted && !t.routeSender.isQuiet(t.now) {
 		return
 	}
-	// The fence also applies to uncounted clients, and one node must not block a rollback.
-	if uncounted := origin.describeUncountedNodes(); uncounted != "" && !t.isStandalone() {
+	// The fence also applies to uncounted clients, and they must not block a rollback of the other groups.
+	if uncounted != "" && !t.isStandalone() {
 		t.finishTask("%q is routed to %s, but %s", group, destination.Name, uncounted)
 		return
 	}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/plan"
-	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/quote"
 )
 
 const (
@@ -51,7 +51,12 @@ type Task struct {
 }
 
 // String returns the kind, followed by the group if there is one.
-func (t Task) String() string { return strings.TrimSpace(string(t.Kind) + " " + t.Group) }
+func (t Task) String() string {
+	if t.Group == "" {
+		return string(t.Kind)
+	}
+	return string(t.Kind) + " " + quote.FormatShellWord(t.Group)
+}
 
 // Operation is a running step. Its slices are never modified in place.
 type Operation struct {
@@ -168,7 +173,7 @@ func (t *tick) advanceOperation() {
 		t.blockTask(t.checkAdoption())
 		return
 	}
-	if !t.record.Applied && !t.isPending(replication.Reattach) {
+	if t.isTransitionPending() {
 		t.waitForTransition()
 		return
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/plan"
@@ -12,29 +11,40 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// SiteStatus is the state of one site as its clusters report it.
+// Unknown is the mode, link state or phase that no current report gives.
+const Unknown = "unknown"
+
+// SiteStatus is what is known about one site. The text and JSON of the status command,
+// the metrics and the dashboard only format it.
 type SiteStatus struct {
 	Name string `json:"name"`
-	// Primary, Epoch and Mode are the newest configuration that a node reported.
-	// Primary is empty if no node answered.
+	// Primary, Epoch and Mode are the newest configuration that was decided or applied. If a newer one
+	// may exist, Primary is empty, Mode is Unknown and Epoch is a lower bound.
 	Primary kv.ClusterName    `json:"primary"`
 	Epoch   replication.Epoch `json:"epoch"`
 	Mode    string            `json:"mode"`
+	// IsMigrating is true from a seed until a retire or cancel is known.
+	IsMigrating bool `json:"is_migrating"`
+	IsRetired   bool `json:"is_retired"`
 	// WritesBlocked says why the primary does not acknowledge writes. It is empty if it does.
 	WritesBlocked string `json:"writes_blocked,omitempty"`
-	// Link is the state of the mirror. The lag is measured only if IsMirroring is true.
-	Link          string             `json:"link"`
-	IsMirroring   bool               `json:"is_mirroring"`
-	Lag           time.Duration      `json:"lag_ns"`
-	LagRevisions  kv.Revision        `json:"lag_revisions"`
+	// Link is the state of the mirror, or Unknown. IsMirroring is true if it is known to seed or follow.
+	Link        string `json:"link"`
+	IsMirroring bool   `json:"is_mirroring"`
+	// Lag and LagRevisions are nil if Link is Unknown. MinLag is the lag's lower bound in any case.
+	Lag           *time.Duration     `json:"lag_ns"`
+	LagRevisions  *kv.Revision       `json:"lag_revisions"`
+	MinLag        time.Duration      `json:"min_lag_ns"`
 	Seed          replication.SeedID `json:"seed"`
 	RetainedBytes int64              `json:"retained_bytes"`
 	// Verified is false if the orchestrator did not answer.
-	Verified bool `json:"verified"`
-	// RollbackBlocked says why rollback is unavailable. It is empty if it is available.
+	Verified bool          `json:"verified"`
+	Rollback RollbackState `json:"rollback"`
+	// RollbackBlocked says why a rollback is delayed or unavailable.
 	RollbackBlocked string `json:"rollback_blocked,omitempty"`
-	// RollbackWarning names the failure that a rollback does not cover under the plan's async_reverse_mirror.
-	RollbackWarning string `json:"rollback_warning,omitempty"`
+	// RollbackWarning names the failure that a rollback does not cover while the source is detached.
+	RollbackWarning string  `json:"rollback_warning,omitempty"`
+	Alerts          []Alert `json:"alerts"`
 
 	Source ClusterStatus `json:"source"`
 	Target ClusterStatus `json:"target"`
@@ -47,28 +57,12 @@ type SiteStatus struct {
 	Next string `json:"next,omitempty"`
 }
 
-// IsMigrating reports whether a seed has begun, and neither retire nor cancel has followed.
-func (s SiteStatus) IsMigrating() bool {
-	return s.Epoch > 0 && s.Mode != replication.ModeStandalone.String()
-}
-
-// IsRetired reports whether the target runs without the source for good.
-func (s SiteStatus) IsRetired() bool { return !s.IsMigrating() && s.Primary == s.Target.Name }
-
-// DescribeMirror returns Link, or "stalled" while an open link has a cluster without a leader or a quorum.
-func (s SiteStatus) DescribeMirror() string {
-	if s.IsMirroring && (!s.Source.Healthy || !s.Target.Healthy) {
-		return "stalled"
-	}
-	return s.Link
-}
-
 // ClusterStatus summarizes the nodes of one cluster.
 type ClusterStatus struct {
 	Name    kv.ClusterName `json:"name"`
 	Version string         `json:"version"`
 	Healthy bool           `json:"healthy"`
-	// Phase is "unknown" if no node answered.
+	// Phase is Unknown if no node answered.
 	Phase            string            `json:"phase"`
 	Epoch            replication.Epoch `json:"epoch"`
 	Leader           string            `json:"leader"`
@@ -83,7 +77,7 @@ type ClusterStatus struct {
 }
 
 // HasAnswered reports whether any node answered. If none did, the counts are unknown and 0.
-func (c ClusterStatus) HasAnswered() bool { return c.Phase != "unknown" }
+func (c ClusterStatus) HasAnswered() bool { return c.Phase != Unknown }
 
 // GroupStatus is the route of one group and where its responsive clients are.
 type GroupStatus struct {
@@ -98,25 +92,30 @@ type GroupStatus struct {
 // GetClientCount returns the responsive clients on both clusters.
 func (g GroupStatus) GetClientCount() int64 { return g.SourceClientCount + g.TargetClientCount }
 
+// OrchestratorView is what the orchestrator contributes to a site's status.
+type OrchestratorView struct {
+	// HasLeader is true if the orchestrator can run a step. Otherwise Orchestration may be out of date.
+	HasLeader bool
+	// Orchestration is nil if the orchestrator did not answer or does not know the site.
+	Orchestration *Orchestration
+}
+
 // Orchestration is the part of a site's status that only the orchestrator knows.
 type Orchestration struct {
-	// Decided is the latest decided transition; Applied is true once its primary has it.
-	Decided        replication.Transition `json:"decided"`
-	Applied        bool                   `json:"applied"`
-	VerifiedSeed   replication.SeedID     `json:"verified_seed"`
-	MismatchedSeed replication.SeedID     `json:"mismatched_seed"`
-	Paused         bool                   `json:"paused"`
-	LastRecovery   string                 `json:"last_recovery,omitempty"`
-	Running        *Progress              `json:"running,omitempty"`
-	Finished       *Progress              `json:"finished,omitempty"`
+	// Record has no Operation; Running describes it.
+	Record
+	// Site and Settings are the running plan.
+	Site     plan.Site     `json:"site"`
+	Settings plan.Settings `json:"settings"`
+	Paused   bool          `json:"paused"`
+	Running  *Progress     `json:"running,omitempty"`
+	Finished *Progress     `json:"finished,omitempty"`
 }
 
 // DescribeOrchestration returns the site's orchestration state. progress is the latest Output.Progress.
 func (s SiteState) DescribeOrchestration(progress Progress) *Orchestration {
-	orchestration := &Orchestration{
-		Decided: s.Record.Transition, Applied: s.Record.Applied, Paused: s.Paused, LastRecovery: s.Record.LastRecovery,
-		VerifiedSeed: s.Record.VerifiedSeed, MismatchedSeed: s.Record.MismatchedSeed,
-	}
+	orchestration := &Orchestration{Record: s.Record, Site: s.Site, Settings: s.Settings, Paused: s.Paused}
+	orchestration.Operation = nil
 	if operation := s.Record.Operation; operation != nil {
 		if progress.ID != operation.ID {
 			progress, _ = s.FindProgress(operation.ID)
@@ -137,45 +136,76 @@ func (o *Operation) DescribeActiveTask() string {
 	return o.Tasks[o.TaskIndex].String()
 }
 
-// AddSiteFlag makes Next valid for a plan with several sites.
+// AddSiteFlag makes the suggested commands valid for a plan with several sites.
 func (s *SiteStatus) AddSiteFlag() {
-	if strings.Contains(s.Next, "cutover ") {
-		s.Next += " --site " + s.Name
+	s.Next = addSiteFlag(s.Next, s.Name)
+	for index := range s.Alerts {
+		s.Alerts[index].Next = addSiteFlag(s.Alerts[index].Next, s.Name)
 	}
 }
 
-// DescribeSite returns the status of site. orchestration may be nil.
-func DescribeSite(site plan.Site, settings plan.Settings, observation Observation, orchestration *Orchestration) SiteStatus {
+// statusFacts is what a status is derived from. Its siteFacts are those of the orchestrator's gates.
+type statusFacts struct {
+	*siteFacts
+	// applied ignores a transition that is decided and not yet applied.
+	applied      *siteFacts
+	orchestrator OrchestratorView
+}
+
+func newStatusFacts(site plan.Site, settings plan.Settings, observation Observation, orchestrator OrchestratorView) *statusFacts {
 	var record Record
-	if orchestration != nil {
-		record.VerifiedSeed, record.MismatchedSeed = orchestration.VerifiedSeed, orchestration.MismatchedSeed
+	if running := orchestrator.Orchestration; running != nil && running.Site.Source.Name == site.Source.Name && running.Site.Target.Name == site.Target.Name {
+		record, settings = running.Record, running.Settings
 	}
-	f := newSiteFacts(site, settings.ApplyDefaults(), record, observation)
+	settings = settings.ApplyDefaults()
+	undecided := record
+	undecided.Transition = replication.Transition{}
+	decided, observed := newSiteFacts(site, settings, record, observation), newSiteFacts(site, settings, undecided, observation)
+	switch {
+	case decided.needsAdoption():
+		return &statusFacts{observed, observed, orchestrator}
+	case record.Applied:
+		return &statusFacts{decided, decided, orchestrator}
+	}
+	return &statusFacts{decided, observed, orchestrator}
+}
+
+// isConfigurationKnown reports whether f.configuration is certainly the newest. A primary
+// that acknowledges writes proves that, and so does the absence of a newer one on both clusters.
+func (f *statusFacts) isConfigurationKnown() bool {
+	return f.configuration.Epoch > 0 && (f.isRetired() || f.orchestrator.HasLeader && !f.needsAdoption() ||
+		f.applied.describeWriteBlock() == "" || f.source.isHealthy() && f.target.isHealthy())
+}
+
+// DescribeSite returns the status of site. settings apply unless the orchestrator has a running plan for it.
+func DescribeSite(site plan.Site, settings plan.Settings, observation Observation, orchestrator OrchestratorView) SiteStatus {
+	f := newStatusFacts(site, settings, observation, orchestrator)
 	status := SiteStatus{
-		Name: site.Name, Primary: f.configuration.Primary, Epoch: f.configuration.Epoch, Mode: f.configuration.Mode.String(),
-		Link: f.primary.getLink().State.String(), Seed: f.primary.getLink().SeedID, RetainedBytes: f.primary.latest.RetainedBytes,
-		Verified: f.isVerified(), WritesBlocked: f.describeWriteBlock(), RollbackBlocked: f.describeRollbackBlock(),
+		Name: site.Name, Epoch: f.configuration.Epoch, Mode: Unknown, IsMigrating: !f.isStandalone(), IsRetired: f.isRetired(),
+		Link: Unknown, Seed: f.primary.getLink().SeedID, RetainedBytes: f.primary.latest.RetainedBytes,
+		Verified: f.isVerified(), WritesBlocked: f.applied.describeWriteBlock(), Alerts: f.listAlerts(),
 		Source: f.source.describeCluster(), Target: f.target.describeCluster(), EtcdHosts: f.listEtcdHosts(),
-		Orchestration: orchestration, Next: f.suggestCommand(orchestration),
-	}
-	if f.configuration.Epoch == 0 {
-		status.Mode = "unknown"
-	}
-	if f.isRetired() {
-		status.Source.Problems = nil // Its nodes are expected to be down.
-	}
-	if f.isDetachedByPlan() {
-		status.RollbackWarning = f.describeAsyncRisk()
-	}
-	if f.isDetached() && status.RollbackBlocked != "" && status.Next != commandStatus {
-		status.Next = "repair the source or the bridges to restore rollback, or continue without it: " + status.Next
-	}
-	if len(f.primary.fresh) == 0 {
-		status.Link = "unknown"
+		Orchestration: orchestrator.Orchestration, Next: f.suggestCommand(orchestrator.Orchestration),
 	}
 	if f.primary.getLink().IsRetaining() {
-		status.IsMirroring, status.Lag = true, f.getLag()
-		status.LagRevisions = max(0, f.primary.latest.Position.Revision-f.primary.latest.Acknowledged.Revision)
+		status.MinLag = f.getLag()
+	}
+	if f.isConfigurationKnown() {
+		status.Primary, status.Mode = f.configuration.Primary, f.configuration.Mode.String()
+		if f.checkMirrorReported() == nil {
+			status.Link, status.IsMirroring = f.primary.getLink().State.String(), f.primary.getLink().IsRetaining()
+			status.Lag, status.LagRevisions = new(status.MinLag), new(f.countUnacknowledgedRevisions())
+		}
+	}
+	status.Rollback, status.RollbackBlocked = f.describeRollback()
+	switch {
+	case f.isRetired():
+		status.Source.Problems = nil // Its nodes are expected to be down.
+	case f.isDetachedByPlan(), f.isDetached() && status.Rollback == RollbackAvailable:
+		status.RollbackWarning = f.describeAsyncRisk()
+	}
+	if f.isDetached() && f.checkReattach() != nil && status.Next != commandStatus {
+		status.Next = "repair the source or the bridges to restore rollback, or continue without it: " + status.Next
 	}
 	routes := f.primary.latest.Control.Routes
 	if len(f.primary.fresh) == 0 {
@@ -200,7 +230,7 @@ func (c *clusterFacts) describeCluster() ClusterStatus {
 		Leader: c.leaderName, UnmanagedClients: c.listUnmanagedClients(),
 	}
 	if len(c.fresh) == 0 {
-		status.Phase = "unknown"
+		status.Phase = Unknown
 	}
 	for _, view := range c.views {
 		if problem := c.describeNodeProblem(view); problem != "" {
@@ -221,22 +251,13 @@ func (f *siteFacts) describeWriteBlock() string {
 	return ""
 }
 
-func (f *siteFacts) describeRollbackBlock() string {
-	switch {
-	case f.isRetired():
-		return "the source is retired"
-	case f.isDetachedByPlan():
-		if failed := f.checkMirror(); failed != nil {
-			return failed.reason
-		}
-	case f.isDetached():
-		return "the source is detached"
-	case !f.source.isHealthy():
-		return f.source.checkHealth().reason
-	case !f.canForceRollback(f.configuration.Epoch):
-		return fmt.Sprintf("the source has not applied epoch %d", f.configuration.Epoch)
+// countUnacknowledgedRevisions does not count the revisions that a jump has skipped.
+func (f *siteFacts) countUnacknowledgedRevisions() kv.Revision {
+	position, acknowledged := f.primary.latest.Position, f.primary.latest.Acknowledged
+	if !f.primary.getLink().IsRetaining() || position.Sequence <= acknowledged.Sequence {
+		return 0
 	}
-	return ""
+	return min(position.Revision-acknowledged.Revision, kv.Revision(position.Sequence-acknowledged.Sequence))
 }
 
 func (f *siteFacts) suggestCommand(orchestration *Orchestration) string {
@@ -257,7 +278,7 @@ func (f *siteFacts) suggestCommand(orchestration *Orchestration) string {
 	}
 	for _, group := range f.site.ListGroups() {
 		if !f.isRoutedTo(group, f.target) {
-			return "cutover move " + group
+			return formatMoveCommand(group)
 		}
 	}
 	return cmp.Or(f.checkRetire(), &refusal{next: "cutover retire"}).next

@@ -7,9 +7,17 @@ import (
 	"time"
 )
 
+func (s *simulation) getOrchestratorView() OrchestratorView {
+	view := OrchestratorView{HasLeader: true}
+	if site, found := s.state.Sites[s.Name]; found {
+		view.Orchestration = site.DescribeOrchestration(s.progress)
+	}
+	return view
+}
+
 func (s *simulation) describeSite() SiteStatus {
 	s.runFor(100 * time.Millisecond)
-	return DescribeSite(s.Site, s.plan.Settings, s.views, s.state.Sites[s.Name].DescribeOrchestration(s.progress))
+	return DescribeSite(s.Site, s.plan.Settings, s.views, s.getOrchestratorView())
 }
 
 func TestSuggestedCommandsCompleteTheMigration(t *testing.T) {
@@ -32,13 +40,13 @@ func TestStatusWithoutOrchestratorOrClusters(t *testing.T) {
 	s.runSteps("run")
 	s.state, s.target.down = State{}, true
 	s.runFor(2 * time.Second)
-	status := DescribeSite(s.Site, s.plan.Settings, s.views, nil)
-	if status.Primary != "new" || !strings.Contains(status.WritesBlocked, "0 of 5") || status.RollbackBlocked != "" || status.Groups[0].Home != "new" {
+	status := DescribeSite(s.Site, s.plan.Settings, s.views, OrchestratorView{})
+	if status.Mode != Unknown || status.Epoch != 3 || !strings.Contains(status.WritesBlocked, "0 of 5") || status.Rollback != RollbackUnavailable || status.Groups[0].Home != "new" {
 		t.Errorf("status without the target is %+v", status)
 	}
 	s.source.down = true
 	s.runFor(2 * time.Second)
-	status = DescribeSite(s.Site, s.plan.Settings, s.views, nil)
+	status = DescribeSite(s.Site, s.plan.Settings, s.views, OrchestratorView{})
 	if status.Primary != "" || status.Mode != "unknown" || len(status.Source.Problems) != 5 || status.RollbackBlocked == "" {
 		t.Errorf("status without both clusters is %+v", status)
 	}
@@ -73,5 +81,110 @@ func TestPreflightPassesNoCheckWithoutAnAnswer(t *testing.T) {
 	report = RunPreflight(s.Site, s.plan.Settings, s.views, Step{Action: ActionPreflight})
 	if text, expected := fmt.Sprint(report), "{identity ok 5 of 10 nodes answered"; !strings.Contains(text, expected) {
 		t.Errorf("report is %s, expected %q", text, expected)
+	}
+}
+
+func TestStatusShowsADetachWhoseTargetIsDown(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.runSteps("run")
+	s.source.down = true
+	s.runFor(3 * time.Second)
+	s.expectTransitions("attach promote detach")
+	s.source.down, s.target.down = false, true
+	s.runFor(time.Second)
+	status := s.describeSite()
+	if status.Epoch != 4 || status.Mode != "async" || status.Link != "unknown" || status.RollbackBlocked == "" || status.WritesBlocked == "" {
+		t.Errorf("status is %+v, expected the decided epoch 4 without a rollback", status)
+	}
+	s.expectOutcome(s.submitStep("rollback all"), OutcomeRefused, status.RollbackBlocked)
+}
+
+func TestStatusOfAMirrorThatNobodyReports(t *testing.T) {
+	for name, inject := range map[string]func(*simulation){
+		"dead bridges":           func(s *simulation) { s.linkDown = true },
+		"standby without quorum": func(s *simulation) { s.target.deadNodeCount = 3 },
+		"primary without quorum": func(s *simulation) { s.source.deadNodeCount = 3 },
+	} {
+		s := newSimulation(t, 1)
+		s.runSteps("seed")
+		if status := s.describeSite(); status.Link != "following" || status.Lag == nil || len(status.Alerts) > 0 {
+			t.Fatalf("status is %+v, expected a following mirror", status)
+		}
+		inject(s)
+		s.runFor(2 * time.Second)
+		status := s.describeSite()
+		if status.Link != Unknown || status.IsMirroring || status.Lag != nil || status.LagRevisions != nil || len(status.Alerts) != 1 || status.Alerts[0].Kind != AlertMirrorUnknown {
+			t.Errorf("%s: status is %+v, expected an unknown mirror and its alert", name, status)
+		}
+	}
+}
+
+func TestRollbackIsUnavailableWithoutAnOrchestratorLeader(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.runSteps("run")
+	view := s.getOrchestratorView()
+	view.HasLeader = false
+	if status := DescribeSite(s.Site, s.plan.Settings, s.views, view); status.Mode != "sync" || status.Rollback != RollbackUnavailable {
+		t.Errorf("status is %+v, expected sync mode without a rollback", status)
+	}
+	s.source.down = true
+	s.runFor(2 * time.Second)
+	s.source.down, s.target.down = false, true
+	s.runFor(time.Second)
+	if status := DescribeSite(s.Site, s.plan.Settings, s.views, view); status.Mode != Unknown || status.Primary != "" {
+		t.Errorf("status is %+v, expected an unknown mode, because the view predates the detach", status)
+	}
+}
+
+func TestStatusPredictsTheOutcomeOfARollback(t *testing.T) {
+	faults := map[string]func(*simulation){
+		"none":          func(*simulation) {},
+		"source down":   func(s *simulation) { s.source.down = true },
+		"target down":   func(s *simulation) { s.target.down = true },
+		"source hidden": func(s *simulation) { s.source.hidden = true },
+		"target hidden": func(s *simulation) { s.target.hidden = true },
+		"link down":     func(s *simulation) { s.linkDown = true },
+		"all repaired": func(s *simulation) {
+			s.source.down, s.target.down, s.source.hidden, s.target.hidden, s.linkDown = false, false, false, false, false
+		},
+		"source repaired": func(s *simulation) { s.source.down, s.source.hidden = false, false },
+		"log erased":      func(s *simulation) { s.eraseLog() },
+	}
+	counts := map[RollbackState]int{}
+	for _, steps := range [][]string{{"preflight"}, {"seed", "move billing"}, {"seed", "promote"}, {"run"}, {"run --retire"}} {
+		for _, firstName := range []string{"source down", "target down", "target hidden", "link down"} {
+			for secondName, second := range faults {
+				s := newSimulation(t, 1)
+				s.runSteps(steps...)
+				for _, inject := range []func(*simulation){faults[firstName], second} {
+					inject(s)
+					s.runFor(4 * time.Second)
+				}
+				status := s.describeSite()
+				progress := s.waitForOutcome(s.Name, s.submitStep("rollback all"))
+				if counts[status.Rollback]++; (status.Rollback == RollbackUnavailable) != (progress.Outcome != OutcomeDone) {
+					t.Errorf("%v, %s, %s: status says %s (%s), and the rollback is %s: %s",
+						steps, firstName, secondName, status.Rollback, status.RollbackBlocked, progress.Outcome, progress.Message)
+				}
+			}
+		}
+	}
+	if counts[RollbackAvailable] == 0 || counts[RollbackUnavailable] == 0 {
+		t.Errorf("the states are %v, expected both available and unavailable ones", counts)
+	}
+}
+
+func TestSuggestedCommandsQuoteNames(t *testing.T) {
+	for group, expected := range map[string]string{
+		"a$(echo RAN)": `cutover move 'a$(echo RAN)' --site 'eu west'`, "--json": `cutover move --site 'eu west' -- --json`,
+	} {
+		s := newSimulation(t, 1)
+		s.groupSizes[group] = 1
+		s.runSteps("run")
+		status := s.describeSite()
+		status.Name = "eu west"
+		if status.AddSiteFlag(); status.Next != expected {
+			t.Errorf("the next command is %q, expected %q", status.Next, expected)
+		}
 	}
 }

@@ -1,6 +1,11 @@
 package core
 
-import "time"
+import (
+	"strings"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/quote"
+)
 
 // Action names what an operator asks for.
 type Action string
@@ -33,8 +38,10 @@ type Step struct {
 // String returns the step as it is written on the command line.
 func (s Step) String() string {
 	switch {
+	case strings.HasPrefix(s.Group, "-"):
+		return string(s.Action) + " -- " + quote.FormatShellWord(s.Group)
 	case s.Group != "":
-		return string(s.Action) + " " + s.Group
+		return string(s.Action) + " " + quote.FormatShellWord(s.Group)
 	case s.Retire:
 		return string(s.Action) + " --retire"
 	}

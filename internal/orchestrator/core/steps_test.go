@@ -232,7 +232,7 @@ func TestRollbackAllIncludesUnplannedGroups(t *testing.T) {
 	s := newSimulation(t, 1)
 	s.groupSizes["search"] = 5
 	s.expectOutcome(s.submitStep("run"), OutcomeDone, `missing from the plan, which only cutover move GROUP moves: "search"`)
-	s.expectOutcome(s.submitStep("retire"), OutcomeRefused, `cutover move "search"`)
+	s.expectOutcome(s.submitStep("retire"), OutcomeRefused, "cutover move search")
 	s.runSteps("move search", "rollback all")
 	s.expectHome("search", "old")
 }

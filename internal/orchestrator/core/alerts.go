@@ -1,0 +1,75 @@
+package core
+
+import (
+	"cmp"
+
+	"github.com/zorvanne/cutover/internal/replication"
+)
+
+// AlertKind names a condition that needs the operator. It is the label of a metric.
+type AlertKind string
+
+// The kinds of alert.
+const (
+	AlertMirrorUnknown  AlertKind = "mirror_unknown"
+	AlertCopyMismatched AlertKind = "copy_mismatched"
+)
+
+// Alert is a condition that needs the operator.
+type Alert struct {
+	Kind    AlertKind `json:"kind"`
+	Message string    `json:"message"`
+	// Next is the command to run.
+	Next string `json:"next"`
+}
+
+// alertChecks holds each kind's check, most urgent first. A failed check raises the alert.
+var alertChecks = []struct {
+	kind  AlertKind
+	check func(*statusFacts) *refusal
+}{
+	{AlertCopyMismatched, (*statusFacts).checkCopyMatches},
+	{AlertMirrorUnknown, (*statusFacts).checkMirrorReported},
+}
+
+// ListAlertKinds returns every kind of alert.
+func ListAlertKinds() []AlertKind {
+	var kinds []AlertKind
+	for _, entry := range alertChecks {
+		kinds = append(kinds, entry.kind)
+	}
+	return kinds
+}
+
+func (f *statusFacts) listAlerts() []Alert {
+	alerts := []Alert{}
+	for _, entry := range alertChecks {
+		if failed := entry.check(f); failed != nil {
+			alerts = append(alerts, Alert{Kind: entry.kind, Message: failed.reason, Next: failed.next})
+		}
+	}
+	return alerts
+}
+
+func (f *statusFacts) checkCopyMatches() *refusal {
+	if f.isMismatched() {
+		return f.checkVerified()
+	}
+	return nil
+}
+
+// checkMirrorReported fails during a migration unless the link's state and the lag are current.
+// A primary without writes reports a lag of 0 whether or not anything mirrors them.
+func (f *statusFacts) checkMirrorReported() *refusal {
+	if f.isStandalone() {
+		return nil
+	}
+	failed := f.primary.checkHealth()
+	if failed == nil && (f.primary.getLink().IsRetaining() || f.primary.getPhase() != replication.PhaseReady) {
+		failed = cmp.Or(f.standby.checkHealth(), f.checkContact())
+	}
+	if failed == nil {
+		return nil
+	}
+	return refuseTemporarily("cutover preflight", "the mirror's state and lag are unknown: %s", failed.reason)
+}

@@ -1,0 +1,81 @@
+package core
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/zorvanne/cutover/internal/replication"
+)
+
+// RollbackState says what "rollback all" would do now.
+type RollbackState string
+
+// The rollback states.
+const (
+	// RollbackAvailable means that it would be accepted, and lose no acknowledged write.
+	RollbackAvailable RollbackState = "available"
+	// RollbackDelayed means that it would be accepted, and then wait until the source has caught up.
+	RollbackDelayed RollbackState = "delayed"
+	// RollbackUnavailable means that it would be refused.
+	RollbackUnavailable RollbackState = "unavailable"
+	// RollbackUnnecessary means that no migration is in progress, and the source is the primary.
+	RollbackUnnecessary RollbackState = "unnecessary"
+)
+
+// checkRollback is the gate of "rollback all". The step and the status both use it.
+func (f *siteFacts) checkRollback() *refusal {
+	epoch := f.configuration.Epoch
+	switch {
+	case f.needsAdoption() && f.checkAdoption() != nil:
+		return f.checkAdoption()
+	case f.isRetired():
+		return f.checkNotRetired()
+	case f.primary == f.source && f.isTransitionPending(), f.isPending(replication.Promote):
+		// The source executes that transition, or a forced rollback that supersedes it.
+		return f.source.checkHealth()
+	case f.primary == f.source:
+		return f.checkPrimary()
+	case f.isDetached():
+		return f.checkReattach()
+	case f.source.isRewound:
+		return refuseTemporarily(commandStatus, "cluster %s is at sequence %d, but had acknowledged %d, so a rollback would lose writes",
+			f.source.Name, f.source.latest.Position.Sequence, f.target.latest.Acknowledged.Sequence)
+	case !f.canForceRollback(epoch):
+		// Once a rollback is decided only the source can resume writes, so it must be able to.
+		return cmp.Or(f.source.checkHealth(), refuseTemporarily(commandStatus, "cluster %s is %s at epoch %d, expected ready at epoch %d",
+			f.source.Name, f.source.getPhase(), f.source.getEpoch(), epoch))
+	}
+	return nil
+}
+
+// checkReattach passes if a detached source can return to sync mode without the operator.
+func (f *siteFacts) checkReattach() *refusal {
+	failed := f.checkClusters()
+	if failed == nil {
+		failed = f.checkContact()
+	}
+	if failed == nil && f.isMismatched() {
+		failed = f.checkVerified()
+	}
+	if failed != nil {
+		failed.reason = fmt.Sprintf("the source is detached, so rollback is unavailable until cluster %s is reattached, and %s", f.source.Name, failed.reason)
+	}
+	return failed
+}
+
+// describeRollback returns the state, and the reason for RollbackDelayed or RollbackUnavailable.
+func (f *statusFacts) describeRollback() (state RollbackState, reason string) {
+	switch failed := f.checkRollback(); {
+	case f.isRetired():
+		return RollbackUnavailable, "the source is retired"
+	case failed != nil:
+		return RollbackUnavailable, failed.reason
+	case f.isStandalone():
+		return RollbackUnnecessary, ""
+	case !f.orchestrator.HasLeader:
+		return RollbackUnavailable, "no orchestrator leader is reachable"
+	case f.isDetached() && f.checkMirror() != nil:
+		return RollbackDelayed, fmt.Sprintf("cluster %s must catch up first: %s", f.source.Name, f.checkMirror().reason)
+	}
+	return RollbackAvailable, ""
+}
