@@ -15,23 +15,50 @@ type Environment struct {
 	HasLease func(kv.LeaseID) bool
 	// PutRefusal, if set, is the error of an op that would execute a put.
 	PutRefusal error
+	// An op gets kv.CodeReplyTooLarge if the kv.OpResult.GetSize of its reply would exceed MaxReplyBytes,
+	// or if its compares and ranges would examine more than MaxScanCount keys. 0 is no limit.
+	MaxReplyBytes int
+	MaxScanCount  int64
+	// MaxEventBytes, unless 0, is the sum of GetEventSize beyond which Execute returns no events.
+	MaxEventBytes int
 }
 
 // Execute runs op, which has passed kv.Request.Validate, and returns its events.
 // It takes one revision if op changes a key, and has no effect if it returns an error.
 func (s *Store) Execute(op *kv.Op, environment Environment) (kv.OpResult, []kv.Event, error) {
-	w := s.beginWrite()
+	e := execution{write: s.beginWrite(), environment: environment, refusesLargeReply: true}
 	defer s.writeMutex.Unlock()
-	e := execution{write: w, environment: environment, oldestRead: w.base}
-	if err := e.prepare(op); err != nil {
-		return kv.OpResult{}, nil, err
+	result, err := e.execute(op)
+	return result, e.events, err
+}
+
+// ExecuteUnrefused is Execute, except that an op whose reply exceeds environment.MaxReplyBytes takes effect.
+// Its result is then empty, and omittedBytes is the size that it would have.
+func (s *Store) ExecuteUnrefused(op *kv.Op, environment Environment) (result kv.OpResult, events []kv.Event, omittedBytes int, err error) {
+	e := execution{write: s.beginWrite(), environment: environment}
+	defer s.writeMutex.Unlock()
+	if result, err = e.execute(op); e.isReplyTooLarge() {
+		result, omittedBytes = kv.OpResult{}, e.replyBytes
 	}
-	if err := s.checkFloor(e.oldestRead); err != nil {
-		return kv.OpResult{}, nil, err
+	return result, e.events, omittedBytes, err
+}
+
+func (e *execution) execute(op *kv.Op) (kv.OpResult, error) {
+	e.oldestRead, e.maxEventBytes = e.base, e.environment.MaxEventBytes
+	err := e.prepare(op)
+	if err == nil {
+		err = e.store.checkFloor(e.oldestRead)
+	}
+	if err == nil && e.refusesLargeReply {
+		err = e.checkReplySize(op)
+	}
+	if err != nil {
+		return kv.OpResult{}, err
 	}
 	result := e.run(op)
 	result.Revision = e.getRevision()
-	return result, e.commit(), nil
+	e.commit()
+	return result, nil
 }
 
 // execution runs one op in two passes: prepare chooses the branches and finds
@@ -43,20 +70,29 @@ type execution struct {
 	outcomes []bool
 	// oldestRead is the lowest revision that the op reads.
 	oldestRead kv.Revision
+	// refusesLargeReply makes prepare compute cost, so that a write can fail before it has an effect.
+	refusesLargeReply bool
+	cost              cost
+	// replyBytes is the size of the results so far. Past Environment.MaxReplyBytes, run leaves their keys out.
+	replyBytes int
+	// isRead makes run stop there.
+	isRead bool
 }
 
-func (e *execution) prepare(op *kv.Op) error {
+func (e *execution) prepare(op *kv.Op) (err error) {
 	switch {
 	case op.Range != nil:
-		return e.prepareRange(op.Range)
+		err = e.prepareRange(op.Range)
 	case op.Put != nil:
-		return e.preparePut(op.Put)
+		err = e.preparePut(op.Put)
 	case op.Delete != nil:
-		return nil
 	case op.Txn != nil:
 		succeeded := true
 		for i := 0; succeeded && i < len(op.Txn.If); i++ {
 			succeeded = e.evaluateCompare(&op.Txn.If[i])
+			if err := e.checkScanCount(); err != nil {
+				return err
+			}
 		}
 		e.outcomes = append(e.outcomes, succeeded)
 		branch := getBranch(op.Txn, succeeded)
@@ -69,6 +105,10 @@ func (e *execution) prepare(op *kv.Op) error {
 	default:
 		return kv.NewError(kv.CodeKeyNotFound, "op has no request")
 	}
+	if err == nil && e.refusesLargeReply {
+		err = e.addCost(op)
+	}
+	return err
 }
 
 func getBranch(txn *kv.TxnRequest, succeeded bool) []kv.Op {
@@ -103,6 +143,8 @@ func (e *execution) evaluateCompare(compare *kv.Compare) bool {
 	found := false
 	holdsForAll := e.store.visitKeys(compare.Keys, e.base, false, func(r *record) bool {
 		found = true
+		e.cost.scanCount++
+		e.countStep(1)
 		return matchesCompare(compare, r)
 	})
 	if found {
@@ -133,12 +175,13 @@ func matchesCompare(compare *kv.Compare, r *record) bool {
 func (e *execution) run(op *kv.Op) kv.OpResult {
 	var result kv.OpResult
 	switch {
+	case e.isRead && e.isReplyTooLarge():
 	case op.Range != nil:
 		revision := op.Range.Revision
 		if revision <= 0 {
 			revision = e.getRevision()
 		}
-		result.Range = e.store.readRange(op.Range, revision)
+		result.Range = e.readRange(op.Range, revision)
 	case op.Put != nil:
 		result.Put = e.runPut(op.Put)
 	case op.Delete != nil:
@@ -163,34 +206,65 @@ func (e *execution) runTxn(txn *kv.TxnRequest) *kv.TxnResponse {
 	return response
 }
 
+func (e *execution) isReplyTooLarge() bool {
+	return e.environment.MaxReplyBytes > 0 && e.replyBytes > e.environment.MaxReplyBytes
+}
+
+// addToReply returns records as the keys of a result, or nil once the reply is too large.
+func (e *execution) addToReply(records []*record, keysOnly bool) []kv.KeyValue {
+	for _, r := range records {
+		e.replyBytes += r.getReplySize(keysOnly)
+	}
+	if e.isReplyTooLarge() {
+		return nil
+	}
+	kvs := convertRecords(records)
+	if keysOnly {
+		for i := range kvs {
+			kvs[i].Value = nil
+		}
+	}
+	return kvs
+}
+
 func (e *execution) runPut(request *kv.PutRequest) *kv.PutResponse {
 	response := &kv.PutResponse{}
-	keyValue := kv.KeyValue{Key: request.Key, Value: request.Value, Lease: request.Lease, CreateRevision: e.base + 1, Version: 1}
 	previous := e.store.index.seek(request.Key)
 	kept := previous
 	if previous.isLive() {
-		keyValue.CreateRevision, keyValue.Version = previous.createRevision, previous.version+1
 		if request.ReturnPrevious {
+			e.replyBytes += previous.getReplySize(false)
 			response.Previous = new(previous.getKeyValue())
 		}
 	} else if request.KeepValue || request.KeepLease {
 		// An earlier op of this transaction deleted the version that preparePut found.
 		kept = e.store.log.findVersion(previous, e.base)
 	}
+	e.addVersion(e.newVersion(request, previous, kept), previous)
+	return response
+}
+
+// newVersion returns what request makes of previous. kept has the value and the lease that it may keep.
+func (e *execution) newVersion(request *kv.PutRequest, previous, kept *record) kv.KeyValue {
+	keyValue := kv.KeyValue{Key: request.Key, Value: request.Value, Lease: request.Lease, CreateRevision: e.base + 1, ModRevision: e.base + 1, Version: 1}
+	if previous.isLive() {
+		keyValue.CreateRevision, keyValue.Version = previous.createRevision, previous.version+1
+	}
 	if request.KeepValue {
 		keyValue.Value = kept.getValue()
+		e.countStep(len(keyValue.Value))
 	}
 	if request.KeepLease {
 		keyValue.Lease = kept.lease
 	}
-	e.addVersion(keyValue, previous)
-	return response
+	return keyValue
 }
 
 func (e *execution) runDelete(request *kv.DeleteRequest) *kv.DeleteResponse {
 	var deleted []*record
 	e.store.visitKeys(request.Keys, e.getRevision(), false, func(r *record) bool {
 		deleted = append(deleted, r)
+		e.countStep(1)
 		return true
 	})
 	for _, r := range deleted {
@@ -198,7 +272,7 @@ func (e *execution) runDelete(request *kv.DeleteRequest) *kv.DeleteResponse {
 	}
 	response := &kv.DeleteResponse{DeletedCount: int64(len(deleted))}
 	if request.ReturnPrevious {
-		response.Previous = convertRecords(deleted)
+		response.Previous = e.addToReply(deleted, false)
 	}
 	return response
 }

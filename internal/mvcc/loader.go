@@ -55,9 +55,14 @@ func (l *Loader) AddBase(kvs []kv.KeyValue) error {
 	return nil
 }
 
-// AddHistory copies whole revisions, which must be consecutive across all calls, apart from the gaps.
+// AddHistory copies events, whose revisions must be consecutive across all calls, apart from the gaps.
 // It skips those at or below the floor.
-func (l *Loader) AddHistory(events []kv.Event) error {
+func (l *Loader) AddHistory(events []kv.Event) error { return l.addEvents(events, false) }
+
+// ContinueHistory is AddHistory for events that start inside the last revision of the previous call.
+func (l *Loader) ContinueHistory(events []kv.Event) error { return l.addEvents(events, true) }
+
+func (l *Loader) addEvents(events []kv.Event, continuesRevision bool) error {
 	for len(events) > 0 {
 		revision, count := events[0].KV.ModRevision, 0
 		for ; count < len(events) && events[count].KV.ModRevision == revision; count++ {
@@ -65,7 +70,10 @@ func (l *Loader) AddHistory(events []kv.Event) error {
 				return err
 			}
 		}
-		if l.indexed || revision > l.store.GetHistoryFloor() {
+		if continuesRevision && l.indexed && revision == l.store.GetRevision() {
+			// Nothing reads the store yet, so the revision may grow after it was published.
+			(&write{store: l.store, base: revision - 1}).applyEvents(events[:count])
+		} else if l.indexed || revision > l.store.GetHistoryFloor() {
 			l.passGaps()
 			if expected := l.store.GetRevision() + 1; revision != expected {
 				return fmt.Errorf("history has revision %d where revision %d is expected", revision, expected)

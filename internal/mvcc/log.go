@@ -55,7 +55,7 @@ func (t *chunkTable) getEntry(position logPosition) *logEntry {
 type eventLog struct {
 	table atomic.Pointer[chunkTable]
 	end   atomic.Int64
-	// historyTotal sums getHistorySize over every event, trimmed or not. The write lock guards it.
+	// historyTotal sums getHistorySize over every event, trimmed or not. Only the writer changes it.
 	historyTotal int64
 }
 

@@ -45,11 +45,15 @@ func copyStore(t testing.TB, store *Store, floor kv.Revision) *Store {
 	for kvs := range slices.Chunk(scanAllKeys(t, store, floor, 1000), 50) {
 		requireError(t, loader.AddBase(kvs), nil)
 	}
-	for after := store.GetHistoryFloor(); after < store.GetRevision(); {
-		events, last, err := store.ScanHistory(after, store.GetRevision(), 1000)
+	for cursor := (HistoryCursor{Revision: store.GetHistoryFloor()}); cursor.Revision < store.GetRevision(); {
+		events, next, err := store.ScanEvents(cursor, store.GetRevision(), 200)
 		requireError(t, err, nil)
-		requireError(t, loader.AddHistory(events), nil)
-		after = last
+		if cursor.EventCount > 0 {
+			requireError(t, loader.ContinueHistory(events), nil)
+		} else {
+			requireError(t, loader.AddHistory(events), nil)
+		}
+		cursor = next
 	}
 	return loader.Finish()
 }
@@ -80,7 +84,7 @@ func (s *simulation) write() {
 			}
 		}
 		requireEqual(s.t, "lease keys of the replica", s.replica.GetLeaseKeys(lease), keys)
-		events = s.store.DeleteLeaseKeys(lease)
+		events = s.store.DeleteLeaseKeys(lease, 0)
 	} else {
 		op := s.makeOp(0)
 		expectedResult, expectedErr := expected.execute(&op)

@@ -11,6 +11,12 @@ import (
 // Read executes the read-only op as if head were the current revision.
 // It returns kv.CodeCompacted if Trim passes a revision that op reads.
 func (s *Store) Read(op *kv.Op, head, compaction kv.Revision) (kv.OpResult, error) {
+	return s.ReadWithin(op, head, compaction, 0)
+}
+
+// ReadWithin is Read, but returns kv.CodeReplyTooLarge instead of building a
+// result whose GetSize exceeds maxReplyBytes. 0 is no limit.
+func (s *Store) ReadWithin(op *kv.Op, head, compaction kv.Revision, maxReplyBytes int) (kv.OpResult, error) {
 	if !op.IsReadOnly() {
 		return kv.OpResult{}, kv.NewError(kv.CodeInvalidRequest, "op is not read-only")
 	}
@@ -18,7 +24,7 @@ func (s *Store) Read(op *kv.Op, head, compaction kv.Revision) (kv.OpResult, erro
 		return kv.OpResult{}, err
 	}
 	defer s.beginRead().endRead()
-	e := execution{write: write{store: s, base: head}, environment: Environment{Compaction: compaction}, oldestRead: head}
+	e := execution{write: write{store: s, base: head}, environment: Environment{Compaction: compaction, MaxReplyBytes: maxReplyBytes}, oldestRead: head, isRead: true}
 	err := e.prepare(op)
 	var result kv.OpResult
 	if err == nil {
@@ -26,6 +32,9 @@ func (s *Store) Read(op *kv.Op, head, compaction kv.Revision) (kv.OpResult, erro
 	}
 	if err = cmp.Or(s.checkFloor(e.oldestRead), err); err != nil {
 		return kv.OpResult{}, err
+	}
+	if e.isReplyTooLarge() {
+		return kv.OpResult{}, kv.NewError(kv.CodeReplyTooLarge, "the reply would exceed the limit of %d bytes; read the range in pages, with a limit", maxReplyBytes)
 	}
 	result.Revision = head
 	return result, nil
@@ -100,18 +109,29 @@ func (s *Store) countKeys(keys kv.KeyRange, revision kv.Revision) int64 {
 }
 
 // readRange answers request at revision, which the caller has checked.
-func (s *Store) readRange(request *kv.RangeRequest, revision kv.Revision) *kv.RangeResponse {
+func (e *execution) readRange(request *kv.RangeRequest, revision kv.Revision) *kv.RangeResponse {
+	s := e.store
 	response := &kv.RangeResponse{}
 	inIndexOrder := request.SortBy == kv.FieldKey
 	var matches []*record
+	// A read ends once the keys that are certain to be in its reply exceed the limit.
+	stopsEarly, certainBytes := e.isRead && e.environment.MaxReplyBytes > 0 && (inIndexOrder || request.Limit <= 0), e.replyBytes
 	visitedAll := !request.CountOnly && s.visitKeys(request.Keys, revision, inIndexOrder && request.Descending, func(r *record) bool {
 		response.Count++
-		if isWithin(r.modRevision, request.MinModRevision, request.MaxModRevision) &&
-			isWithin(r.createRevision, request.MinCreateRevision, request.MaxCreateRevision) {
+		e.countStep(1)
+		if passesFilters(r, request) {
 			matches = append(matches, r)
+			if inIndexOrder && request.Limit > 0 && int64(len(matches)) > request.Limit {
+				return false
+			}
+			certainBytes += r.getReplySize(request.KeysOnly)
 		}
-		return !inIndexOrder || request.Limit <= 0 || int64(len(matches)) <= request.Limit
+		return !stopsEarly || certainBytes <= e.environment.MaxReplyBytes
 	})
+	if stopsEarly && certainBytes > e.environment.MaxReplyBytes {
+		e.replyBytes = certainBytes
+		return nil
+	}
 	if request.SkipCount {
 		response.Count = 0
 	} else if !visitedAll {
@@ -124,13 +144,13 @@ func (s *Store) readRange(request *kv.RangeRequest, revision kv.Revision) *kv.Ra
 	if response.More {
 		matches = matches[:request.Limit]
 	}
-	response.KVs = convertRecords(matches)
-	if request.KeysOnly {
-		for i := range response.KVs {
-			response.KVs[i].Value = nil
-		}
-	}
+	response.KVs = e.addToReply(matches, request.KeysOnly)
 	return response
+}
+
+func passesFilters(r *record, request *kv.RangeRequest) bool {
+	return isWithin(r.modRevision, request.MinModRevision, request.MaxModRevision) &&
+		isWithin(r.createRevision, request.MinCreateRevision, request.MaxCreateRevision)
 }
 
 func isWithin(revision, minimum, maximum kv.Revision) bool {

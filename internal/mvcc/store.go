@@ -42,6 +42,8 @@ type Store struct {
 	keyCount     atomic.Int64
 	liveBytes    atomic.Int64
 	historyBytes atomic.Int64
+	// bulkProgress is the result of GetBulkProgress.
+	bulkProgress atomic.Uint64
 
 	// writerWaiting makes Trim yield writeMutex, which would otherwise favor it for up to 1 ms.
 	writerWaiting atomic.Bool
@@ -107,21 +109,24 @@ func (s *Store) GetStats() Stats {
 	return Stats{KeyCount: s.keyCount.Load(), LiveBytes: s.liveBytes.Load(), HistoryBytes: s.historyBytes.Load()}
 }
 
-// HasReachedSize reports whether the current keys and the history after compaction take at least
-// limitBytes. compaction must not be below the history floor, unless that is 1. Unlike Stats, the answer
-// is then the same on every replica, however far it has trimmed. Only the writer may call it.
-func (s *Store) HasReachedSize(limitBytes int64, compaction kv.Revision) bool {
+// GetSize returns the size of the current keys and the history after compaction, which must not be below the
+// history floor, unless that is 1. Unlike Stats, it is then the same on every replica, however far that has
+// trimmed. It must not run during a write.
+func (s *Store) GetSize(compaction kv.Revision) int64 {
 	size := s.liveBytes.Load()
-	if size+s.historyBytes.Load() < limitBytes {
-		return false
-	}
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
 	if first := s.log.findPositionAfter(compaction); first < s.log.getEnd() {
 		size += s.log.historyTotal - s.log.getEntry(first).historyBefore
 	}
-	return size >= limitBytes
+	return size
 }
+
+// HasReachedSize reports whether GetSize(compaction) is at least limitBytes.
+func (s *Store) HasReachedSize(limitBytes int64, compaction kv.Revision) bool {
+	return s.liveBytes.Load()+s.historyBytes.Load() >= limitBytes && s.GetSize(compaction) >= limitBytes
+}
+
+// GetBulkProgress returns a counter that rises while a write examines, deletes or copies many stored keys, and at no other time.
+func (s *Store) GetBulkProgress() uint64 { return s.bulkProgress.Load() }
 
 // GetDigest returns the sum of HashKeyValue over the current keys.
 // During a write it may include part of that write.
@@ -133,6 +138,11 @@ func (s *Store) GetDigest() uint64 { return s.digest.Load() }
 func (s *Store) Apply(events []kv.Event) []kv.Event {
 	w := s.beginWrite()
 	defer s.writeMutex.Unlock()
+	return w.applyEvents(events)
+}
+
+func (w *write) applyEvents(events []kv.Event) []kv.Event {
+	s := w.store
 	w.events = make([]kv.Event, 0, len(events))
 	for i := range events {
 		if keyValue := events[i].KV; events[i].Type == kv.EventDelete {
@@ -144,11 +154,12 @@ func (s *Store) Apply(events []kv.Event) []kv.Event {
 	return w.commit()
 }
 
-// DeleteLeaseKeys deletes the keys of lease id in one revision, in key order.
-// It takes no revision if there are none.
-func (s *Store) DeleteLeaseKeys(id kv.LeaseID) []kv.Event {
+// DeleteLeaseKeys deletes the keys of lease id in one revision, in key order. It takes no
+// revision if there are none. maxEventBytes is as in Environment.
+func (s *Store) DeleteLeaseKeys(id kv.LeaseID, maxEventBytes int) []kv.Event {
 	w := s.beginWrite()
 	defer s.writeMutex.Unlock()
+	w.maxEventBytes = maxEventBytes
 	for _, key := range listLeaseKeys(s.leaseKeys, id) {
 		w.deleteKey(key)
 	}
@@ -207,9 +218,29 @@ func getHistorySize(added, previous *record) int64 {
 
 // write builds the revision after base. Readers ignore its records until commit.
 type write struct {
-	store  *Store
-	base   kv.Revision
-	events []kv.Event
+	store *Store
+	base  kv.Revision
+	// events is nil once eventBytes exceeds maxEventBytes, unless that is 0.
+	events                    []kv.Event
+	eventBytes, maxEventBytes int
+	// isExclusive is false in a read. stepCount is the work since the last rise of Store.bulkProgress.
+	isExclusive bool
+	stepCount   int
+}
+
+// GetEventSize returns the approximate size of event, without Previous, in memory or encoded.
+func GetEventSize(event *kv.Event) int {
+	const eventOverheadBytes = 64
+	return eventOverheadBytes + len(event.KV.Key) + len(event.KV.Value)
+}
+
+// countStep records work on one stored key, of which byteCount bytes are copied or hashed.
+func (w *write) countStep(byteCount int) {
+	const bytesPerStep, stepsPerProgress = 1 << 10, 256
+	if w.stepCount += 1 + byteCount/bytesPerStep; w.stepCount >= stepsPerProgress && w.isExclusive {
+		w.stepCount = 0
+		w.store.bulkProgress.Add(1)
+	}
 }
 
 // beginWrite locks writeMutex, which the caller unlocks after commit.
@@ -219,12 +250,12 @@ func (s *Store) beginWrite() write {
 		s.writeMutex.Lock()
 		s.writerWaiting.Store(false)
 	}
-	return write{store: s, base: s.GetRevision()}
+	return write{store: s, base: s.GetRevision(), isExclusive: true}
 }
 
 // getRevision returns base until the first change, and the new revision from then on.
 func (w *write) getRevision() kv.Revision {
-	if len(w.events) == 0 {
+	if w.eventBytes == 0 {
 		return w.base
 	}
 	return w.base + 1
@@ -244,11 +275,20 @@ func (w *write) addVersion(keyValue kv.KeyValue, previous *record) {
 		s.addLive(added)
 	}
 	s.historyBytes.Add(getHistorySize(added, previous))
-	w.events = append(w.events, added.getEvent())
+	event := added.getEvent()
+	if w.eventBytes += GetEventSize(&event); w.maxEventBytes == 0 || w.eventBytes <= w.maxEventBytes {
+		w.events = append(w.events, event)
+	} else {
+		w.events = nil
+	}
 }
 
 func (w *write) deleteKey(key []byte) {
-	w.addVersion(kv.KeyValue{Key: key, Version: tombstoneVersion}, w.store.index.seek(key))
+	previous := w.store.index.seek(key)
+	w.addVersion(kv.KeyValue{Key: key, Version: tombstoneVersion}, previous)
+	if previous != nil {
+		w.countStep(previous.getSize())
+	}
 }
 
 func (w *write) commit() []kv.Event {

@@ -77,7 +77,7 @@ func (m *Machine) executeWrite(request *kv.Request, spaceErr error, change *repl
 		if !m.leases.Contains(request.Revoke.ID) {
 			return kv.NewError(kv.CodeLeaseNotFound, "lease %d not found", request.Revoke.ID)
 		}
-		change.Revoked, change.Events = request.Revoke.ID, m.keys.DeleteLeaseKeys(request.Revoke.ID)
+		change.Revoked, change.Events = request.Revoke.ID, m.keys.DeleteLeaseKeys(request.Revoke.ID, 0)
 	case request.Compact != nil:
 		revision := request.Compact.Revision
 		if revision > m.position.Revision {
@@ -135,7 +135,7 @@ func (m *Machine) applyTick(tick lease.Tick) *kv.Error {
 		if !expired {
 			break
 		}
-		m.emit(&replication.Change{Revoked: id, Events: m.keys.DeleteLeaseKeys(id)})
+		m.emit(&replication.Change{Revoked: id, Events: m.keys.DeleteLeaseKeys(id, 0)})
 		m.expiredLeaseCount++
 	}
 	return nil

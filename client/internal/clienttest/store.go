@@ -63,7 +63,7 @@ func (s *store) applyRequest(request *kv.Request, response *kv.Response) (err er
 			return kv.ErrLeaseNotFound
 		}
 		delete(s.leases, request.Revoke.ID)
-		s.keys.DeleteLeaseKeys(request.Revoke.ID)
+		s.keys.DeleteLeaseKeys(request.Revoke.ID, 0)
 	case request.Renew != nil:
 		for _, id := range request.Renew.IDs {
 			response.Leases = append(response.Leases, kv.Lease{ID: id, TTLSeconds: s.leases[id]})

@@ -1,0 +1,61 @@
+package mvcc
+
+import (
+	"github.com/tidwall/btree"
+
+	"github.com/zorvanne/cutover/kv"
+)
+
+// rangeSet is a union of key ranges. The zero value is empty.
+type rangeSet struct {
+	// ends maps the first key of each disjoint range to the key after it, or to "" if it is unbounded.
+	ends btree.Map[string, string]
+}
+
+func precedesEnd(key, end string) bool { return end == "" || key < end }
+
+// findRange returns the range that holds key.
+func (s *rangeSet) findRange(key string) (start string, found bool) {
+	s.ends.Descend(key, func(candidate, end string) bool {
+		start, found = candidate, precedesEnd(key, end)
+		return false
+	})
+	return start, found
+}
+
+func (s *rangeSet) containsKey(key []byte) bool {
+	if s.ends.Len() == 0 {
+		return false
+	}
+	_, found := s.findRange(string(key))
+	return found
+}
+
+func (s *rangeSet) addRange(keys kv.KeyRange) {
+	start, end := string(keys.Key), string(keys.End)
+	if keys.IsSingleKey() {
+		end = start + "\x00"
+	} else if keys.IsUnbounded() {
+		end = ""
+	}
+	if !precedesEnd(start, end) {
+		return
+	}
+	if earlier, found := s.findRange(start); found {
+		start = earlier
+	}
+	var merged []string
+	s.ends.Ascend(start, func(otherStart, otherEnd string) bool {
+		if !precedesEnd(otherStart, end) {
+			return false
+		}
+		if merged = append(merged, otherStart); end != "" && precedesEnd(end, otherEnd) {
+			end = otherEnd
+		}
+		return true
+	})
+	for _, otherStart := range merged {
+		s.ends.Delete(otherStart)
+	}
+	s.ends.Set(start, end)
+}
