@@ -19,7 +19,7 @@ import (
 
 const manifestVersion = 1
 
-// manifest is the Data of a disk.Root. Fields are append-only.
+// manifest is the Data of a disk.Root.
 type manifest struct {
 	Version uint32 `field:"1"`
 	// Header.HistoryFloor is the revision of the base chunks.
@@ -39,13 +39,13 @@ type chunkInfo struct {
 func decodeManifest(store *disk.Store, root disk.Root) (*manifest, error) {
 	decoded := &manifest{}
 	if err := store.Format().Unmarshal(root.Data, decoded); err != nil {
-		return nil, fmt.Errorf("%w: checkpoint manifest: %w", disk.ErrCorrupt, err)
+		return nil, fmt.Errorf("%w: checkpoint manifest: %w", disk.ErrUndecodable, err)
 	}
 	if decoded.Version != manifestVersion {
 		return nil, fmt.Errorf("checkpoint manifest has format version %d; this build reads version %d", decoded.Version, manifestVersion)
 	}
 	if len(decoded.Chunks) != len(root.Chunks) {
-		return nil, fmt.Errorf("%w: checkpoint manifest describes %d chunks, but its root has %d", disk.ErrCorrupt, len(decoded.Chunks), len(root.Chunks))
+		return nil, fmt.Errorf("%w: checkpoint manifest describes %d chunks, but its root has %d", disk.ErrUndecodable, len(decoded.Chunks), len(root.Chunks))
 	}
 	return decoded, nil
 }
@@ -203,12 +203,12 @@ func Load(store *disk.Store, name kv.ClusterName, root disk.Root) (*state.Machin
 			err = loader.Add(&chunk)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("%w: checkpoint chunk %d: %w", disk.ErrCorrupt, id, err)
+			return nil, fmt.Errorf("%w: checkpoint chunk %d: %w", disk.ErrUndecodable, id, err)
 		}
 	}
 	machine, err := loader.Finish()
 	if err != nil {
-		return nil, fmt.Errorf("%w: checkpoint: %w", disk.ErrCorrupt, err)
+		return nil, fmt.Errorf("%w: checkpoint: %w", disk.ErrUndecodable, err)
 	}
 	return machine, nil
 }

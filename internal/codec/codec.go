@@ -24,7 +24,7 @@ type Format uint8
 const (
 	// V1 is the protobuf wire format.
 	V1 Format = 1
-	// V2 is a presence bitmap followed by the present fields, without tags.
+	// V2 has one-byte tags, zigzag integers and terminated structs.
 	V2 Format = 2
 )
 
@@ -78,8 +78,7 @@ func (f Format) Append(buffer []byte, pointerToStruct any) []byte {
 	case V1:
 		return appendStructV1(buffer, plan, value.UnsafePointer())
 	case V2:
-		buffer, _ = appendStructV2(buffer, plan, value.UnsafePointer())
-		return buffer
+		return appendStructV2(append(buffer, v2Marker), plan, value.UnsafePointer())
 	}
 	panic(fmt.Sprintf("codec: invalid format %d", uint8(f)))
 }
@@ -99,7 +98,7 @@ func (f Format) Marshal(pointerToStruct any) []byte {
 	return bytes.Clone(*scratch)
 }
 
-// Unmarshal overwrites *pointerToStruct with the message in data.
+// Unmarshal overwrites *pointerToStruct with the message in data, and skips unknown fields.
 // Decoded []byte fields alias data; appending to one does not modify data.
 func (f Format) Unmarshal(data []byte, pointerToStruct any) error {
 	plan, value := inspectMessage(pointerToStruct)
@@ -109,10 +108,7 @@ func (f Format) Unmarshal(data []byte, pointerToStruct any) error {
 	case V1:
 		state.readStructV1(plan, value.UnsafePointer())
 	case V2:
-		state.readStructV2(plan, value.UnsafePointer())
-		if len(state.data) > 0 {
-			state.failf("%d bytes follow the message", len(state.data))
-		}
+		state.readMessageV2(plan, value.UnsafePointer())
 	default:
 		panic(fmt.Sprintf("codec: invalid format %d", uint8(f)))
 	}

@@ -112,7 +112,7 @@ func TestV1MatchesProtobuf(t *testing.T) {
 
 func TestV2Encoding(t *testing.T) {
 	actual := codec.V2.Append(nil, &kv.Event{Type: kv.EventDelete, KV: kv.KeyValue{Key: []byte("k"), ModRevision: 3}})
-	if expected := []byte{0b11, 1, 0b1001, 1, 'k', 6}; !bytes.Equal(actual, expected) {
+	if expected := []byte{0xf7, 1 << 2, 1, 2<<2 | 2, 1<<2 | 1, 1, 'k', 4 << 2, 6, 0, 0}; !bytes.Equal(actual, expected) {
 		t.Fatalf("encoding = %x, expected %x", actual, expected)
 	}
 }
@@ -167,13 +167,13 @@ func TestUnmarshalRejectsMalformedInput(t *testing.T) {
 		}{
 			{format.Append(nil, deep), &tree{}, "nesting depth"},
 			{format.Append(nil, &wide), &largeElements{}, "expands"},
-			{text[:len(text)-1], &leaf{}, "remaining bytes"},
+			{text[:len(text)-2], &leaf{}, "remaining bytes"},
 			{format.Append(nil, &struct {
 				A int `field:"1"`
 			}{128}), &struct {
 				A int8 `field:"1"`
 			}{}, "overflows"},
-			{bytes.Repeat([]byte{0xff}, 11), &leaf{}, "varint"},
+			{append(bytes.Clone(text[:len(text)-len("text")-int(format)]), bytes.Repeat([]byte{0xff}, 11)...), &leaf{}, "varint"},
 		} {
 			err := format.Unmarshal(test.input, test.target)
 			if !errors.Is(err, codec.ErrMalformed) || !strings.Contains(err.Error(), test.expected) {
@@ -184,35 +184,51 @@ func TestUnmarshalRejectsMalformedInput(t *testing.T) {
 }
 
 func TestNestedCountsCannotMultiplyAllocation(t *testing.T) {
-	var input []byte
+	tagged, bitmap := []byte{0xf7}, []byte{}
 	for range codec.MaxDepth {
-		input = binary.AppendUvarint(append(input, 1), 100_000)
+		tagged = binary.AppendUvarint(append(tagged, 1<<2|3), 100_000<<2|2)
+		bitmap = binary.AppendUvarint(append(bitmap, 1), 100_000)
 	}
-	input = append(input, make([]byte, 100_000)...)
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	err := codec.V2.Unmarshal(input, &tree{})
-	runtime.ReadMemStats(&after)
-	if allocated := after.TotalAlloc - before.TotalAlloc; err == nil || allocated > 32<<20 {
-		t.Fatalf("allocated %d bytes with error %v", allocated, err)
+	for _, input := range [][]byte{tagged, bitmap} {
+		input = append(input, make([]byte, 100_000)...)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		err := codec.V2.Unmarshal(input, &tree{})
+		runtime.ReadMemStats(&after)
+		if allocated := after.TotalAlloc - before.TotalAlloc; err == nil || !strings.Contains(err.Error(), "expands") || allocated > 32<<20 {
+			t.Fatalf("allocated %d bytes with error %v", allocated, err)
+		}
 	}
 }
 
 func TestUnsupportedTypesPanic(t *testing.T) {
-	for _, message := range []any{leaf{}, (*leaf)(nil), &struct {
-		A map[int]int `field:"1"`
-	}{}, &struct {
-		A time.Time `field:"1"`
-	}{}, &struct {
-		A [][]int `field:"1"`
-	}{}} {
+	type withField[T any] struct {
+		A T `field:"1"`
+	}
+	for _, test := range []struct {
+		message  any
+		expected string
+	}{
+		{leaf{}, "non-nil pointer"},
+		{(*leaf)(nil), "non-nil pointer"},
+		{&withField[map[int]int]{}, "unsupported type"},
+		{&withField[time.Time]{}, "only unexported fields"},
+		{&withField[[][]int]{}, "slice of slices"},
+		{&struct{ A int }{}, "needs a tag"},
+		{&struct {
+			A int `field:"64"`
+		}{}, "needs a tag"},
+		{&struct {
+			A, B int `field:"1"`
+		}{}, "both have number 1"},
+	} {
 		func() {
 			defer func() {
-				if recover() == nil {
-					t.Errorf("Append(%T) did not panic", message)
+				if message, _ := recover().(string); !strings.Contains(message, test.expected) {
+					t.Errorf("Append(%T) panicked with %q, expected %q", test.message, message, test.expected)
 				}
 			}()
-			codec.V2.Append(nil, message)
+			codec.V2.Append(nil, test.message)
 		}()
 	}
 }
@@ -242,10 +258,12 @@ func fuzzFormat(f *testing.F, format codec.Format) {
 	f.Add(format.Append(nil, newChangeBatch(1)))
 	f.Add(format.Append(nil, &allKinds{Int8: -1, Floats: []float64{1}, Int16s: []int16{-300}, Leaves: []leaf{{Flag: true}}}))
 	f.Add(format.Append(nil, &kv.Request{Op: kv.Op{Txn: &kv.TxnRequest{Then: []kv.Op{{Txn: &kv.TxnRequest{}}}}}}))
+	f.Add([]byte{0b11, 1, 0b1001, 1, 'k', 6})
 	f.Fuzz(func(t *testing.T, input []byte) {
 		checkReencoding[replication.ChangeBatch](t, format, input)
 		checkReencoding[allKinds](t, format, input)
 		checkReencoding[kv.Request](t, format, input)
+		checkReencoding[fewKinds](t, format, input)
 	})
 }
 

@@ -8,8 +8,8 @@ import (
 	"unsafe"
 )
 
-// maxFieldNumber is the number of bits in a V2 presence bitmap.
-const maxFieldNumber = 64
+// maxFieldNumber is the highest number that fits a V2 tag.
+const maxFieldNumber = 63
 
 type kind uint8
 
@@ -31,6 +31,7 @@ const (
 // valuePlan describes a struct field or a slice element.
 type valuePlan struct {
 	kind      kind
+	typeV2    typeV2
 	offset    uintptr
 	size      uintptr
 	target    *structPlan // for kindStruct and kindPointer
@@ -137,6 +138,7 @@ func compileValue(valueType reflect.Type, name string, compiled map[reflect.Type
 	default:
 		panic(fmt.Sprintf("codec: field %s has unsupported type %s", name, valueType))
 	}
+	plan.typeV2 = getTypeV2(plan.kind)
 	return plan
 }
 

@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 
 	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/version"
 )
 
 const (
@@ -24,8 +26,9 @@ const (
 // errRefused marks a mismatch between two nodes that retrying will not resolve.
 var errRefused = errors.New("peer connection refused")
 
-// getPreamble returns the bytes with which each side opens a connection.
-func getPreamble(format codec.Format) string { return "cutover-peer/" + format.String() + "\n" }
+// getPreamble returns the bytes with which each side opens a connection. It is as long
+// as that of release v0.1.0, which therefore reads all of it and logs it as the cause.
+func getPreamble(format codec.Format) string { return "cutover-0.2+/" + format.String() + "\n" }
 
 // connection exchanges length-prefixed frames. One goroutine may read while another writes.
 type connection struct {
@@ -58,6 +61,9 @@ func (c *connection) readPreamble() error {
 	received := make([]byte, len(expected))
 	if _, err := io.ReadFull(c.reader, received); err != nil {
 		return err
+	}
+	if strings.HasPrefix(string(received), "cutover-peer/") {
+		return fmt.Errorf("%w: %w", errRefused, version.CheckPeer("the other node", 0, version.Oldest))
 	}
 	if string(received) != expected {
 		return fmt.Errorf("%w: this node speaks the %v peer protocol, but the other side opened with %q", errRefused, c.format, received)

@@ -94,7 +94,7 @@ func loadRecord(store *disk.Store, name string, record any, version *uint32) ([]
 		return nil, nil
 	}
 	if err := store.Format().Unmarshal(root.Data, record); err != nil {
-		return nil, fmt.Errorf("%w: decode root %q: %w", disk.ErrCorrupt, name, err)
+		return nil, fmt.Errorf("%w: decode root %q: %w", disk.ErrUndecodable, name, err)
 	}
 	if *version != recordVersion {
 		return nil, fmt.Errorf("%w: root %q has version %d, expected %d", disk.ErrWrongVersion, name, *version, recordVersion)

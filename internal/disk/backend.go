@@ -1,6 +1,10 @@
 package disk
 
-import "github.com/zorvanne/cutover/internal/codec"
+import (
+	"fmt"
+
+	"github.com/zorvanne/cutover/internal/codec"
+)
 
 // Backend supplies the byte formats of one version.
 type Backend struct {
@@ -60,7 +64,7 @@ func (b *Backend) parseMessage(data []byte, pointerToStruct any, salt uint64) (f
 		return 0, nil
 	}
 	if err := b.Format.Unmarshal(payload, pointerToStruct); err != nil {
-		return 0, NewCorruptError("%v", err)
+		return 0, fmt.Errorf("%w: %w", ErrUndecodable, err)
 	}
 	return b.Framing.GetHeaderSize() + len(payload), nil
 }

@@ -6,74 +6,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/zorvanne/cutover/internal/codec"
 )
 
-const (
-	// The format marker is an empty file named markerPrefix + "<version>.<layoutVersion>",
-	// so it appears atomically and has no contents that could be damaged.
-	markerPrefix = "CUTOVER-"
-	// layoutVersion increases with each incompatible change within one version's format.
-	layoutVersion = 1
-	// primaryMarkerName is the empty file with which release v0.1.0 recorded that a node was created as a primary.
-	primaryMarkerName = "ROLE-primary"
-	// lostAndFoundName is present in an otherwise empty mount point.
-	lostAndFoundName = "lost+found"
-)
-
-// claimDirectory creates and locks directory, and creates or checks its format marker.
-func claimDirectory(directory string, format codec.Format) (*os.File, error) {
-	if err := CreateDirectory(directory); err != nil {
-		return nil, err
-	}
-	lockFile, err := lockDirectory(directory)
-	if err != nil {
-		return nil, err
-	}
-	if err := checkMarker(directory, format); err != nil {
-		return nil, errors.Join(err, unlockDirectory(lockFile))
-	}
-	return lockFile, nil
-}
-
-func checkMarker(directory string, format codec.Format) error {
-	expected := fmt.Sprintf("%s.%d", format, layoutVersion)
-	actual, err := readMarker(directory)
-	switch {
-	case err != nil:
-		return err
-	case actual == "":
-		if err := os.Chmod(directory, 0o700); err != nil {
-			return err
-		}
-		return createEmptyFile(directory, markerPrefix+expected)
-	case actual != expected:
-		return fmt.Errorf("%w: it holds format %s, and this node reads format %s", ErrWrongVersion, actual, expected)
-	}
-	// A restore from a backup may have widened the mode.
-	return os.Chmod(directory, 0o700)
-}
-
-// readMarker returns the format in the marker's name, or "" if directory is empty.
-func readMarker(directory string) (format string, err error) {
-	entries, err := os.ReadDir(directory)
-	if err != nil {
-		return "", err
-	}
-	for _, entry := range entries {
-		if format, found := strings.CutPrefix(entry.Name(), markerPrefix+"v"); found && entry.Type().IsRegular() {
-			return "v" + format, nil
-		}
-		if entry.Name() != lostAndFoundName {
-			err = fmt.Errorf("%w: it holds %q", ErrNotDataDirectory, entry.Name())
-		}
-	}
-	return "", err
-}
+// primaryMarkerName is the empty file with which release v0.1.0 recorded that a node was created as a primary.
+const primaryMarkerName = "ROLE-primary"
 
 // HasPrimaryMarker reports whether release v0.1.0 created the directory for a node of a primary cluster.
 func (s *Store) HasPrimaryMarker() (bool, error) {

@@ -62,8 +62,8 @@ func FuzzReplaySegment(f *testing.F) {
 			segment := bytes.Join([][]byte{sealFrame(backend, header, 1), frame, garbage, frame}, nil)
 			testsupport.RequireNoError(t, os.WriteFile(filepath.Join(directory, backend.LogDirectory, "0000000000000001.log"), segment, 0o600))
 			log, err := recoverLog(backend, directory)
-			if err != nil && !errors.Is(err, disk.ErrCorrupt) {
-				t.Fatalf("error = %v, expected none or ErrCorrupt", err)
+			if err != nil && !errors.Is(err, disk.ErrCorrupt) && !errors.Is(err, disk.ErrUndecodable) {
+				t.Fatalf("error = %v, expected none, ErrCorrupt or ErrUndecodable", err)
 			}
 			for i, entry := range log.Entries {
 				if entry.GetIndex() != log.Entries[0].GetIndex()+uint64(i) {

@@ -2,7 +2,7 @@ package disk
 
 import "go.etcd.io/raft/v3/raftpb"
 
-// The structs in this file are stored with package codec: their fields are append-only.
+// The structs in this file are stored with package codec.
 
 // segmentHeader is the first frame of a segment. Its frame's salt is the segment's sequence number.
 type segmentHeader struct {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sys/unix"
@@ -19,6 +20,9 @@ import (
 var (
 	// ErrCorrupt means that data that had been made durable is damaged or missing.
 	ErrCorrupt = errors.New("data directory is corrupt")
+	// ErrUndecodable means that data has a valid checksum and still makes no sense. The cause is
+	// then a build, not the disk, and the peers' copies may be the same, so it is never discarded.
+	ErrUndecodable = errors.New("data directory is intact, but this build cannot interpret it; use the release that wrote it")
 	// ErrWrongVersion means that another version wrote the directory.
 	ErrWrongVersion = errors.New("data directory has an incompatible format")
 	// ErrNotDataDirectory means that the directory holds files but no format marker.
@@ -65,6 +69,10 @@ type Store struct {
 	pacer      *pacer
 	references *referenceTable
 
+	// markerMutex orders the changes of requiredVersion, which is the version.Number in the format marker.
+	markerMutex     sync.Mutex
+	requiredVersion atomic.Uint32
+
 	// chunkBuffer is owned by the holder of the pacer's turn.
 	chunkBuffer []byte
 
@@ -96,7 +104,13 @@ func Open(directory string, backend Backend) (*Store, error) {
 }
 
 func (s *Store) recoverDirectory() (err error) {
-	if s.lockFile, err = claimDirectory(s.directory, s.backend.Format); err != nil {
+	if err := CreateDirectory(s.directory); err != nil {
+		return err
+	}
+	if s.lockFile, err = lockDirectory(s.directory); err != nil {
+		return err
+	}
+	if err := s.claimMarker(); err != nil {
 		return err
 	}
 	if s.log, err = openLog(s.directory, &s.backend); err != nil {

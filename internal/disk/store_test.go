@@ -169,7 +169,7 @@ func TestOpenRefusesOtherDirectories(t *testing.T) {
 		_, err = disk.Open(directory, backends[1-i])
 		requireError(t, err, disk.ErrWrongVersion)
 		marker := filepath.Join(directory, "CUTOVER-"+backend.Format.String())
-		testsupport.RequireNoError(t, os.Rename(marker+".1", marker+".2"))
+		testsupport.RequireNoError(t, os.Rename(marker+".2", marker+".1000"))
 		_, err = disk.Open(directory, backend)
 		requireError(t, err, disk.ErrWrongVersion)
 

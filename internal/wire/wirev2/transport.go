@@ -4,13 +4,16 @@ import (
 	"net"
 
 	"github.com/zorvanne/cutover/internal/network/socket"
+	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 	"github.com/zorvanne/cutover/kv"
 )
 
 const (
 	// preface is as long as HTTP/2's, so that a gRPC server refuses it without waiting for more.
-	preface = "cutover wire protocol 2\n"
+	preface = "cutover wire v2 of 0.2+\n"
+	// firstPreface is that of release v0.1.0, whose payloads have another encoding.
+	firstPreface = "cutover wire protocol 2\n"
 	// A gRPC server starts with a frame header whose last 6 bytes say SETTINGS, no flags, stream 0.
 	http2HeaderBytes    = 9
 	http2SettingsSuffix = "\x04\x00\x00\x00\x00\x00"
@@ -69,6 +72,9 @@ func (t *transport) checkPreface() error {
 		if received, err = t.reader.Peek(len(preface)); err != nil {
 			return err
 		}
+	}
+	if string(received) == firstPreface {
+		return kv.NewError(kv.CodeIncompatible, "%v", version.CheckPeer(t.conn.RemoteAddr().String(), 0, version.Oldest))
 	}
 	if string(received) != preface {
 		return kv.NewError(kv.CodeIncompatible, "%s does not speak protocol v2: it sent %q; expected %q", t.conn.RemoteAddr(), received, preface)

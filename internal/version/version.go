@@ -1,0 +1,34 @@
+// Package version numbers what the builds of one product version, v1 or v2, can store, send and apply.
+// docs/upgrades.md says when Current must be raised.
+package version
+
+import "fmt"
+
+// Number is a feature version. A build supports each one from Oldest to its Current.
+type Number uint32
+
+const (
+	// Oldest is the first version with a handshake. Release v0.1.0 sends none, which decodes as 0.
+	Oldest Number = 2
+	// Current is the version of this build.
+	Current Number = 2
+)
+
+// CheckSupported returns an error if subject needs a newer build than this one.
+func CheckSupported(subject string, required Number) error {
+	if required > Current {
+		return fmt.Errorf("%s needs feature version %d, but this build supports only version %d; upgrade this process", subject, required, Current)
+	}
+	return nil
+}
+
+// CheckPeer returns an error if peer, whose build supports up to supported, is older than required or than Oldest.
+func CheckPeer(peer string, supported, required Number) error {
+	switch {
+	case supported < Oldest:
+		return fmt.Errorf("%s runs release v0.1.0, whose protocol later releases do not speak; upgrade it", peer)
+	case supported < required:
+		return fmt.Errorf("%s supports only feature version %d, but the cluster is at version %d; upgrade it", peer, supported, required)
+	}
+	return nil
+}
