@@ -261,7 +261,7 @@ func (c *checker) checkOrder() {
 			stateRevision--
 		case o.Outcome == outcomeUnknown && o.Value != "" && len(executions) > 0:
 			stateRevision = executions[0] - 1
-		case o.Outcome != outcomeAcknowledged || o.Kind == kindSerializableRead || o.Kind == kindHistoricalRead:
+		case o.Outcome != outcomeAcknowledged || o.Kind == kindHistoricalRead:
 			continue
 		}
 		c.require(stateRevision >= floors[o.Client], "P2 monotonic", "%+v, after its client saw revision %d", o, floors[o.Client])

@@ -73,9 +73,6 @@ func (r *auditRun) connectStock(a *actor, config clientv3.Config) (disconnect fu
 	stock, err := clientv3.New(config)
 	r.requireSuccess(err)
 	a.driver, a.localReadKind = stockDriver{stock}, kindSerializableRead
-	if slices.Equal(config.Endpoints, r.getSite().ListGateways()) {
-		a.localReadKind = kindGatewayRead
-	}
 	return func() { _ = stock.Close() }
 }
 

@@ -73,7 +73,7 @@ func createValidRecord() *record {
 			createConcurrent(operation{Kind: kindPagedRead, Key: dataPrefix, Revision: 3, Entries: []entry{events[0], events[1]}}),
 			createConcurrent(operation{Kind: kindHistoricalRead, Key: counterKey, Start: 20, ReadRevision: 2, Revision: 2}),
 			createConcurrent(operation{Kind: kindHistoricalRead, Key: counterKey, ReadRevision: 2, Outcome: outcomeCompacted}),
-			createConcurrent(operation{Kind: kindSerializableRead, Key: counterKey, Start: 20, Revision: 2}),
+			createConcurrent(operation{Kind: kindSerializableRead, Key: counterKey, Revision: 2}),
 			createConcurrent(operation{Kind: kindWatchStart, Start: 20, Revision: 7}),
 			createConcurrent(operation{Kind: kindRevoke, Key: deadKey, Revision: 10}),
 			createConcurrent(operation{Kind: kindTryLock, Key: lockKey, Revision: 6, HadEffect: true}),
@@ -163,7 +163,7 @@ func TestCheckerRejectsPlantedViolations(t *testing.T) {
 		{"compacted read at the compaction revision", "compaction", func(r *record) { r.Operations[compactedReadIndex].ReadRevision = 3 }},
 		{"compacted read before the compaction", "compaction", func(r *record) { r.Operations[compactedReadIndex].End = 29 }},
 		{"seen revision is in the future", "P2 monotonic", func(r *record) { r.Operations[compactedReadIndex].Outcome = outcomeFutureRevision }},
-		{"stale read on a gateway", "linearizable", func(r *record) { r.Operations[serializableReadIndex].Kind = kindGatewayRead }},
+		{"stale serializable read", "linearizable", func(r *record) { r.Operations[serializableReadIndex].Start = 20 }},
 		{"revocation leaves a key", "revocation", func(r *record) { r.Operations[revokeIndex].Revision = 9 }},
 		{"TryLock acquires a held lock", "condition", func(r *record) {
 			r.Operations[tryLockIndex].Key, r.Operations[tryLockIndex].Revision = candidateKey, 14

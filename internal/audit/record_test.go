@@ -44,11 +44,9 @@ const (
 	// kindRevoke ends Lease, to which Key may be attached.
 	kindRevoke           operationKind = "revoke"
 	kindSerializableRead operationKind = "serializable read"
-	// kindGatewayRead is a serializable read that only a gateway can receive, so it is linearizable.
-	kindGatewayRead    operationKind = "gateway read"
-	kindHistoricalRead operationKind = "historical read"
-	kindPagedRead      operationKind = "paged read"
-	kindLeaderRead     operationKind = "leader read"
+	kindHistoricalRead   operationKind = "historical read"
+	kindPagedRead        operationKind = "paged read"
+	kindLeaderRead       operationKind = "leader read"
 	// kindWatchStart is the creation of a watch from now, which starts after Revision.
 	kindWatchStart operationKind = "watch start"
 	// In the remaining kinds, Key is the contender's. The Revision of an acquisition is its fencing token.

@@ -49,7 +49,7 @@ func (d stockDriver) executeOperation(ctx context.Context, o *operation) error {
 func (d stockDriver) readRange(ctx context.Context, o *operation) error {
 	options := []clientv3.OpOption{clientv3.WithRange(clientv3.GetPrefixRangeEnd(o.Key))}
 	switch o.Kind {
-	case kindSerializableRead, kindGatewayRead:
+	case kindSerializableRead:
 		options = append(options, clientv3.WithSerializable())
 	case kindLeaderRead:
 		options = clientv3.WithFirstCreate()

@@ -147,7 +147,7 @@ func serveNode(ctx context.Context, options nodeOptions) error {
 		member := etcdapi.Member{
 			Cluster: options.cluster, Name: options.name, ClientURLs: []string{security.GetURL(listener, options.listen)},
 			SiteURLs:  security.ListURLs(listener, options.etcdEndpoints...),
-			GetStatus: func() etcdapi.MemberStatus { return getMemberStatus(node) }, IsDraining: etcdClients.IsDraining,
+			GetStatus: func() etcdapi.MemberStatus { return getMemberStatus(node) },
 		}
 		backend.RegisterGRPC = func(server *grpc.Server) { etcdapi.Register(server, node, member) }
 	}
@@ -162,7 +162,7 @@ func getMemberStatus(node *store.Node) etcdapi.MemberStatus {
 	raft, view := node.GetRaftState(), node.GetView()
 	stats := view.Keys.GetStats()
 	return etcdapi.MemberStatus{
-		Leader: raft.Leader, Term: raft.Term, AppliedIndex: raft.AppliedIndex, CommitIndex: raft.CommitIndex,
+		Leader: raft.Leader, Keyspace: view.Control.Link.Keyspace, Term: raft.Term, AppliedIndex: raft.AppliedIndex, CommitIndex: raft.CommitIndex,
 		Revision: view.GetReleased().Revision, DataBytes: stats.LiveBytes + stats.HistoryBytes,
 	}
 }

@@ -57,12 +57,9 @@ func (s *Service) Close() {
 	}
 }
 
-// Do implements kv.Service. Every read is linearizable: an etcd client sends no floor,
-// and may have seen a later revision on the source than the standby holds.
+// Do implements kv.Service.
 func (s *Service) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
-	linearizable := *request
-	linearizable.Monotonic = false
-	return s.pool[s.requestCount.Add(1)%poolSize].Do(ctx, &linearizable)
+	return s.pool[s.requestCount.Add(1)%poolSize].Do(ctx, request)
 }
 
 // Open implements kv.Service.

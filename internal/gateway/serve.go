@@ -39,13 +39,16 @@ func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net
 		return err
 	}
 	defer service.Close()
-	sourceURLs := security.ListURLs(listener, site.Source.Endpoints...)
-	// The cluster ID is the source's, so it does not change when a client is drained.
+	var sourceURLs []string
+	// Only v1 nodes serve etcd's API.
+	if site.Source.Version == codec.V1 {
+		sourceURLs = security.ListURLs(listener, site.Source.Endpoints...)
+	}
 	member := etcdapi.Member{
 		Cluster: string(site.Source.Name), Name: bridge.Name, ClientURLs: []string{security.GetURL(listener, bridge.Gateway)},
 		SiteURLs: append(security.ListURLs(listener, site.ListGateways()...), sourceURLs...),
 		IsRetired: func(siteURL string) bool {
-			return slices.Contains(sourceURLs, siteURL) && isSourceRetired(site, target.GetView())
+			return slices.Contains(sourceURLs, siteURL) && mayBeRetired(site, target.GetView(), service.pool[0].GetStatus())
 		},
 		GetStatus: func() etcdapi.MemberStatus {
 			revision, available := service.GetHealth()
@@ -77,15 +80,24 @@ func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net
 	})
 }
 
-// isSourceRetired accepts a status of any age, because a retire is irreversible.
-func isSourceRetired(site plan.Site, target cluster.View) bool {
-	return slices.ContainsFunc(target.Nodes, func(node cluster.NodeView) bool {
+// mayBeRetired reports whether the source is retired, or nothing shows that it is not. pool is the status
+// of a client of the pool. A node's status may have any age, because a retire is irreversible.
+func mayBeRetired(site plan.Site, target cluster.View, pool client.Status) bool {
+	isUnknown := pool.Cluster != site.Source.Name
+	for _, node := range target.Nodes {
 		if node.Status == nil {
-			return false
+			continue
 		}
-		// A target that was created as a primary is standalone too, but was never linked to the source.
+		isUnknown = false
 		control := &node.Status.Control
-		return control.IsPrimary(site.Target.Name) && control.Configuration.Mode == replication.ModeStandalone &&
-			control.Link.GetMember(site.Source.Name).Name != ""
-	})
+		// A target that was created as a primary is standalone too, but was never linked.
+		if len(control.Link.Members) == 0 {
+			continue
+		}
+		isInNextMigration := control.Link.GetMember(site.Source.Name).Name == ""
+		if isInNextMigration || control.IsPrimary(site.Target.Name) && control.Configuration.Mode == replication.ModeStandalone {
+			return true
+		}
+	}
+	return isUnknown
 }

@@ -12,7 +12,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/replication"
@@ -41,8 +40,6 @@ const (
 
 // Table holds the connections of one listener. The zero value is ready to use, and drains none.
 type Table struct {
-	isDraining atomic.Bool
-
 	mutex       sync.Mutex
 	state       replication.DrainState
 	connections map[*connection]struct{}
@@ -87,9 +84,6 @@ func (t *Table) Run(ctx context.Context, getState func() replication.DrainState)
 	}
 }
 
-// IsDraining reports whether any client has been asked to leave.
-func (t *Table) IsDraining() bool { return t.isDraining.Load() }
-
 // SetState starts, advances or undoes the drain.
 func (t *Table) SetState(state replication.DrainState) {
 	t.mutex.Lock()
@@ -98,7 +92,6 @@ func (t *Table) SetState(state replication.DrainState) {
 		return
 	}
 	t.state = state
-	t.isDraining.Store(state.Admitted > 0)
 	for c := range t.connections {
 		switch {
 		case c.isClosing:

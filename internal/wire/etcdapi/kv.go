@@ -9,7 +9,7 @@ import (
 )
 
 func (s *server) Range(ctx context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
-	response, err := s.execute(ctx, &kv.Request{Op: kv.Op{Range: convertRangeRequest(request)}, Monotonic: request.GetSerializable()})
+	response, err := s.execute(ctx, &kv.Request{Op: kv.Op{Range: convertRangeRequest(request)}})
 	if err != nil {
 		return nil, err
 	}
@@ -33,7 +33,7 @@ func (s *server) DeleteRange(ctx context.Context, request *pb.DeleteRangeRequest
 }
 
 func (s *server) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
-	response, err := s.execute(ctx, &kv.Request{Op: kv.Op{Txn: convertTxnRequest(request)}, Monotonic: isSerializable(request)})
+	response, err := s.execute(ctx, &kv.Request{Op: kv.Op{Txn: convertTxnRequest(request)}})
 	if err != nil {
 		return nil, err
 	}

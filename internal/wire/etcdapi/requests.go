@@ -105,18 +105,6 @@ func convertTxnRequest(request *pb.TxnRequest) *kv.TxnRequest {
 	}
 }
 
-// isSerializable reports whether request has ops, and all of them are serializable ranges.
-func isSerializable(request *pb.TxnRequest) bool {
-	for _, branch := range [][]*pb.RequestOp{request.GetSuccess(), request.GetFailure()} {
-		for _, op := range branch {
-			if !op.GetRequestRange().GetSerializable() {
-				return false
-			}
-		}
-	}
-	return len(request.GetSuccess())+len(request.GetFailure()) > 0
-}
-
 func convertSlice[From, To any](values []From, convert func(From) To) []To {
 	converted := make([]To, len(values))
 	for i, value := range values {

@@ -25,7 +25,7 @@ const (
 	// reportedVersion is the etcd release whose behavior this package follows. Kubernetes
 	// needs at least 3.5.13 for progress requests, and clientv3 3.7 at least 3.6.
 	reportedVersion = "3.6.0"
-	// statusCacheDuration bounds how often requests call Member.GetStatus while there is a leader.
+	// statusCacheDuration bounds how often requests call Member.GetStatus while there is a leader and a keyspace ID.
 	statusCacheDuration = 50 * time.Millisecond
 	// healthCheckInterval is how often a stream checks whether it must end.
 	healthCheckInterval = 250 * time.Millisecond
@@ -39,6 +39,7 @@ const (
 
 // Member describes the process that serves the API.
 type Member struct {
+	// Cluster determines the cluster ID of a keyspace that has no ID, as in data of v0.1.0 before its first seed.
 	Cluster, Name string
 	// ClientURLs are the addresses of this process, such as "http://10.0.0.1:2379".
 	ClientURLs []string
@@ -48,9 +49,6 @@ type Member struct {
 	IsRetired func(siteURL string) bool
 	// GetStatus must not block.
 	GetStatus func() MemberStatus
-	// IsDraining, if set, makes serializable reads linearizable while it returns true,
-	// because their clients also read from the other cluster.
-	IsDraining func() bool
 	// ProgressNotifyInterval is the period of progress_notify; 0 means 10 minutes, as in etcd.
 	ProgressNotifyInterval time.Duration
 }
@@ -58,7 +56,9 @@ type Member struct {
 // MemberStatus is a process's own view of its cluster.
 type MemberStatus struct {
 	// Leader is the leader's name. If it is empty, require-leader calls fail.
-	Leader                          string
+	Leader string
+	// Keyspace is the cluster ID, which is thus the same on every node and gateway of a site.
+	Keyspace                        kv.KeyspaceID
 	Term, AppliedIndex, CommitIndex uint64
 	Revision                        kv.Revision
 	DataBytes                       int64
@@ -77,10 +77,10 @@ type server struct {
 	pb.UnimplementedMaintenanceServer
 	pb.UnimplementedClusterServer
 
-	service             kv.Service
-	member              Member
-	clusterID, memberID uint64
-	cachedStatus        atomic.Pointer[statusSample]
+	service      kv.Service
+	member       Member
+	memberID     uint64
+	cachedStatus atomic.Pointer[statusSample]
 }
 
 // Register adds etcd's KV, Watch, Lease, Maintenance and Cluster services to grpcServer.
@@ -88,8 +88,7 @@ func Register(grpcServer *grpc.Server, service kv.Service, member Member) {
 	if member.ProgressNotifyInterval <= 0 {
 		member.ProgressNotifyInterval = defaultProgressNotifyInterval
 	}
-	s := &server{service: service, member: member, clusterID: xxh3.HashString(member.Cluster)}
-	s.memberID = s.getMemberID(member.Name)
+	s := &server{service: service, member: member, memberID: getMemberID(member.Name)}
 	pb.RegisterKVServer(grpcServer, s)
 	pb.RegisterWatchServer(grpcServer, s)
 	pb.RegisterLeaseServer(grpcServer, s)
@@ -97,16 +96,16 @@ func Register(grpcServer *grpc.Server, service kv.Service, member Member) {
 	pb.RegisterClusterServer(grpcServer, s)
 }
 
-func (s *server) getMemberID(name string) uint64 {
+func getMemberID(name string) uint64 {
 	if name == "" {
 		return 0
 	}
-	return xxh3.HashStringSeed(name, s.clusterID)
+	return xxh3.HashString(name)
 }
 
 func (s *server) getRecentStatus() MemberStatus {
 	sample := s.cachedStatus.Load()
-	if sample == nil || sample.status.Leader == "" || time.Since(sample.time) > statusCacheDuration {
+	if sample == nil || sample.status.Leader == "" || sample.status.Keyspace == 0 || time.Since(sample.time) > statusCacheDuration {
 		sample = &statusSample{status: s.member.GetStatus(), time: time.Now()}
 		s.cachedStatus.Store(sample)
 	}
@@ -114,7 +113,11 @@ func (s *server) getRecentStatus() MemberStatus {
 }
 
 func (s *server) newHeader(revision kv.Revision) *pb.ResponseHeader {
-	return &pb.ResponseHeader{ClusterId: s.clusterID, MemberId: s.memberID, Revision: int64(revision), RaftTerm: s.getRecentStatus().Term}
+	recent := s.getRecentStatus()
+	if recent.Keyspace == 0 {
+		recent.Keyspace = kv.KeyspaceID(xxh3.HashString(s.member.Cluster))
+	}
+	return &pb.ResponseHeader{ClusterId: uint64(recent.Keyspace), MemberId: s.memberID, Revision: int64(revision), RaftTerm: recent.Term}
 }
 
 // isMissingRequiredLeader reports whether the call has the require-leader metadata and there is no leader.
@@ -123,16 +126,14 @@ func (s *server) isMissingRequiredLeader(ctx context.Context) bool {
 		slices.Contains(metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader)
 }
 
-// execute runs request for a unary call. Its errors are gRPC statuses.
+// execute runs request for a unary call. Its errors are gRPC statuses. A serializable read is linearizable
+// too: it carries no minimum revision, and its client may have seen a later one on any other node or gateway.
 func (s *server) execute(ctx context.Context, request *kv.Request) (*kv.Response, error) {
 	if s.isMissingRequiredLeader(ctx) {
 		return nil, rpctypes.ErrGRPCNoLeader
 	}
 	if err := request.Validate(); err != nil {
 		return nil, convertError(err)
-	}
-	if s.member.IsDraining != nil && s.member.IsDraining() {
-		request.Monotonic = false
 	}
 	// clientv3 repeats a grant or a revocation after any timeout.
 	if request.IsWrite() && request.Grant == nil && request.Revoke == nil {
@@ -183,7 +184,7 @@ func (s *server) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse,
 	response := &pb.StatusResponse{
 		Header: s.newHeader(current.Revision), Version: reportedVersion, StorageVersion: reportedVersion,
 		DbSize: current.DataBytes, DbSizeInUse: current.DataBytes, DowngradeInfo: &pb.DowngradeInfo{},
-		Leader: s.getMemberID(current.Leader), RaftTerm: current.Term, RaftIndex: current.CommitIndex, RaftAppliedIndex: current.AppliedIndex,
+		Leader: getMemberID(current.Leader), RaftTerm: current.Term, RaftIndex: current.CommitIndex, RaftAppliedIndex: current.AppliedIndex,
 	}
 	if current.Leader == "" {
 		response.Errors = []string{rpctypes.ErrNoLeader.Error()}
@@ -201,7 +202,7 @@ func (s *server) MemberList(ctx context.Context, _ *pb.MemberListRequest) (*pb.M
 	for _, siteURL := range s.member.SiteURLs {
 		isRetired := s.member.IsRetired != nil && s.member.IsRetired(siteURL)
 		if !isRetired && !slices.Contains(members[0].ClientURLs, siteURL) {
-			members = append(members, &pb.Member{ID: s.getMemberID(siteURL), Name: siteURL, ClientURLs: []string{siteURL}})
+			members = append(members, &pb.Member{ID: getMemberID(siteURL), Name: siteURL, ClientURLs: []string{siteURL}})
 		}
 	}
 	return &pb.MemberListResponse{Header: s.newHeader(0), Members: members}, nil
