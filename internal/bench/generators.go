@@ -119,6 +119,7 @@ func (r *run) acceptGenerators(ctx context.Context) error {
 			connection.Close()
 			continue
 		}
+		network.MarkInUse(connection)
 		pool.streams = append(pool.streams, connection)
 		controllers[index] = workload.NewController("generator at "+connection.RemoteAddr().String(), connection, connection)
 	}

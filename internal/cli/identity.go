@@ -57,7 +57,7 @@ func listenForDebug(command *cobra.Command, address string) (net.Listener, error
 	if err = cmp.Or(err, policy.CheckAddress(address)); err != nil {
 		return nil, fmt.Errorf("--debug-listen: %w", err)
 	}
-	listener, err := net.Listen("tcp", address)
+	listener, err := network.ListenForDebug(address)
 	if err != nil {
 		return nil, err
 	}

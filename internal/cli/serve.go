@@ -14,6 +14,14 @@ import (
 
 	"github.com/zorvanne/cutover/internal/fault"
 	"github.com/zorvanne/cutover/internal/metrics"
+	"github.com/zorvanne/cutover/internal/network"
+)
+
+// The limits of a connection to --debug-listen.
+const (
+	debugTimeout     = 10 * time.Second
+	debugIdleTimeout = 2 * time.Minute
+	debugHeaderBytes = 16 << 10
 )
 
 // exporter describes the one server that this process runs.
@@ -79,7 +87,7 @@ func runTogether(ctx context.Context, tasks ...func(context.Context) error) erro
 
 func newServerLogger() *slog.Logger { return slog.New(slog.NewJSONHandler(os.Stderr, nil)) }
 
-// serveDebug listens outside package network, so that it answers during an injected partition.
+// serveDebug also answers during an injected partition.
 func serveDebug(ctx context.Context, command *cobra.Command, address string) error {
 	listener, err := listenForDebug(command, address)
 	if err != nil {
@@ -90,7 +98,11 @@ func serveDebug(ctx context.Context, command *cobra.Command, address string) err
 	routes.HandleFunc("/debug/pprof/", pprof.Index)
 	routes.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	routes.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	server := &http.Server{Handler: routes, ReadHeaderTimeout: 10 * time.Second}
+	server := &http.Server{
+		Handler: routes, ConnState: network.TrackHTTPState, MaxHeaderBytes: debugHeaderBytes,
+		// Package pprof extends WriteTimeout by the duration of a profile.
+		ReadTimeout: debugTimeout, WriteTimeout: debugTimeout, IdleTimeout: debugIdleTimeout,
+	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err

@@ -190,6 +190,7 @@ func (t *transport) serveConnection(ctx context.Context, socket net.Conn) error 
 		t.logRefusal(socket.RemoteAddr().String(), err)
 		return nil
 	}
+	network.MarkInUse(socket)
 	switch greeting.Purpose {
 	case purposeCheckpoint:
 		return t.node.serveCheckpoint(ctx, c, greeting)

@@ -1,20 +1,23 @@
 package network
 
 import (
+	"container/list"
 	"net"
+	"net/http"
 	"sync"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/zorvanne/cutover/internal/network/socket"
 )
 
 const (
-	// descriptorReserve is what clients leave of the process's descriptors. A third of it is for
-	// bridges, the orchestrator and refusals on the clients' listener; the rest is for peers and files.
+	// descriptorReserve is what clients leave of the process's descriptors. A third of it is for bridges, the
+	// orchestrator and refusals on the clients' listener; the rest is for the other listeners, dials and files.
 	descriptorReserve = 1536
-	// maxInternalConnections bounds a listener that serves only peers or nodes.
-	maxInternalConnections = 256
+	// A listener for peers or nodes gets the reserve over internalDivisor, and the debug listener over debugDivisor.
+	internalDivisor, debugDivisor = 6, 24
+	// minConnectionCount is what the peers of a Raft node need.
+	minConnectionCount = 16
 )
 
 // getDescriptorBudget returns the process's descriptor limit and the part of it that clients must leave.
@@ -32,18 +35,37 @@ func GetMaxClientCount() int64 {
 }
 
 func getMaxConnectionCount(class Class) int64 {
-	if class != ClassClient {
-		return maxInternalConnections
-	}
 	limit, reserve := getDescriptorBudget()
+	if class != ClassClient {
+		return max(minConnectionCount, reserve/internalDivisor)
+	}
 	return limit - reserve*2/3
 }
 
-// limitedListener closes each connection beyond maxCount at once, so that its client tries another node.
+// ListenForDebug returns a TCP listener on address for a few connections, to which no fault applies.
+func ListenForDebug(address string) (net.Listener, error) {
+	_, reserve := getDescriptorBudget()
+	return listenWithLimit(address, max(minConnectionCount, reserve/debugDivisor))
+}
+
+func listenWithLimit(address string, maxCount int64) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return &limitedListener{TCPListener: listener.(*net.TCPListener), maxCount: maxCount}, nil
+}
+
+// limitedListener holds at most maxCount connections. A further one replaces the connection that has been
+// idle for longest. If none is idle, it is closed at once, so that its client tries another server.
 type limitedListener struct {
 	*net.TCPListener
 	maxCount int64
-	count    atomic.Int64
+
+	mutex sync.Mutex
+	count int64
+	// idle holds the *countedConnection values that are idle, the oldest first.
+	idle list.List
 }
 
 func (l *limitedListener) Accept() (net.Conn, error) {
@@ -52,12 +74,52 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if l.count.Add(1) <= l.maxCount {
-			raw := socket.WrapRaw(conn)
-			return &countedConnection{Conn: raw, TryWriter: socket.NewTryWriter(raw), Parker: socket.NewParker(raw), listener: l}, nil
+		replaced, isAdmitted := l.admitConnection()
+		if replaced != nil {
+			_ = replaced.Close()
 		}
-		l.count.Add(-1)
+		if isAdmitted {
+			raw := socket.WrapRaw(conn)
+			counted := &countedConnection{Conn: raw, TryWriter: socket.NewTryWriter(raw), Parker: socket.NewParker(raw), listener: l}
+			counted.setIdle(true)
+			return counted, nil
+		}
 		_ = conn.Close()
+	}
+}
+
+// admitConnection counts a new connection if there is room for it once the caller has closed replaced.
+func (l *limitedListener) admitConnection() (replaced *countedConnection, isAdmitted bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.count >= l.maxCount {
+		if l.idle.Len() == 0 {
+			return nil, false
+		}
+		replaced = l.idle.Front().Value.(*countedConnection)
+		replaced.removeFromListener()
+	}
+	l.count++
+	return replaced, true
+}
+
+// MarkInUse keeps a full listener from closing conn for a new connection. An accepted connection is idle until
+// its server calls this, after the handshake. A wrapper of that connection needs a NetConn method, as tls.Conn has.
+func MarkInUse(conn net.Conn) { setIdle(conn, false) }
+
+// TrackHTTPState is the ConnState of an http.Server. A connection is in use from a request's header until its response.
+func TrackHTTPState(conn net.Conn, state http.ConnState) {
+	if state == http.StateActive || state == http.StateIdle {
+		setIdle(conn, state == http.StateIdle)
+	}
+}
+
+func setIdle(conn net.Conn, isIdle bool) {
+	switch c := conn.(type) {
+	case *countedConnection:
+		c.setIdle(isIdle)
+	case interface{ NetConn() net.Conn }:
+		setIdle(c.NetConn(), isIdle)
 	}
 }
 
@@ -65,12 +127,39 @@ type countedConnection struct {
 	net.Conn
 	socket.TryWriter
 	socket.Parker
-	listener  *limitedListener
-	closeOnce sync.Once
+	listener *limitedListener
+	// listener.mutex guards idleElement, which is nil while the connection is in use, and isRemoved.
+	idleElement *list.Element
+	isRemoved   bool
+}
+
+func (c *countedConnection) setIdle(isIdle bool) {
+	c.listener.mutex.Lock()
+	defer c.listener.mutex.Unlock()
+	if c.removeFromIdleList(); isIdle && !c.isRemoved {
+		c.idleElement = c.listener.idle.PushBack(c)
+	}
+}
+
+// removeFromIdleList and removeFromListener need listener.mutex.
+func (c *countedConnection) removeFromIdleList() {
+	if c.idleElement != nil {
+		c.listener.idle.Remove(c.idleElement)
+		c.idleElement = nil
+	}
+}
+
+func (c *countedConnection) removeFromListener() {
+	if c.removeFromIdleList(); !c.isRemoved {
+		c.isRemoved = true
+		c.listener.count--
+	}
 }
 
 func (c *countedConnection) Close() error {
-	c.closeOnce.Do(func() { c.listener.count.Add(-1) })
+	c.listener.mutex.Lock()
+	c.removeFromListener()
+	c.listener.mutex.Unlock()
 	return c.Conn.Close()
 }
 

@@ -34,12 +34,11 @@ func DialTCP(ctx context.Context, address string) (net.Conn, error) {
 	return socket.WrapRaw(conn), err
 }
 
-// Listen returns a TCP listener on address whose connections belong to class, and are limited in number.
+// Listen returns a TCP listener on address whose connections belong to class, and are limited in number; see MarkInUse.
 func Listen(class Class, address string) (net.Listener, error) {
-	listener, err := net.Listen("tcp", address)
+	listener, err := listenWithLimit(address, getMaxConnectionCount(class))
 	if err != nil {
 		return nil, err
 	}
-	limited := &limitedListener{TCPListener: listener.(*net.TCPListener), maxCount: getMaxConnectionCount(class)}
-	return fault.GetGate(class).WrapListener(limited), nil
+	return fault.GetGate(class).WrapListener(listener), nil
 }

@@ -74,7 +74,10 @@ func Run(ctx context.Context, config Config) error {
 	}
 
 	group, ctx := errgroup.WithContext(ctx)
-	api := &http.Server{Handler: s.newHandler(), ReadTimeout: httpTimeout, WriteTimeout: httpTimeout, IdleTimeout: time.Minute, ConnContext: storeConnection}
+	api := &http.Server{
+		Handler: s.newHandler(), ReadTimeout: httpTimeout, WriteTimeout: httpTimeout, IdleTimeout: time.Minute,
+		ConnContext: storeConnection, ConnState: network.TrackHTTPState,
+	}
 	config.Exporter.SetSource(s.getMetricsSnapshot)
 	group.Go(func() error { return s.node.Run(ctx) })
 	group.Go(func() error {

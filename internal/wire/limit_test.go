@@ -34,16 +34,19 @@ func TestConnectionLimitsLeaveRoomForBridges(t *testing.T) {
 		_, err = callWithRetries(t, bridge.GetStatus, nil)
 		testsupport.RequireNoError(t, err)
 
-		// The server accepts in order, so the last of these silent connections is past the limit.
+		// Silent connections past the limit replace the oldest silent ones, and no other.
 		var silent []net.Conn
 		for range 2*maxConnectionCount - maxClientCount {
 			conn, err := network.DialTCP(t.Context(), address)
 			testsupport.RequireNoError(t, err)
 			silent = append(silent, conn)
 		}
-		last := silent[len(silent)-1]
-		testsupport.RequireNoError(t, last.SetReadDeadline(time.Now().Add(testTimeout)))
-		_, err = io.ReadAll(last)
+		for _, replaced := range silent[:len(silent)-(maxConnectionCount-maxClientCount)] {
+			testsupport.RequireNoError(t, replaced.SetReadDeadline(time.Now().Add(testTimeout)))
+			_, err = io.ReadAll(replaced)
+			testsupport.RequireNoError(t, err)
+		}
+		_, err = callWithRetries(t, newEndpointClient(t, format, address, nil).GetStatus, nil)
 		testsupport.RequireNoError(t, err)
 		_, err = sessions[0].Do(newContext(t), newPut(nil))
 		testsupport.RequireNoError(t, err)

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/internal/security"
 	"github.com/zorvanne/cutover/internal/wire/mux"
@@ -95,6 +96,7 @@ func (r Router) routeConnection(ctx context.Context, conn net.Conn, handoff chan
 	}
 	if err == nil && r.Multiplexer.AdmitClient(peer) == nil {
 		socket.MarkClient(conn)
+		network.MarkInUse(conn)
 		closeUncounted := closeConnection
 		closeConnection = sync.OnceValue(func() error {
 			r.Multiplexer.ReleaseClient()

@@ -215,6 +215,7 @@ func (c *serverConnection) openConnection(body payload) error {
 		socket.MarkClient(c.peer.Conn)
 	}
 	c.opened = true
+	network.MarkInUse(c.peer.Conn)
 	c.outbox.sendMessage(message{Header: Header{Type: FrameAccept}, priority: true})
 	if c.session != nil {
 		c.session.startUpdates()
