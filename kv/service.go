@@ -53,6 +53,9 @@ type Request struct {
 	GroupEpoch GroupEpoch `field:"13"`
 	// Monotonic lets any node at or past Floor answer a read without a quorum.
 	Monotonic bool `field:"14"`
+	// MaxReplyBytes, if positive, lowers MaxReadReplyBytes for this read. Each server on the way reserves
+	// that much memory for the reply. Leave it 0 to let the first server find the size.
+	MaxReplyBytes int64 `field:"15"`
 }
 
 // IsWrite reports whether r changes state and therefore needs a RequestID.

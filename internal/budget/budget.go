@@ -1,0 +1,182 @@
+// Package budget bounds the memory that a server holds for its connections. It does no I/O.
+//
+// A Budget has one pool for each Kind, and one Account for each connection. An account within its
+// allowance uses no pool and no shared lock, so it is never refused and never waits. Beyond that:
+//
+//   - a request is refused if its account would hold more than the pool has left;
+//   - a large reply or watch event waits, before it is built, and the smallest goes first;
+//   - while a pool is short, the connections that hold part of it and do not read are evicted.
+//
+// journal/memory-budgets.md has the alternatives.
+package budget
+
+import (
+	"sync"
+	"time"
+
+	"github.com/zorvanne/cutover/kv"
+)
+
+// Kind selects a pool.
+type Kind uint8
+
+// The kinds.
+const (
+	// Requests covers requests in progress, and small replies that are not sent yet. Nothing waits for it.
+	Requests Kind = iota
+	// Replies covers each reply of more than SmallReplyBytes until it is sent.
+	Replies
+	// Updates covers watch events from their queue until they are sent.
+	Updates
+	kindCount
+)
+
+// Limits holds the size of each pool in bytes.
+type Limits [kindCount]int64
+
+// DefaultLimits leaves room for other connections beside the largest reply and the largest revision.
+var DefaultLimits = Limits{Requests: 512 << 20, Replies: kv.MaxReadReplyBytes * 3 / 2, Updates: kv.MaxWatchRevisionBytes * 3 / 2}
+
+// allowances is what each account may hold outside the pools.
+var allowances = Limits{Requests: 128 << 10, Updates: 32 << 10}
+
+const (
+	// An account that holds its pool's size over shareDivisor waits for its own bytes to be released.
+	shareDivisor = 24
+	// A reservation leaves its size over headroomDivisor free for smaller ones.
+	headroomDivisor = 8
+)
+
+// Budget is the pools of one group of connections.
+type Budget struct {
+	limits Limits
+
+	mutex sync.Mutex
+	// used sums what the accounts hold beyond their allowances.
+	used Limits
+	// holders has the accounts that count in used, and waiting those that have a waiter.
+	holders map[*Account]struct{}
+	waiting [kindCount]map[*Account]struct{}
+	// lastTicket numbers the waiters.
+	lastTicket uint64
+	// isCheckScheduled is true while a timer will call checkProgress.
+	isCheckScheduled bool
+	// callbacks run when the mutex is released.
+	callbacks []func()
+	// scheduleCheck is time.AfterFunc, apart from tests.
+	scheduleCheck func(check func())
+}
+
+// New returns a budget with the given pools. It needs no Close: its timer stops when no account holds anything.
+func New(limits Limits) *Budget {
+	b := &Budget{limits: limits, holders: map[*Account]struct{}{}}
+	b.scheduleCheck = func(check func()) { time.AfterFunc(checkInterval, check) }
+	for kind := range b.waiting {
+		b.waiting[kind] = map[*Account]struct{}{}
+	}
+	return b
+}
+
+// GetUsage returns what the accounts hold beyond their allowances.
+func (b *Budget) GetUsage() Limits {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.used
+}
+
+// unlock releases the mutex, and runs the callbacks that became due under it.
+func (b *Budget) unlock() {
+	callbacks := b.callbacks
+	b.callbacks = nil
+	b.mutex.Unlock()
+	if len(callbacks) > 0 {
+		// The caller may hold a lock that a callback needs. No callback blocks for longer than such a lock is held.
+		go func() {
+			for _, callback := range callbacks {
+				callback()
+			}
+		}()
+	}
+}
+
+// The remaining methods need b.mutex.
+
+// addBytes changes what a holds by size, which may be negative.
+func (b *Budget) addBytes(a *Account, kind Kind, size int64) {
+	held := a.held[kind].Add(size)
+	change := max(0, held-allowances[kind]) - max(0, held-size-allowances[kind])
+	b.used[kind] += change
+	a.pooled[kind] += change
+	switch {
+	case a.pooled == Limits{}:
+		delete(b.holders, a)
+		a.progress = progressWindow{}
+	case change > 0:
+		b.holders[a] = struct{}{}
+		b.ensureCheckScheduled()
+	}
+}
+
+func (b *Budget) isWithinShare(a *Account, kind Kind) bool {
+	return a.pooled[kind] < b.limits[kind]/shareDivisor
+}
+
+// hasRoom admits a reservation of any size to an empty pool.
+func (b *Budget) hasRoom(kind Kind, size int64) bool {
+	return b.used[kind] == 0 || b.used[kind]+size+size/headroomDivisor <= b.limits[kind]
+}
+
+// canReserve reports whether a may take size bytes without waiting.
+func (b *Budget) canReserve(a *Account, kind Kind, size int64) bool {
+	if kind == Requests {
+		return a.pooled[kind]+size <= b.limits[kind]-b.used[kind]
+	}
+	return a.waiters[kind].Len() == 0 && b.isWithinShare(a, kind) && b.hasRoom(kind, size)
+}
+
+// findNextWaiter returns the first waiter of the account that would then hold the least, or nil.
+func (b *Budget) findNextWaiter(kind Kind) (next *waiter) {
+	var nextTotal int64
+	for a := range b.waiting[kind] {
+		first := a.waiters[kind].Front().Value.(*waiter)
+		total := a.pooled[kind] + first.size
+		if b.isWithinShare(a, kind) && (next == nil || total < nextTotal || total == nextTotal && first.ticket < next.ticket) {
+			next, nextTotal = first, total
+		}
+	}
+	return next
+}
+
+func (b *Budget) grantWaiters(kind Kind) {
+	for next := b.findNextWaiter(kind); next != nil && b.hasRoom(kind, next.size); next = b.findNextWaiter(kind) {
+		b.removeWaiter(next)
+		b.addBytes(next.account, kind, next.size)
+		next.isGranted = true
+		b.callbacks = append(b.callbacks, next.onEnd)
+	}
+}
+
+func (b *Budget) removeWaiter(w *waiter) {
+	waiters := &w.account.waiters[w.kind]
+	if waiters.Remove(w.element); waiters.Len() == 0 {
+		delete(b.waiting[w.kind], w.account)
+	}
+	w.element = nil
+}
+
+// closeAccount releases all that a holds, and ends its waits.
+func (b *Budget) closeAccount(a *Account) {
+	a.isClosed = true
+	delete(b.holders, a)
+	for kind := range kindCount {
+		for a.waiters[kind].Len() > 0 {
+			first := a.waiters[kind].Front().Value.(*waiter)
+			b.removeWaiter(first)
+			b.callbacks = append(b.callbacks, first.onEnd)
+		}
+		a.held[kind].Store(closedBytes)
+		b.used[kind] -= a.pooled[kind]
+		a.pooled[kind] = 0
+		b.grantWaiters(kind)
+	}
+}

@@ -1,0 +1,136 @@
+package budget
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/zorvanne/cutover/kv"
+)
+
+// SmallReplyBytes is the size up to which a reply needs no reservation.
+const SmallReplyBytes = 32 << 10
+
+// readLimits are the values of kv.Request.MaxReplyBytes with which a read is tried. The second holds the largest value.
+var readLimits = [...]int64{SmallReplyBytes, 2 << 20, 16 << 20, 128 << 20, kv.MaxReadReplyBytes}
+
+// Call is what one request holds of an account. Only RecordUpstreamReply may run concurrently with its methods.
+type Call struct {
+	account                  *Account
+	requestBytes, replyBytes int64
+	// upstreamBytes is the size of the reply that another server has sent for the call.
+	upstreamBytes atomic.Int64
+}
+
+// Start makes the call the owner of requestBytes, which the caller has taken from the Requests of account.
+func (c *Call) Start(account *Account, requestBytes int64) {
+	c.account, c.requestBytes = account, requestBytes
+}
+
+// DoFunc executes a request, as kv.Service.Do does.
+type DoFunc func(context.Context, *kv.Request) (*kv.Response, error)
+
+// Do calls do, and returns once the account has room for the reply. It may set request.MaxReplyBytes.
+//
+// The size of a read's reply is not known in advance, so a read without MaxReplyBytes is repeated with growing limits,
+// each reserved first. The servers to which it is forwarded see the limit, and reserve the same.
+func (c *Call) Do(ctx context.Context, request *kv.Request, do DoFunc) (*kv.Response, error) {
+	switch {
+	case request.Renew != nil:
+		return do(ctx, request)
+	case request.IsWrite():
+		return c.doWrite(ctx, request, do)
+	case request.MaxReplyBytes != 0:
+		return c.doRead(ctx, request, do)
+	}
+	for index := 0; ; index++ {
+		request.MaxReplyBytes = readLimits[index]
+		response, err := c.doRead(ctx, request, do)
+		if err == nil || index == len(readLimits)-1 || !errors.Is(err, kv.ErrReplyTooLarge) {
+			return response, err
+		}
+		// A hedged copy of the last attempt may still be encoding request.
+		request = new(*request)
+	}
+}
+
+func (c *Call) doRead(ctx context.Context, request *kv.Request, do DoFunc) (*kv.Response, error) {
+	if err := c.reserveReply(ctx, int64(request.GetMaxReplyBytes())); err != nil {
+		return nil, err
+	}
+	return do(ctx, request)
+}
+
+// doWrite cannot know the reply's size before the write takes effect, so it waits between that and the encoding.
+func (c *Call) doWrite(ctx context.Context, request *kv.Request, do DoFunc) (*kv.Response, error) {
+	response, err := do(context.WithValue(ctx, callKey{}, c), request)
+	if err != nil || response == nil {
+		return nil, err
+	}
+	size := int64(response.Result.GetSize())
+	if size <= SmallReplyBytes {
+		return response, nil
+	}
+	// The keys and values of a local reply are the store's.
+	heldBytes := c.upstreamBytes.Load() + countKeys(&response.Result)*kv.KeyValueOverheadBytes
+	c.account.Charge(Requests, heldBytes)
+	c.requestBytes += heldBytes
+	if err := c.reserveReply(ctx, size); err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+func countKeys(result *kv.OpResult) (keyCount int64) {
+	switch {
+	case result.Range != nil:
+		return int64(len(result.Range.KVs))
+	case result.Delete != nil:
+		return int64(len(result.Delete.Previous))
+	case result.Txn != nil:
+		for index := range result.Txn.Results {
+			keyCount += countKeys(&result.Txn.Results[index])
+		}
+	}
+	return keyCount
+}
+
+// reserveReply releases the earlier reservation first: calls that held bytes while they wait could deadlock.
+func (c *Call) reserveReply(ctx context.Context, size int64) error {
+	c.account.Release(Replies, c.replyBytes)
+	if c.replyBytes = 0; size <= SmallReplyBytes {
+		return nil
+	}
+	if err := c.account.Reserve(ctx, Replies, size); err != nil {
+		return err
+	}
+	c.replyBytes = size
+	return nil
+}
+
+// Finish replaces what the call holds with the charge for its encoded reply or error, of size bytes.
+func (c *Call) Finish(size int) Unsent {
+	unsent := Unsent{c.account, Requests, int64(size)}
+	var changes Limits
+	if c.replyBytes > 0 {
+		unsent.kind = Replies
+	}
+	changes[unsent.kind] = unsent.size
+	c.account.Charge(Requests, changes[Requests]-c.requestBytes)
+	c.account.Charge(Replies, changes[Replies]-c.replyBytes)
+	c.requestBytes, c.replyBytes = 0, 0
+	c.account.BeginTransfer()
+	return unsent
+}
+
+type callKey struct{}
+
+// RecordUpstreamReply tells the call that ctx belongs to, if any, that another server has sent it a reply of size bytes.
+func RecordUpstreamReply(ctx context.Context, size int) {
+	if size <= SmallReplyBytes {
+		return
+	}
+	if c, found := ctx.Value(callKey{}).(*Call); found {
+		c.upstreamBytes.Store(int64(size))
+	}
+}
