@@ -1,13 +1,8 @@
 package kv
 
-// The limits on what a server sends for one read or one revision. Each key counts KeyValueOverheadBytes too.
-const (
-	// MaxReadReplyBytes bounds the keys and values, or the leases, in the reply to a read.
-	MaxReadReplyBytes = 512 << 20
-	// MaxWatchRevisionBytes bounds the events of one revision for one watch.
-	// A watch that meets a larger revision ends with CodeCompacted, and can restart after it.
-	MaxWatchRevisionBytes = 512 << 20
-)
+// MaxWatchRevisionBytes bounds the sum of Event.GetSize over one revision of one watch.
+// A watch that meets a larger revision ends with CodeCompacted, and can restart after it.
+const MaxWatchRevisionBytes = MaxReadReplyBytes
 
 // ErrReplyTooLarge is a target for errors.Is.
 var ErrReplyTooLarge = &Error{Code: CodeReplyTooLarge, Message: "reply is too large"}

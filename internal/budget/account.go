@@ -121,6 +121,12 @@ func (a *Account) startWait(kind Kind, size int64, onEnd func()) *waiter {
 	return w
 }
 
+func (w *waiter) hasGrant() bool {
+	w.account.budget.mutex.Lock()
+	defer w.account.budget.mutex.Unlock()
+	return w.isGranted
+}
+
 // stopWait reports whether the reservation was granted. If not, it never will be.
 func (w *waiter) stopWait() bool {
 	b := w.account.budget

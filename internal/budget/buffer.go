@@ -66,10 +66,10 @@ func (b *Buffer) IsWaiting() bool {
 	return b.waiter != nil
 }
 
-// endWait leaves the buffer waiting for good if the account is closed.
+// endWait may be that of an earlier waiter. It leaves the buffer waiting for good if the account is closed.
 func (b *Buffer) endWait() {
 	b.mutex.Lock()
-	isGranted := b.waiter != nil && b.waiter.stopWait()
+	isGranted := b.waiter != nil && b.waiter.hasGrant()
 	if isGranted {
 		b.grantedBytes, b.waiter = b.waiter.size, nil
 	}

@@ -1,23 +1,34 @@
 package gateway
 
 import (
+	"container/list"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zorvanne/cutover/client"
+	"github.com/zorvanne/cutover/internal/budget"
 	"github.com/zorvanne/cutover/internal/wakeup"
+	"github.com/zorvanne/cutover/internal/watch"
 	"github.com/zorvanne/cutover/kv"
 )
 
+// maxTotalWeight bounds the watches of a gateway, as watch.GetWeight counts them, so that it cannot fill a node.
+const maxTotalWeight = watch.MaxWatchesPerNode / 2
+
+// totalWeight is that of the watches of this process.
+var totalWeight atomic.Int64
+
 var errSessionClosed = kv.NewError(kv.CodeUnavailable, "the session is closed")
 
-// session implements kv.Session with one library watch for each of its own. The library
-// detaches a watch whose buffer is full, so a slow session delays no other on the same client.
+// session implements kv.Session with one library watch for each of its own. It suspends a watch
+// whose events have no room, so a slow session delays no other on the same library client.
 //
 // It lists each watch in CaughtUp at once, and Progress is the lowest cursor of them all.
 type session struct {
 	library *client.Client
+	buffer  *budget.Buffer
 	// ready wakes Receive.
 	ready chan struct{}
 	// heartbeat and notice belong to Receive.
@@ -26,19 +37,41 @@ type session struct {
 
 	mutex   sync.Mutex
 	closed  bool
-	watches map[kv.WatchID]*client.Watch
-	// readyIDs lists the watches that have events or have ended.
-	readyIDs []kv.WatchID
-	// pending holds the CaughtUp and Ended entries of the next Update.
-	pending     kv.Update
-	progressDue bool
+	watches map[kv.WatchID]*sessionWatch
+	// suspended holds the watches whose events had no room, and refused those for which a node had none.
+	// resumed holds the watches that have left suspended and have not had their events again.
+	suspended, refused, resumed list.List
+	// pending is the next Update, and pendingBytes the size of its events.
+	pending      kv.Update
+	pendingBytes int
+	progressDue  bool
 }
 
 func newSession(library *client.Client) *session {
-	return &session{library: library, ready: make(chan struct{}, 1), heartbeat: time.NewTimer(0), watches: map[kv.WatchID]*client.Watch{}}
+	return &session{library: library, ready: make(chan struct{}, 1), heartbeat: time.NewTimer(0), watches: map[kv.WatchID]*sessionWatch{}}
 }
 
 func (s *session) wakeReceiver() { wakeup.SendSignal(s.ready) }
+
+// SetAccount implements budget.Session.
+func (s *session) SetAccount(account *budget.Account) { s.buffer = account.NewBuffer(s.wakeReceiver) }
+
+// CheckWatchLimits implements etcdapi.WatchLimiter.
+func (s *session) CheckWatchLimits(keys kv.KeyRange) *kv.Error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.checkLimits(keys)
+}
+
+func (s *session) checkLimits(keys kv.KeyRange) *kv.Error {
+	switch {
+	case len(s.watches) >= watch.MaxWatchesPerStream:
+		return kv.NewError(kv.CodeLimitExceeded, "session has %d watches; the limit is %d", len(s.watches), watch.MaxWatchesPerStream)
+	case totalWeight.Load()+int64(watch.GetWeight(keys)) > maxTotalWeight:
+		return kv.NewError(kv.CodeLimitExceeded, "the gateway has reached its limit of %d watches", maxTotalWeight)
+	}
+	return nil
+}
 
 // Send implements kv.Session.
 func (s *session) Send(message *kv.SessionMessage) error {
@@ -48,13 +81,12 @@ func (s *session) Send(message *kv.SessionMessage) error {
 		return errSessionClosed
 	}
 	for _, id := range message.Cancel {
-		if watch := s.watches[id]; watch != nil {
-			watch.Close()
-			delete(s.watches, id)
+		if w := s.watches[id]; w != nil {
+			s.removeWatch(w)
 		}
 	}
 	for _, request := range message.Attach {
-		s.attachWatch(request)
+		s.addWatch(request)
 	}
 	if message.RequestProgress {
 		s.library.RequestProgress()
@@ -62,27 +94,6 @@ func (s *session) Send(message *kv.SessionMessage) error {
 	}
 	s.wakeReceiver()
 	return nil
-}
-
-func (s *session) attachWatch(request kv.WatchRequest) {
-	id := request.ID
-	// With a start revision, Watch does not block and does not use its context.
-	watch, err := s.library.Watch(context.Background(), request.Keys, client.WatchOptions{
-		StartRevision: max(request.StartRevision, 1), Resume: request.Resume,
-		WithPrevious: request.WithPrevious, SkipPuts: request.SkipPuts, SkipDeletes: request.SkipDeletes,
-		OnReady: func(*client.Watch) {
-			s.mutex.Lock()
-			s.readyIDs = append(s.readyIDs, id)
-			s.mutex.Unlock()
-			s.wakeReceiver()
-		},
-	})
-	if err != nil {
-		s.pending.Ended = append(s.pending.Ended, kv.WatchEnd{ID: id, Error: *kv.ConvertError(err)})
-		return
-	}
-	s.watches[id] = watch
-	s.pending.CaughtUp = append(s.pending.CaughtUp, id)
 }
 
 // Receive implements kv.Session.
@@ -98,6 +109,8 @@ func (s *session) Receive(ctx context.Context) (*kv.Update, error) {
 			s.heartbeat.Reset(kv.ActiveHeartbeatInterval)
 		}
 		if update, err := s.pollUpdate(heartbeatDue); update != nil || err != nil {
+			// The next call must poll at once, which releases this update or repeats the error.
+			s.wakeReceiver()
 			return update, err
 		}
 	}
@@ -108,14 +121,12 @@ func (s *session) pollUpdate(heartbeatDue bool) (*kv.Update, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.closed {
-		s.wakeReceiver()
 		return nil, errSessionClosed
 	}
+	s.buffer.Flush(s.suspended.Len()+s.resumed.Len() > 0)
+	s.resumeWatches(heartbeatDue)
 	update, progressDue := s.pending, heartbeatDue || s.progressDue || s.notice == nil
-	for _, id := range s.readyIDs {
-		s.pollWatch(id, &update)
-	}
-	s.pending, s.progressDue, s.readyIDs = kv.Update{}, false, s.readyIDs[:0]
+	s.pending, s.pendingBytes, s.progressDue = kv.Update{}, 0, false
 	if !progressDue {
 		if len(update.Watches)+len(update.CaughtUp)+len(update.Ended) == 0 {
 			return nil, nil
@@ -128,34 +139,20 @@ func (s *session) pollUpdate(heartbeatDue bool) (*kv.Update, error) {
 	}
 	// The floor bounds the cursor of a watch that starts at a future revision.
 	update.Progress = s.library.GetFloor()
-	for _, watch := range s.watches {
-		update.Progress = min(update.Progress, watch.GetCursor())
+	for _, w := range s.watches {
+		update.Progress = min(update.Progress, w.getCursor())
 	}
 	return &update, nil
-}
-
-// pollWatch moves the buffered events of watch id to update, and then its end if it has one.
-func (s *session) pollWatch(id kv.WatchID, update *kv.Update) {
-	for watch := s.watches[id]; watch != nil; {
-		events, err := watch.Poll()
-		if err != nil {
-			delete(s.watches, id)
-			update.Ended = append(update.Ended, kv.WatchEnd{ID: id, Error: *kv.ConvertError(err)})
-		}
-		if len(events) == 0 {
-			return
-		}
-		update.Watches = append(update.Watches, kv.WatchEvents{ID: id, Events: events})
-	}
 }
 
 // Close implements kv.Session.
 func (s *session) Close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, watch := range s.watches {
-		watch.Close()
+	for _, w := range s.watches {
+		s.removeWatch(w)
 	}
-	s.closed, s.watches = true, nil
+	s.closed, s.pending = true, kv.Update{}
+	s.buffer.Close()
 	s.wakeReceiver()
 }

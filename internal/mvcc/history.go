@@ -56,6 +56,15 @@ func (c Change) GetSize(withPrevious bool) int {
 	return c.record.getSize()
 }
 
+// GetEventSize returns the kv.Event.GetSize of GetEvent(withPrevious).
+func (c Change) GetEventSize(withPrevious bool) int {
+	recordCount := 1
+	if withPrevious && c.previous != nil {
+		recordCount++
+	}
+	return c.GetSize(withPrevious) + recordCount*(kv.KeyValueOverheadBytes-headerSize)
+}
+
 // GetEvent returns the event. As in etcd, a put that creates its key has no Previous.
 func (c Change) GetEvent(withPrevious bool) kv.Event {
 	event := c.record.getEvent()

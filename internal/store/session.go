@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/budget"
 	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/internal/watch"
 	"github.com/zorvanne/cutover/kv"
@@ -49,8 +50,20 @@ func (n *Node) Open(hello kv.Hello) (kv.Session, error) {
 	s.isUpdateDue.Store(true)
 	s.heartbeat = time.AfterFunc(kv.IdleHeartbeatInterval, s.requestUpdate)
 	s.stream = n.hub.NewStream(s.wake)
+	if hello.Group == kv.GatewayGroup {
+		// A gateway applies the limit to each of its clients.
+		s.stream.RemoveWatchLimit()
+	}
 	n.sessions.add(s)
 	return s, nil
+}
+
+// SetAccount implements budget.Session.
+func (s *session) SetAccount(account *budget.Account) { s.stream.SetAccount(account) }
+
+// CheckWatchLimits implements etcdapi.WatchLimiter.
+func (s *session) CheckWatchLimits(keys kv.KeyRange) *kv.Error {
+	return s.stream.CheckWatchLimits(keys)
 }
 
 func (s *session) wake() { s.ready.Send() }

@@ -58,6 +58,16 @@ func (s *Stream) Close() {
 	}
 	s.mutex.Unlock()
 	s.Cancel(ids)
+	s.buffer.Close()
+}
+
+// RemoveWatchLimit leaves only MaxWatchesPerNode, for a stream that carries the watches of many clients. It must precede Attach.
+func (s *Stream) RemoveWatchLimit() { s.maxWatchCount = MaxWatchesPerNode }
+
+// CheckWatchLimits returns the error with which a limit would now refuse a watch of keys, or nil.
+func (s *Stream) CheckWatchLimits(keys kv.KeyRange) (refusal *kv.Error) {
+	s.updateWatches(func() { refusal = s.checkLimits(keys) })
+	return refusal
 }
 
 // updateWatches calls update with the locks that the methods below need.
@@ -103,16 +113,22 @@ func (s *Stream) checkRequest(request *kv.WatchRequest) *kv.Error {
 		return kv.NewError(kv.CodeInvalidRequest, "watch StartRevision is %d; it must be at least 1", request.StartRevision)
 	case !request.Resume && request.StartRevision < compaction:
 		return kv.NewCompactedError(request.StartRevision, s.hub.source.Load().store.SkipGap(compaction))
-	case len(s.watches) >= MaxWatchesPerStream || len(s.ended) >= maxUnpolledEnds:
-		return kv.NewError(kv.CodeLimitExceeded, "session has %d watches; the limit is %d", len(s.watches), MaxWatchesPerStream)
-	case s.hub.totalWeight+getWeight(keys) > s.hub.maxTotalWeight:
+	}
+	return s.checkLimits(keys)
+}
+
+func (s *Stream) checkLimits(keys kv.KeyRange) *kv.Error {
+	switch {
+	case len(s.watches) >= s.maxWatchCount || len(s.ended) >= maxUnpolledEnds:
+		return kv.NewError(kv.CodeLimitExceeded, "session has %d watches; the limit is %d", len(s.watches), s.maxWatchCount)
+	case s.hub.totalWeight+GetWeight(keys) > s.hub.maxTotalWeight:
 		return kv.NewError(kv.CodeLimitExceeded, "the node has reached its limit of %d watches", s.hub.maxTotalWeight)
 	}
 	return nil
 }
 
-// getWeight returns how often a watch of keys counts toward MaxWatchesPerNode.
-func getWeight(keys kv.KeyRange) int { return 1 + (len(keys.Key)+len(keys.End))/bytesPerWatch }
+// GetWeight returns how often a watch of keys counts toward MaxWatchesPerNode.
+func GetWeight(keys kv.KeyRange) int { return 1 + (len(keys.Key)+len(keys.End))/bytesPerWatch }
 
 func (s *Stream) addWatch(request *kv.WatchRequest) {
 	h := s.hub
@@ -134,7 +150,7 @@ func (s *Stream) addWatch(request *kv.WatchRequest) {
 	}
 	s.watches[w.id] = w
 	h.index.add(w, request.Keys)
-	h.totalWeight += getWeight(w.group.keys)
+	h.totalWeight += GetWeight(w.group.keys)
 	if w.cursor > h.source.Load().getDispatched() {
 		h.waiting.Set(waitingWatch{w.cursor, w})
 	} else {
@@ -143,7 +159,7 @@ func (s *Stream) addWatch(request *kv.WatchRequest) {
 }
 
 func (s *Stream) removeWatch(w *watch) {
-	s.hub.totalWeight -= getWeight(w.group.keys)
+	s.hub.totalWeight -= GetWeight(w.group.keys)
 	s.hub.index.remove(w)
 	s.hub.waiting.Delete(waitingWatch{w.cursor, w})
 	w.moveTo(nil)

@@ -98,10 +98,11 @@ func (c *catchUpWorker) runTurn() bool {
 func (c *catchUpWorker) runScan(next scan) {
 	w := next.watch
 	changes, last, err := next.source.store.ScanChanges(c.buffer, w.group.keys, next.after, next.through, next.maxBytes)
+	if err == nil {
+		err = w.stream.finishScan(next, changes, last)
+	}
 	if err != nil {
 		w.stream.failScan(next, kv.ConvertError(err))
-	} else {
-		w.stream.finishScan(next, changes, last)
 	}
 	c.buffer = resetBuffer(changes)
 }
@@ -125,18 +126,24 @@ func (s *Stream) isScanCurrent(finished scan) bool {
 	return finished.watch.list != nil && finished.source == s.hub.source.Load()
 }
 
-// finishScan queues the watch's changes up to last.
-func (s *Stream) finishScan(finished scan, changes []mvcc.Change, last kv.Revision) {
+// finishScan queues the watch's changes up to last. An error must end the watch.
+func (s *Stream) finishScan(finished scan, changes []mvcc.Change, last kv.Revision) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.isScanCurrent(finished) {
-		return
+		return nil
 	}
 	w := finished.watch
-	if rejected := s.enqueue(w, changes); rejected != 0 {
+	if rejected, isTooLarge := s.enqueue(w, changes, s.hub.maxRevisionBytes); rejected != 0 {
 		w.cursor = rejected - 1
 		w.moveTo(&s.backlog)
-		return
+		if !isTooLarge {
+			return nil
+		}
+		err := kv.NewError(kv.CodeCompacted, "the watch's events of revision %d exceed the limit of %d bytes; read the keys again and watch from a later revision",
+			rejected, s.hub.maxRevisionBytes)
+		err.CompactRevision = rejected + 1
+		return err
 	}
 	w.cursor = last
 	// The watch was in the index before the scan began, so lastMatch shows
@@ -146,6 +153,7 @@ func (s *Stream) finishScan(finished scan, changes []mvcc.Change, last kv.Revisi
 	} else {
 		w.moveTo(&s.unscanned)
 	}
+	return nil
 }
 
 // failScan ends the watch, after the events that are already queued.

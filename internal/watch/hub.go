@@ -5,7 +5,7 @@
 // stream's queue is full, is not live: it has a cursor, and catch-up workers read
 // its events from history until it reaches the dispatcher.
 //
-// The lock order is Hub.attachMutex, Hub.mutex, Stream.mutex, streamQueue.mutex.
+// The lock order is Hub.attachMutex, Hub.mutex, Stream.mutex, and then streamQueue.mutex or those of package budget.
 package watch
 
 import (
@@ -48,6 +48,8 @@ type Hub struct {
 	fanOut       fanOutQueue
 	// maxQueueBytes is the size at which a stream's queue takes no further revision.
 	maxQueueBytes int
+	// maxRevisionBytes is kv.MaxWatchRevisionBytes, apart from tests.
+	maxRevisionBytes int
 
 	// attachMutex admits one Attach, Cancel or Close at a time to mutex, so that
 	// the dispatcher waits for one of them and not for thousands.
@@ -59,7 +61,7 @@ type Hub struct {
 	waiting    *btree.BTreeG[waitingWatch]
 	streams    map[*Stream]struct{}
 	watchCount uint64
-	// totalWeight sums getWeight over the attached watches.
+	// totalWeight sums GetWeight over the attached watches.
 	totalWeight, maxTotalWeight int
 
 	// The dispatcher reuses these between batches.
@@ -80,15 +82,16 @@ func isWaitingLess(a, b waitingWatch) bool {
 // NewHub returns a Hub over store. It delivers nothing until Run and Advance are called.
 func NewHub(store *mvcc.Store) *Hub {
 	h := &Hub{
-		maxTotalWeight: MaxWatchesPerNode,
-		advanced:       make(chan struct{}, 1),
-		compacted:      make(chan struct{}, 1),
-		catchUpQueue:   streamQueue{available: make(chan struct{}, 1)},
-		fanOut:         fanOutQueue{available: make(chan struct{}, 1)},
-		maxQueueBytes:  1 << 20,
-		index:          rangeIndex{singleKeys: map[string]*group{}},
-		waiting:        btree.NewBTreeGOptions(isWaitingLess, btree.Options{NoLocks: true}),
-		streams:        map[*Stream]struct{}{},
+		maxTotalWeight:   MaxWatchesPerNode,
+		advanced:         make(chan struct{}, 1),
+		compacted:        make(chan struct{}, 1),
+		catchUpQueue:     streamQueue{available: make(chan struct{}, 1)},
+		fanOut:           fanOutQueue{available: make(chan struct{}, 1)},
+		maxQueueBytes:    1 << 20,
+		maxRevisionBytes: kv.MaxWatchRevisionBytes,
+		index:            rangeIndex{singleKeys: map[string]*group{}},
+		waiting:          btree.NewBTreeGOptions(isWaitingLess, btree.Options{NoLocks: true}),
+		streams:          map[*Stream]struct{}{},
 	}
 	h.source.Store(&source{store: store})
 	return h

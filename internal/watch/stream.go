@@ -4,12 +4,18 @@ import (
 	"container/list"
 	"sync"
 
+	"github.com/zorvanne/cutover/internal/budget"
 	"github.com/zorvanne/cutover/internal/mvcc"
 	"github.com/zorvanne/cutover/kv"
 )
 
-// maxEndedPerUpdate keeps an Update that ends many watches near 1 MiB.
-const maxEndedPerUpdate = 8192
+const (
+	// maxEndedPerUpdate keeps an Update that ends many watches near 1 MiB.
+	maxEndedPerUpdate = 8192
+	// maxDispatchedBytes holds the largest put and its previous value. The dispatcher leaves a larger
+	// revision to the catch-up workers, so that its copies for some watches do not delay all the others.
+	maxDispatchedBytes = 4 << 20
+)
 
 // output is what the next Poll returns for one watch.
 type output struct {
@@ -26,6 +32,9 @@ type output struct {
 type Stream struct {
 	hub     *Hub
 	onReady func()
+	// maxWatchCount and buffer do not change after the first Attach.
+	maxWatchCount int
+	buffer        *budget.Buffer
 	// isDeferred is true while the stream is in Hub.fanOut, whose mutex guards it.
 	isDeferred bool
 
@@ -52,7 +61,16 @@ type Stream struct {
 // NewStream returns a stream without watches. The hub calls onReady, which must not block,
 // when Poll has something other than Progress to return.
 func (h *Hub) NewStream(onReady func()) *Stream {
-	return &Stream{hub: h, onReady: onReady}
+	return &Stream{hub: h, onReady: onReady, maxWatchCount: MaxWatchesPerStream}
+}
+
+// SetAccount implements budget.Session. Events for which account has no room stay in the store's history.
+func (s *Stream) SetAccount(account *budget.Account) {
+	s.buffer = account.NewBuffer(func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.scheduleCatchUp()
+	})
 }
 
 // GetWatchCount returns the number of watches that are neither cancelled nor ended.
@@ -73,6 +91,7 @@ func (s *Stream) Poll() kv.Update {
 		outputs[i].watch.outputIndex = noOutput
 	}
 	s.outputs, s.queuedBytes = nil, 0
+	s.buffer.Flush(s.backlog.Len()+s.unscanned.Len() > 0)
 	if len(s.ended) > maxEndedPerUpdate {
 		update.Ended, s.ended = s.ended[:maxEndedPerUpdate:maxEndedPerUpdate], s.ended[maxEndedPerUpdate:]
 		s.onReady()
@@ -130,9 +149,10 @@ func (s *Stream) deliver(w *watch, changes []mvcc.Change) bool {
 		return false
 	}
 	wasEmpty := len(s.outputs) == 0
-	if rejected := s.enqueue(w, changes); rejected != 0 {
+	if rejected, _ := s.enqueue(w, changes, min(maxDispatchedBytes, s.hub.maxRevisionBytes)); rejected != 0 {
 		s.suspend(w, rejected-1)
 		w.moveTo(&s.backlog)
+		s.scheduleCatchUp()
 	}
 	return wasEmpty && len(s.outputs) > 0
 }
@@ -149,28 +169,35 @@ func (s *Stream) cloneQueuedChanges() {
 
 // The remaining methods need s.mutex.
 
-func (s *Stream) isFull() bool { return s.queuedBytes >= s.hub.maxQueueBytes }
+func (s *Stream) isFull() bool { return s.queuedBytes >= s.hub.maxQueueBytes || s.buffer.IsWaiting() }
 
-// enqueue queues whole revisions of changes for w until the queue is full.
+// enqueue queues whole revisions of changes for w until the queue is full, or one exceeds maxRevisionBytes.
 // It returns the first revision that it rejected, or 0.
-func (s *Stream) enqueue(w *watch, changes []mvcc.Change) (rejected kv.Revision) {
-	var admitted kv.Revision
-	for _, change := range changes {
-		if w.isFiltered(change) {
-			continue
-		}
-		if revision := change.GetRevision(); revision != admitted {
-			if s.isFull() {
-				return revision
+func (s *Stream) enqueue(w *watch, changes []mvcc.Change, maxRevisionBytes int) (rejected kv.Revision, isTooLarge bool) {
+	for len(changes) > 0 {
+		count, revisionBytes := w.measureRevision(changes, maxRevisionBytes)
+		if revisionBytes > 0 {
+			isTooLarge = revisionBytes > maxRevisionBytes
+			if isTooLarge || s.queuedBytes >= s.hub.maxQueueBytes || !s.buffer.TryAdd(revisionBytes) {
+				return changes[0].GetRevision(), isTooLarge
 			}
-			admitted = revision
+			s.appendChanges(w, changes[:count])
 		}
-		queued, size := s.getOutput(w), change.GetSize(w.withPrevious)
-		queued.changes = append(queued.changes, change)
-		queued.size += size
-		s.queuedBytes += size
+		changes = changes[count:]
 	}
-	return 0
+	return 0, false
+}
+
+func (s *Stream) appendChanges(w *watch, changes []mvcc.Change) {
+	queued := s.getOutput(w)
+	for _, change := range changes {
+		if !w.isFiltered(change) {
+			size := change.GetSize(w.withPrevious)
+			queued.changes = append(queued.changes, change)
+			queued.size += size
+			s.queuedBytes += size
+		}
+	}
 }
 
 // getOutput returns w's element of outputs, and adds it if necessary.

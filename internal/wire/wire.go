@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/zorvanne/cutover/internal/budget"
 	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/network/socket"
@@ -33,14 +34,18 @@ type Backend struct {
 	EtcdClients *drain.Table
 	// Status replaces Endpoint for GetStatus.
 	Status mux.StatusFunc
-	// Logger gets the refusals at the limit of client connections.
+	// Logger gets the refusals at the limit of client connections, and the evictions.
 	Logger *slog.Logger
+	// Limits sizes the listener's memory budgets. The zero value means budget.DefaultLimits.
+	Limits budget.Limits
 }
 
 // Serve serves backend on listener, and returns nil when ctx ends. By then it has
 // closed the listener and the connections, and every call to backend has returned.
 func Serve(ctx context.Context, format codec.Format, listener net.Listener, backend Backend) error {
-	server := mux.NewServer(format, mux.Backend{Service: backend.Service, Endpoint: backend.Endpoint, Relay: backend.Relay, Status: backend.Status, Logger: backend.Logger})
+	server := mux.NewServer(format, mux.Backend{
+		Service: backend.Service, Endpoint: backend.Endpoint, Relay: backend.Relay, Status: backend.Status, Logger: backend.Logger, Limits: backend.Limits,
+	})
 	defer server.Close()
 	switch format {
 	case codec.V1:

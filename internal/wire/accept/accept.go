@@ -14,6 +14,7 @@ import (
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/internal/security"
+	"github.com/zorvanne/cutover/internal/wire/grpcbudget"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 )
 
@@ -97,13 +98,15 @@ func (r Router) routeConnection(ctx context.Context, conn net.Conn, handoff chan
 	if err == nil && r.Multiplexer.AdmitClient(peer) == nil {
 		socket.MarkClient(conn)
 		network.MarkInUse(conn)
-		closeUncounted := closeConnection
+		closeUncounted, account := closeConnection, r.Multiplexer.OpenClientAccount(peer, func() { _ = conn.Close() })
 		closeConnection = sync.OnceValue(func() error {
 			r.Multiplexer.ReleaseClient()
+			account.Close()
 			return closeUncounted()
 		})
+		metered := grpcbudget.NewConnection(conn, account)
 		select {
-		case handoff <- &grpcConnection{Conn: conn, peer: peer, replayed: bytes.Clone(reader.GetBuffered()), close: closeConnection}:
+		case handoff <- &grpcConnection{Connection: metered, peer: peer, replayed: bytes.Clone(reader.GetBuffered()), close: closeConnection}:
 			return
 		case <-ctx.Done():
 		}
@@ -113,7 +116,7 @@ func (r Router) routeConnection(ctx context.Context, conn net.Conn, handoff chan
 
 // grpcConnection returns the bytes that the router has read before the rest.
 type grpcConnection struct {
-	net.Conn
+	*grpcbudget.Connection
 	peer     mux.Peer
 	replayed []byte
 	close    func() error
@@ -121,7 +124,7 @@ type grpcConnection struct {
 
 func (c *grpcConnection) Read(buffer []byte) (int, error) {
 	if len(c.replayed) == 0 {
-		return c.Conn.Read(buffer)
+		return c.Connection.Read(buffer)
 	}
 	count := copy(buffer, c.replayed)
 	c.replayed = c.replayed[count:]
@@ -131,7 +134,7 @@ func (c *grpcConnection) Read(buffer []byte) (int, error) {
 func (c *grpcConnection) Close() error { return c.close() }
 
 func (c *grpcConnection) RemoteAddr() net.Addr {
-	return PeerAddress{Addr: c.Conn.RemoteAddr(), Peer: c.peer, Conn: c}
+	return PeerAddress{Addr: c.Conn.RemoteAddr(), Peer: c.peer, Conn: c, metered: c.Connection}
 }
 
 // PeerAddress is the type of peer.Peer.Addr in the handlers of Router.GRPC. It lets one close its connection.
@@ -139,7 +142,12 @@ type PeerAddress struct {
 	net.Addr
 	Peer mux.Peer
 	Conn net.Conn
+
+	metered *grpcbudget.Connection
 }
+
+// GetConnection implements grpcbudget.Address.
+func (a PeerAddress) GetConnection() *grpcbudget.Connection { return a.metered }
 
 // channelListener accepts the connections sent to a channel, until ctx ends.
 type channelListener struct {

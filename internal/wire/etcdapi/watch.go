@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/zorvanne/cutover/internal/wire/drain"
+	"github.com/zorvanne/cutover/internal/wire/grpcbudget"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -59,6 +60,7 @@ func (s *server) Watch(stream pb.Watch_WatchServer) error {
 	if err != nil {
 		return convertError(err)
 	}
+	grpcbudget.SetAccount(stream.Context(), session)
 	var group sync.WaitGroup
 	defer group.Wait()
 	defer session.Close()
@@ -66,6 +68,7 @@ func (s *server) Watch(stream pb.Watch_WatchServer) error {
 	defer cancel(nil)
 
 	w := &watchStream{server: s, stream: stream, session: session, table: newWatchTable(s.newHeader), lastNotify: time.Now()}
+	w.table.limiter, _ = session.(WatchLimiter)
 	requests, updates := make(chan resolvedRequest), make(chan *kv.Update)
 	group.Go(func() { cancel(w.receiveUpdates(ctx, updates)) })
 	// This goroutine is not in group: gRPC unblocks Recv only after the handler has returned.
@@ -83,6 +86,10 @@ func (w *watchStream) receiveUpdates(ctx context.Context, updates chan<- *kv.Upd
 		update, err := w.session.Receive(ctx)
 		if err != nil || !sendUnlessDone(ctx, updates, update) {
 			return convertError(err)
+		}
+		// The next Receive releases the session's charge for update. The loop takes nil once it has sent all of update.
+		if len(update.Watches) > 0 && !sendUnlessDone(ctx, updates, nil) {
+			return nil
 		}
 	}
 }
@@ -124,6 +131,9 @@ func (w *watchStream) runLoop(ctx context.Context, requests <-chan resolvedReque
 				createdAt = time.Now()
 			}
 		case update := <-updates:
+			if update == nil {
+				continue
+			}
 			if update.Notice != nil {
 				w.serving = update.Notice.Serving
 				w.notServing.observeCondition(!w.serving, time.Now())

@@ -37,10 +37,17 @@ type watch struct {
 	sentEvents bool
 }
 
+// WatchLimiter is a kv.Session that can say in advance that it would refuse a watch.
+type WatchLimiter interface {
+	CheckWatchLimits(keys kv.KeyRange) *kv.Error
+}
+
 // watchTable translates between one etcd watch stream and one kv.Session. It does no
 // I/O: each method adds to responses and message, which the caller sends in that order.
 type watchTable struct {
 	newHeader func(kv.Revision) *pb.ResponseHeader
+	// limiter may be nil.
+	limiter   WatchLimiter
 	responses []*pb.WatchResponse
 	message   kv.SessionMessage
 
@@ -121,6 +128,11 @@ func (t *watchTable) findRefusalReason(request *pb.WatchCreateRequest, keys kv.K
 		return reasonEmptyRange
 	case request.GetWatchId() != 0 && t.byEtcdID[request.GetWatchId()] != nil:
 		return reasonDuplicateID
+	case t.limiter != nil:
+		// clientv3 shows the application the reason only if the watch was never created.
+		if refusal := t.limiter.CheckWatchLimits(keys); refusal != nil {
+			return "cutover: " + refusal.Message
+		}
 	}
 	return ""
 }
@@ -167,12 +179,19 @@ func (t *watchTable) handleUpdate(update *kv.Update) error {
 		if !found {
 			continue
 		}
-		// clientv3 hides the reason of any other cancellation from the application, so the stream ends instead.
-		if end.Error.Code != kv.CodeCompacted {
+		response := &pb.WatchResponse{Header: t.newHeader(0), WatchId: w.etcdID, Canceled: true}
+		switch end.Error.Code {
+		case kv.CodeCompacted:
+			response.CompactRevision = int64(end.Error.CompactRevision)
+		case kv.CodeLimitExceeded:
+			// Another client took the last room after the limiter's answer. That must not end this client's other watches.
+			response.CancelReason = "cutover: " + end.Error.Message
+		default:
+			// clientv3 hides the reason of a cancellation from the application, so the stream ends instead.
 			return convertError(&end.Error)
 		}
 		t.removeWatch(w)
-		t.responses = append(t.responses, &pb.WatchResponse{Header: t.newHeader(0), WatchId: w.etcdID, Canceled: true, CompactRevision: int64(end.Error.CompactRevision)})
+		t.responses = append(t.responses, response)
 	}
 	if update.Progress > 0 {
 		t.answerProgressRequest(update.Progress)

@@ -1,6 +1,10 @@
 package mux
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/zorvanne/cutover/internal/budget"
+)
 
 // blockBytes is the most that the read loop allocates at once for a fragmented message.
 const blockBytes = 4 << 20
@@ -10,9 +14,14 @@ type payload struct {
 	// fullBlocks precede lastBlock.
 	fullBlocks [][]byte
 	lastBlock  []byte
+	// discardedBytes is the size of a message that was not admitted, and so has no blocks.
+	discardedBytes int
+	isDiscarded    bool
 }
 
-func (p *payload) getSize() int { return len(p.fullBlocks)*blockBytes + len(p.lastBlock) }
+func (p *payload) getSize() int {
+	return len(p.fullBlocks)*blockBytes + len(p.lastBlock) + p.discardedBytes
+}
 
 // joinBlocks returns the payload as one slice. It may copy, so it does not run in the read loop.
 func (p *payload) joinBlocks() []byte {
@@ -28,6 +37,10 @@ func (p *payload) joinBlocks() []byte {
 
 // appendFragment copies data, which is followed by remaining more bytes.
 func (p *payload) appendFragment(data []byte, remaining uint64) {
+	if p.isDiscarded {
+		p.discardedBytes += len(data)
+		return
+	}
 	for len(data) > 0 {
 		if len(p.lastBlock) == cap(p.lastBlock) {
 			if p.lastBlock != nil {
@@ -43,6 +56,8 @@ func (p *payload) appendFragment(data []byte, remaining uint64) {
 type partialMessage struct {
 	payload   payload
 	remaining uint64
+	// account has a transfer for the message, or is nil.
+	account *budget.Account
 }
 
 // assembler joins the fragments of incoming messages.
@@ -50,6 +65,8 @@ type assembler struct {
 	// getLimit returns the largest size of a message, or an error if header is not acceptable.
 	getLimit func(header Header) (uint64, error)
 	partial  map[Header]*partialMessage
+	// account is set once a server's connection is open. It is charged for each message; see admitMessage.
+	account *budget.Account
 }
 
 // addFrame returns the payload of frame's message, and whether that is now complete.
@@ -71,6 +88,9 @@ func (a *assembler) addFrame(frame Frame) (payload, bool, error) {
 		case size+frame.Remaining > limit:
 			return payload{}, false, newTooLargeError("message", size+frame.Remaining, limit)
 		case frame.Remaining == 0:
+			if !admitMessage(a.account, frame.Header, int(size)) {
+				return payload{isDiscarded: true, discardedBytes: int(size)}, true, nil
+			}
 			return payload{lastBlock: bytes.Clone(frame.Payload)}, true, nil
 		case len(a.partial) == maxOpenTransfers:
 			return payload{}, false, NewMalformedError("more than %d fragmented messages interleave", maxOpenTransfers)
@@ -78,12 +98,21 @@ func (a *assembler) addFrame(frame Frame) (payload, bool, error) {
 			a.partial = map[Header]*partialMessage{}
 		}
 		current = &partialMessage{remaining: size + frame.Remaining}
-		a.partial[frame.Header] = current
+		current.payload.isDiscarded = !admitMessage(a.account, frame.Header, int(current.remaining))
+		if a.partial[frame.Header] = current; a.account != nil {
+			current.account = a.account
+			a.account.BeginTransfer()
+		}
 	}
 	if size+frame.Remaining != current.remaining {
 		return payload{}, false, NewMalformedError("call %d continues with %d bytes; expected %d", frame.ID, size+frame.Remaining, current.remaining)
 	}
 	current.payload.appendFragment(frame.Payload, frame.Remaining)
+	if current.account != nil {
+		if current.account.RecordProgress(int(size)); frame.Remaining == 0 {
+			current.account.EndTransfer()
+		}
+	}
 	if current.remaining = frame.Remaining; current.remaining > 0 {
 		return payload{}, false, nil
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/zorvanne/cutover/internal/budget"
 	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -42,6 +43,7 @@ func (c *Client) Call(ctx context.Context, method Method, request, response any)
 		callPool.Put(call)
 		switch result.frameType {
 		case FrameReply:
+			budget.RecordUpstreamReply(ctx, result.body.getSize())
 			return c.decodePayload(result.body, response)
 		case FrameError:
 			return c.decodeError(result.body)

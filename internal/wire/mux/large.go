@@ -12,12 +12,26 @@ const (
 	keyValueOverheadBytes = 56
 )
 
-// estimateSize returns the capacity to reserve for encoding value. It is 0 unless value is a *kv.Response.
-func estimateSize(value any) int {
-	if response, ok := value.(*kv.Response); ok {
-		return estimateResultSize(&response.Result)
+// estimateSize returns the capacity to reserve for encoding value. It is 0 unless value is a *kv.Response or a *kv.Update.
+func estimateSize(value any) (size int) {
+	switch value := value.(type) {
+	case *kv.Response:
+		size = estimateResultSize(&value.Result)
+	case *kv.Update:
+		for _, batch := range value.Watches {
+			for i := range batch.Events {
+				size += estimatePairSize(&batch.Events[i].KV) + estimatePairSize(batch.Events[i].Previous)
+			}
+		}
 	}
-	return 0
+	return size
+}
+
+func estimatePairSize(pair *kv.KeyValue) int {
+	if pair == nil {
+		return 0
+	}
+	return len(pair.Key) + len(pair.Value) + keyValueOverheadBytes
 }
 
 func estimateResultSize(result *kv.OpResult) (size int) {
@@ -33,7 +47,7 @@ func estimateResultSize(result *kv.OpResult) (size int) {
 		}
 	}
 	for i := range pairs {
-		size += len(pairs[i].Key) + len(pairs[i].Value) + keyValueOverheadBytes
+		size += estimatePairSize(&pairs[i])
 	}
 	return size
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 
+	"github.com/zorvanne/cutover/internal/budget"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -38,8 +39,10 @@ type Backend struct {
 	Relay    replication.Relay
 	// Status replaces Endpoint for GetStatus.
 	Status StatusFunc
-	// Logger gets the refusals at the limit of client connections.
+	// Logger gets the refusals at the limit of client connections, and the evictions.
 	Logger *slog.Logger
+	// Limits sizes each of the server's two budgets. The zero value means budget.DefaultLimits.
+	Limits budget.Limits
 }
 
 // StatusFunc returns the status of a server. It must not block.
@@ -73,8 +76,8 @@ var (
 	bulkLimits    = methodLimits{maxRequestBytes: 256 << 20, maxSlots: 32 << 10}
 )
 
-// handler decodes payload and calls the backend. It returns a pointer to the response.
-type handler func(ctx context.Context, server *Server, payload []byte) (any, error)
+// handler decodes the request and calls the backend. It returns a pointer to the response.
+type handler func(call *serverCall) (any, error)
 
 type methodSpecification struct {
 	name string
@@ -84,10 +87,10 @@ type methodSpecification struct {
 }
 
 var methods = [methodCount]methodSpecification{
-	MethodDo:           {"Do", sessionLimits, false, bindMethod(getService, kv.Service.Do)},
-	MethodRenew:        {"Renew", sessionLimits, true, bindMethod(getService, kv.Service.Do)},
-	MethodForward:      {"Forward", forwardLimits, false, bindMethod(getRelay, forwardRequest)},
-	MethodForwardRenew: {"ForwardRenew", forwardLimits, true, bindMethod(getRelay, forwardRequest)},
+	MethodDo:           {"Do", sessionLimits, false, bindCall(getService, doRequest)},
+	MethodRenew:        {"Renew", sessionLimits, true, bindCall(getService, doRequest)},
+	MethodForward:      {"Forward", forwardLimits, false, bindCall(getRelay, forwardRequest)},
+	MethodForwardRenew: {"ForwardRenew", forwardLimits, true, bindCall(getRelay, forwardRequest)},
 	MethodConfirm:      {"Confirm", controlLimits, true, bindMethod(getRelay, replication.Relay.Confirm)},
 	MethodGetStatus:    {"GetStatus", controlLimits, true, bindMethod(getStatusSource, statusSource.GetStatus)},
 	MethodExecute:      {"Execute", controlLimits, true, bindMethod(getEndpoint, replication.Endpoint.Execute)},
@@ -122,11 +125,19 @@ func getRelay(backend *Backend) replication.Relay {
 	return backend.Relay
 }
 
-func forwardRequest(relay replication.Relay, ctx context.Context, request *replication.ForwardRequest) (*kv.Response, error) { //nolint:revive // has the shape of a method expression
+func doRequest(service kv.Service, call *serverCall, request *kv.Request) (*kv.Response, error) {
+	return call.charge.Do(call.ctx, request, service.Do)
+}
+
+func forwardRequest(relay replication.Relay, call *serverCall, request *replication.ForwardRequest) (*kv.Response, error) {
 	if request.Request == nil {
 		return nil, kv.NewError(kv.CodeInvalidRequest, "ForwardRequest.Request is not set")
 	}
-	return relay.Forward(ctx, request)
+	return call.charge.Do(call.ctx, request.Request, func(ctx context.Context, limited *kv.Request) (*kv.Response, error) {
+		forwarded := *request
+		forwarded.Request = limited
+		return relay.Forward(ctx, &forwarded)
+	})
 }
 
 func executeInit(endpoint replication.Endpoint, ctx context.Context, command *replication.InitCommand) (*replication.Status, error) { //nolint:revive // has the shape of a method expression
@@ -136,18 +147,27 @@ func executeInit(endpoint replication.Endpoint, ctx context.Context, command *re
 var errNotServed = kv.NewError(kv.CodeInvalidRequest, "the server at this address does not serve this call")
 
 func bindMethod[Target, Request, Response any](
-	getTarget func(*Backend) Target, call func(Target, context.Context, *Request) (*Response, error),
+	getTarget func(*Backend) Target, method func(Target, context.Context, *Request) (*Response, error),
 ) handler {
-	return func(ctx context.Context, server *Server, payload []byte) (any, error) {
+	return bindCall(getTarget, func(target Target, call *serverCall, request *Request) (*Response, error) {
+		return method(target, call.ctx, request)
+	})
+}
+
+func bindCall[Target, Request, Response any](
+	getTarget func(*Backend) Target, execute func(Target, *serverCall, *Request) (*Response, error),
+) handler {
+	return func(call *serverCall) (any, error) {
+		server := call.connection.server
 		target := getTarget(&server.backend)
 		if any(target) == nil {
 			return nil, errNotServed
 		}
 		request := new(Request)
-		if err := server.format.Unmarshal(payload, request); err != nil {
+		if err := server.format.Unmarshal(call.body.joinBlocks(), request); err != nil {
 			return nil, NewMalformedError("cannot decode %T: %v", request, err)
 		}
-		response, err := call(target, ctx, request)
+		response, err := execute(target, call, request)
 		if err != nil {
 			return nil, kv.ConvertError(err)
 		}

@@ -1,16 +1,23 @@
 package mux
 
-import "sync"
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/zorvanne/cutover/internal/budget"
+)
 
 var batchPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // outbox writes a connection's messages. The sender that finds it idle writes one batch
 // itself, without blocking. A goroutine exists only while more remains, and whatever
-// is sent during one write shares the next. The in-flight limits and the session
-// windows bound the queue.
+// is sent during one write shares the next. The in-flight limits, the session
+// windows and the connection's account bound the queue.
 type outbox struct {
 	transport Transport
 	flushes   sync.WaitGroup
+	// account, if set, is told of the progress.
+	account atomic.Pointer[budget.Account]
 
 	mutex     sync.Mutex
 	scheduler scheduler
@@ -25,8 +32,15 @@ func (o *outbox) initialize(transport Transport, onSent func(message)) {
 
 // sendMessage queues next. It never blocks, and drops next if the outbox is closed.
 func (o *outbox) sendMessage(next message) {
+	isLarge := next.getSize() > MaxFragmentBytes
+	if isLarge {
+		next.trimPayload()
+	}
 	o.mutex.Lock()
 	if !o.closed {
+		if o.flushing && !isLarge {
+			next.trimPayload()
+		}
 		o.scheduler.addMessage(next)
 	}
 	if o.closed || o.flushing {
@@ -48,6 +62,9 @@ func (o *outbox) sendMessage(next message) {
 
 // refillBatch replaces the contents of batch, or ends the flush and returns false.
 func (o *outbox) refillBatch(batch *[]byte) bool {
+	if account := o.account.Load(); account != nil {
+		account.RecordProgress(len(*batch))
+	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.scheduler.isEmpty() {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/zorvanne/cutover/internal/budget"
 	"github.com/zorvanne/cutover/internal/codec"
 )
 
@@ -12,6 +13,7 @@ const (
 	batchBytes        = 64 << 10
 	fragmentsPerBatch = 4
 	maxPooledBytes    = 8 << 20
+	maxSpareBytes     = 16 << 10
 )
 
 // payloadPool holds the buffers of outgoing messages, which no decoded value aliases.
@@ -25,6 +27,8 @@ type message struct {
 	slotCount int64
 	// payload comes from payloadPool, or is nil.
 	payload *[]byte
+	// charge is released when a server has sent the message.
+	charge budget.Unsent
 }
 
 func encodeMessage(format codec.Format, header Header, value any) message {
@@ -44,6 +48,15 @@ func (m *message) getPayload() []byte {
 }
 
 func (m *message) getSize() int { return len(m.getPayload()) }
+
+// trimPayload keeps a message that waits in a queue from holding a pooled buffer of many times its size.
+func (m *message) trimPayload() {
+	if m.payload != nil && cap(*m.payload) > 2*len(*m.payload)+maxSpareBytes && cap(*m.payload) <= maxPooledBytes {
+		pooled := m.payload
+		m.payload = new(slices.Clone(*pooled))
+		payloadPool.Put(pooled)
+	}
+}
 
 // transfer is a message that is sent in fragments.
 type transfer struct {

@@ -1,6 +1,7 @@
 package mux
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/zorvanne/cutover/internal/budget"
 	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/network/socket"
@@ -36,12 +38,20 @@ type Server struct {
 	clientCount    atomic.Int64
 	refusedCount   atomic.Int64
 	refusalLog     rate.Sometimes
+
+	// Forwarded requests have their own budget: in the clients', two clusters that forward to each other could deadlock.
+	clientBudget, forwardBudget *budget.Budget
+	evictedCount                atomic.Int64
+	evictionLog                 rate.Sometimes
 }
 
 // NewServer returns a server whose payloads have the given format.
 func NewServer(format codec.Format, backend Backend) *Server {
 	s := &Server{format: format, backend: backend, maxClientCount: network.GetMaxClientCount()}
 	s.refusalLog.First, s.refusalLog.Interval = 1, refusalLogInterval
+	s.evictionLog.First, s.evictionLog.Interval = 1, refusalLogInterval
+	limits := cmp.Or(backend.Limits, budget.DefaultLimits)
+	s.clientBudget, s.forwardBudget = budget.New(limits), budget.New(limits)
 	s.heartbeats.start()
 	return s
 }
@@ -92,6 +102,9 @@ func isRefusal(err error) bool {
 func (c *serverConnection) closeTransport() {
 	c.transport.Close()
 	c.outbox.close()
+	if c.account != nil {
+		c.account.Close()
+	}
 }
 
 func (c *serverConnection) closeSession() {
@@ -129,6 +142,7 @@ type serverConnection struct {
 	incoming assembler
 	opened   bool
 	session  *serverSession
+	account  *budget.Account
 
 	// usedSlots counts the calls of each method whose reply has not left the outbox.
 	usedSlots  [methodCount]atomic.Int64
@@ -198,6 +212,13 @@ func (c *serverConnection) openConnection(body payload) error {
 	if err := c.server.format.Unmarshal(body.joinBlocks(), &request); err != nil {
 		return NewMalformedError("cannot decode the open frame: %v", err)
 	}
+	shared := c.server.forwardBudget
+	if request.Hello != nil {
+		shared = c.server.clientBudget
+	}
+	c.account = c.server.openAccount(shared, c.peer, c.transport.Close)
+	c.incoming.account = c.account
+	c.outbox.account.Store(c.account)
 	if request.Hello != nil {
 		if c.server.backend.Service == nil {
 			return kv.NewError(kv.CodeInvalidRequest, "the server at this address serves no client sessions")
@@ -225,6 +246,7 @@ func (c *serverConnection) openConnection(body payload) error {
 
 // recordSent runs before the client can see sent, so the client never frees a slot first.
 func (c *serverConnection) recordSent(sent message) {
+	sent.charge.Release()
 	if sent.Type == FrameReply || sent.Type == FrameSession {
 		c.sentTick.Store(c.server.heartbeats.tickCount.Load())
 	}
@@ -273,13 +295,22 @@ type serverCall struct {
 	body       payload
 	ctx        context.Context
 	cancel     context.CancelFunc
+	// charge is used only if the method isBudgeted.
+	charge budget.Call
 }
 
 func (c *serverConnection) startCall(header Header, body payload) error {
 	if method := &methods[header.Method]; c.usedSlots[header.Method].Add(countSlots(body.getSize())) > method.maxSlots {
 		return kv.NewError(kv.CodeLimitExceeded, "%s calls in flight exceed the limit of %d slots", method.name, method.maxSlots)
 	}
+	if body.isDiscarded {
+		reply := c.encodeReply(header, nil, errNoRoom)
+		reply.slotCount, reply.charge = countSlots(body.getSize()), c.account.ChargeUnsent(budget.Requests, reply.getSize()+queuedOverheadBytes)
+		c.outbox.sendMessage(reply)
+		return nil
+	}
 	call := &serverCall{connection: c, header: header, body: body}
+	call.charge.Start(c.account, getCallCost(body.getSize()))
 	call.ctx, call.cancel = context.WithCancel(context.Background())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -304,7 +335,7 @@ func (c *serverConnection) cancelCall(id CallID) {
 
 func (call *serverCall) runTask() {
 	c, method := call.connection, &methods[call.header.Method]
-	response, err := method.handle(call.ctx, c.server, call.body.joinBlocks())
+	response, err := method.handle(call)
 	c.mutex.Lock()
 	delete(c.calls, call.header.ID)
 	ending := c.calls == nil
@@ -319,6 +350,9 @@ func (call *serverCall) runTask() {
 	} else if !ending {
 		reply := c.encodeReply(call.header, response, err)
 		reply.priority, reply.slotCount = method.priority, countSlots(call.body.getSize())
+		if call.header.Method.isBudgeted() {
+			reply.charge = call.charge.Finish(reply.getSize() + queuedOverheadBytes)
+		}
 		c.outbox.sendMessage(reply)
 	}
 }

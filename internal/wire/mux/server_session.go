@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/zorvanne/cutover/internal/budget"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -48,6 +49,9 @@ func newServerSession(connection *serverConnection, backend kv.Session) *serverS
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.window.initialize(updateWindowBytes)
+	if budgeted, isBudgeted := backend.(budget.Session); isBudgeted {
+		budgeted.SetAccount(connection.account)
+	}
 	return s
 }
 
@@ -64,7 +68,7 @@ func (s *serverSession) startUpdates() {
 
 // sendUpdates takes an update from the backend only when the client has room for it.
 func (s *serverSession) sendUpdates(resume func()) (isParked bool) {
-	for s.window.waitUntilOpen(s.ctx.Done()) && s.ctx.Err() == nil {
+	for s.waitForWindow() && s.ctx.Err() == nil {
 		update, err := ReceiveOrPark(s.ctx, s.backend, resume)
 		if err != nil {
 			s.connection.abortConnection(kv.ConvertError(err))
@@ -81,8 +85,19 @@ func (s *serverSession) sendUpdates(resume func()) (isParked bool) {
 	return false
 }
 
+// waitForWindow counts as a transfer: a client can read its socket and still not consume its updates.
+func (s *serverSession) waitForWindow() bool {
+	if s.window.available.Load() <= 0 {
+		s.connection.account.BeginTransfer()
+		defer s.connection.account.EndTransfer()
+	}
+	return s.window.waitUntilOpen(s.ctx.Done())
+}
+
 func (s *serverSession) sendUpdate(update *kv.Update) {
 	next := encodeMessage(s.connection.server.format, Header{Type: FrameSession}, update)
+	// A larger update closes the window, so the backend's charge for it lasts until the client has consumed it.
+	next.charge = s.connection.account.ChargeUnsent(budget.Updates, min(next.getSize(), updateWindowBytes))
 	s.window.recordQueued(next.getSize())
 	s.connection.outbox.sendMessage(next)
 }
@@ -133,6 +148,7 @@ func (s *serverSession) runTask() {
 			s.connection.abortConnection(kv.ConvertError(err))
 			return
 		}
+		s.connection.account.Release(budget.Requests, getWindowCost(body.getSize()))
 	}
 }
 

@@ -7,13 +7,12 @@ import (
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/encoding"
-	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/internal/wire/accept"
 	"github.com/zorvanne/cutover/internal/wire/drain"
+	"github.com/zorvanne/cutover/internal/wire/grpcbudget"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 )
 
@@ -21,12 +20,15 @@ const (
 	serviceName = "cutover.v1.Multiplexer"
 	streamName  = "Connect"
 	// maxReceiveBytes and minKeepaliveInterval are etcd's, and apply to every service.
-	maxReceiveBytes      = 2 << 20
+	maxReceiveBytes      = grpcbudget.MaxMessageBytes
 	minKeepaliveInterval = 5 * time.Second
 	// maxStreamCount bounds the calls and streams of one connection. A client queues further ones.
 	maxStreamCount = 1 << 16
 	// grpcWindowBytes is static, because a dynamic window costs a ping and its answer for each message.
 	grpcWindowBytes = 4 << 20
+	// grpcStreamWindowBytes is what a client can send to a handler that is not reading.
+	// grpc-go extends it to the whole of a message that is being read.
+	grpcStreamWindowBytes = 64 << 10
 	// grpcReadBufferBytes is held by each connection for its whole life.
 	grpcReadBufferBytes = 4 << 10
 )
@@ -43,10 +45,10 @@ func Serve(ctx context.Context, listener net.Listener, server *mux.Server, regis
 
 func newGRPCServer(server *mux.Server, register func(*grpc.Server), options []grpc.ServerOption) *grpc.Server {
 	grpcServer := grpc.NewServer(append(options,
-		grpc.ForceServerCodecV2(batchCodec{encoding.GetCodecV2(proto.Name)}),
+		grpc.ForceServerCodecV2(batchCodec{grpcbudget.NewCodec()}),
 		grpc.MaxRecvMsgSize(maxReceiveBytes),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minKeepaliveInterval}),
-		grpc.StaticStreamWindowSize(grpcWindowBytes),
+		grpc.StaticStreamWindowSize(grpcStreamWindowBytes),
 		grpc.StaticConnWindowSize(grpcWindowBytes),
 		grpc.ReadBufferSize(grpcReadBufferBytes),
 		grpc.MaxConcurrentStreams(maxStreamCount),

@@ -1,0 +1,182 @@
+package gateway
+
+import (
+	"container/list"
+	"context"
+	"slices"
+
+	"github.com/zorvanne/cutover/client"
+	"github.com/zorvanne/cutover/internal/watch"
+	"github.com/zorvanne/cutover/kv"
+)
+
+const (
+	// maxPendingBytes is the size at which a session's next update takes no further events.
+	maxPendingBytes = 4 << 20
+	// maxClonedBytes is the size of a node's update without its last revision. Events alias the
+	// update that brought them, so a smaller batch would keep more memory in use than it is charged for.
+	maxClonedBytes = 1 << 20
+)
+
+// sessionWatch is one watch of a session, whose mutex guards it. The functions in this file need that mutex.
+type sessionWatch struct {
+	// request says where the next library watch starts.
+	request kv.WatchRequest
+	// source is nil while the watch is in session.suspended or session.refused.
+	source *client.Watch
+	// droppedBytes is the size of the events that had no room.
+	droppedBytes int
+	list         *list.List
+	element      *list.Element
+}
+
+func (w *sessionWatch) getCursor() kv.Revision {
+	if w.source == nil {
+		return w.request.StartRevision - 1
+	}
+	return w.source.GetCursor()
+}
+
+// moveTo puts w at the back of destination, or in no list if that is nil.
+func (w *sessionWatch) moveTo(destination *list.List) {
+	if w.list != nil {
+		w.list.Remove(w.element)
+	}
+	if w.list = destination; destination != nil {
+		w.element = destination.PushBack(w)
+	}
+}
+
+func (w *sessionWatch) closeSource() {
+	if w.source != nil {
+		w.source.Close()
+		w.source = nil
+	}
+}
+
+func (s *session) addWatch(request kv.WatchRequest) {
+	if refusal := s.checkLimits(request.Keys); refusal != nil {
+		s.pending.Ended = append(s.pending.Ended, kv.WatchEnd{ID: request.ID, Error: *refusal})
+		return
+	}
+	request.StartRevision = max(request.StartRevision, 1)
+	w := &sessionWatch{request: request}
+	s.watches[request.ID] = w
+	totalWeight.Add(int64(watch.GetWeight(request.Keys)))
+	if s.openSource(w); w.source != nil {
+		s.pending.CaughtUp = append(s.pending.CaughtUp, request.ID)
+	}
+}
+
+func (s *session) removeWatch(w *sessionWatch) {
+	w.closeSource()
+	w.moveTo(nil)
+	delete(s.watches, w.request.ID)
+	totalWeight.Add(-int64(watch.GetWeight(w.request.Keys)))
+}
+
+func (s *session) endWatch(w *sessionWatch, cause error) {
+	s.removeWatch(w)
+	s.pending.Ended = append(s.pending.Ended, kv.WatchEnd{ID: w.request.ID, Error: *kv.ConvertError(cause)})
+}
+
+func (s *session) openSource(w *sessionWatch) {
+	var err error
+	// With a start revision, Watch does not block and does not use its context.
+	w.source, err = s.library.Watch(context.Background(), w.request.Keys, client.WatchOptions{
+		StartRevision: w.request.StartRevision, Resume: w.request.Resume,
+		WithPrevious: w.request.WithPrevious, SkipPuts: w.request.SkipPuts, SkipDeletes: w.request.SkipDeletes,
+		OnReady: func(source *client.Watch) {
+			s.mutex.Lock()
+			for hasMore := true; hasMore && w.source == source; {
+				hasMore = s.pollSource(w)
+			}
+			s.mutex.Unlock()
+			s.wakeReceiver()
+		},
+	})
+	if err != nil {
+		s.endWatch(w, err)
+	}
+}
+
+// pollSource takes the events or the end of w's library watch, and reports whether there was either.
+// Events that stayed in the library's buffer would count in no budget.
+func (s *session) pollSource(w *sessionWatch) bool {
+	events, err := w.source.Poll()
+	switch {
+	case len(events) > 0:
+		s.queueEvents(w, events)
+	case err == nil:
+		return false
+	case kv.ConvertError(err).Code == kv.CodeLimitExceeded:
+		// The gateway has accepted the watch, and other clients have filled the node.
+		s.suspendWatch(w, w.source.GetCursor()+1, 0, &s.refused)
+	default:
+		s.endWatch(w, err)
+	}
+	return true
+}
+
+func (s *session) queueEvents(w *sessionWatch, events []kv.Event) {
+	size := 0
+	for index := range events {
+		size += events[index].GetSize()
+	}
+	w.request.Resume = true
+	if s.pendingBytes >= maxPendingBytes || !s.buffer.TryAdd(size) {
+		s.suspendWatch(w, events[0].KV.ModRevision, size, &s.suspended)
+		return
+	}
+	if size < maxClonedBytes {
+		events = cloneEvents(events, size)
+	}
+	w.moveTo(nil)
+	s.pendingBytes += size
+	s.pending.Watches = append(s.pending.Watches, kv.WatchEvents{ID: w.request.ID, Events: events})
+}
+
+// suspendWatch leaves the events of w from startRevision on in the store's history.
+func (s *session) suspendWatch(w *sessionWatch, startRevision kv.Revision, droppedBytes int, destination *list.List) {
+	w.closeSource()
+	w.request.Resume = w.request.Resume || startRevision > w.request.StartRevision
+	w.request.StartRevision, w.droppedBytes = startRevision, droppedBytes
+	w.moveTo(destination)
+}
+
+// resumeWatches reopens as many suspended watches as one update has room for, since each costs a node's resending its events.
+func (s *session) resumeWatches(retriesRefused bool) {
+	for size := 0; retriesRefused && size < maxPendingBytes/2 && s.refused.Len() > 0; size += kv.KeyValueOverheadBytes {
+		w := s.refused.Front().Value.(*sessionWatch)
+		w.moveTo(nil)
+		s.openSource(w)
+	}
+	for size := 0; size < maxPendingBytes/2 && s.suspended.Len() > 0 && !s.buffer.IsWaiting(); {
+		w := s.suspended.Front().Value.(*sessionWatch)
+		size += w.droppedBytes
+		w.moveTo(&s.resumed)
+		s.openSource(w)
+	}
+}
+
+// cloneEvents copies events, whose sizes add up to size.
+func cloneEvents(events []kv.Event, size int) []kv.Event {
+	storage := make([]byte, 0, size-len(events)*kv.KeyValueOverheadBytes)
+	cloneKeyValue := func(pair *kv.KeyValue) {
+		for _, field := range [...]*[]byte{&pair.Key, &pair.Value} {
+			if len(*field) > 0 {
+				storage = append(storage, *field...)
+				*field = slices.Clip(storage[len(storage)-len(*field):])
+			}
+		}
+	}
+	events = slices.Clone(events)
+	for index := range events {
+		event := &events[index]
+		if cloneKeyValue(&event.KV); event.Previous != nil {
+			event.Previous = new(*event.Previous)
+			cloneKeyValue(event.Previous)
+		}
+	}
+	return events
+}

@@ -1,0 +1,53 @@
+package mux
+
+import (
+	"github.com/zorvanne/cutover/internal/budget"
+	"github.com/zorvanne/cutover/kv"
+)
+
+const (
+	// callOverheadBytes is charged for a call's goroutine, and queuedOverheadBytes for a reply's entry in the outbox.
+	callOverheadBytes   = 8 << 10
+	queuedOverheadBytes = 128
+)
+
+// errNoRoom has the code after which the library and a forwarding node try again.
+var errNoRoom = kv.NewError(kv.CodeUnavailable, "the connection's requests in progress exceed its share of the server's memory budget")
+
+func getCallCost(requestBytes int) int64 { return int64(requestBytes) + callOverheadBytes }
+
+// isBudgeted is false for the replication calls, so that no client can delay them. Their callers bound their number.
+func (m Method) isBudgeted() bool {
+	return m.needsSession() || m == MethodForward || m == MethodForwardRenew
+}
+
+// admitMessage charges account, unless that is nil, for an incoming message. It returns false for a request that has no room.
+func admitMessage(account *budget.Account, header Header, size int) bool {
+	switch {
+	case account == nil:
+	case header.Type == FrameSession:
+		account.Charge(budget.Requests, getWindowCost(size))
+	case header.Type != FrameRequest || !header.Method.isBudgeted():
+	case methods[header.Method].priority:
+		account.Charge(budget.Requests, getCallCost(size))
+	default:
+		return account.TryReserve(budget.Requests, getCallCost(size))
+	}
+	return true
+}
+
+// OpenClientAccount returns the account of a stock client's connection, which closeConnection closes.
+func (s *Server) OpenClientAccount(peer Peer, closeConnection func()) *budget.Account {
+	return s.openAccount(s.clientBudget, peer, closeConnection)
+}
+
+func (s *Server) openAccount(shared *budget.Budget, peer Peer, closeConnection func()) *budget.Account {
+	return shared.OpenAccount(func() {
+		closeConnection()
+		if evictedCount := s.evictedCount.Add(1); s.backend.Logger != nil {
+			s.evictionLog.Do(func() {
+				s.backend.Logger.Warn("closed a connection that reads too slowly for the memory budget", "address", peer.Address, "evicted_count", evictedCount)
+			})
+		}
+	})
+}
