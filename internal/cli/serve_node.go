@@ -107,7 +107,7 @@ func serveNode(ctx context.Context, options nodeOptions) error {
 	}
 	own := credentials.GetIdentity()
 	siteClients, siteBridges := security.Identity{Role: security.RoleClient, Site: own.Site}, security.Identity{Role: security.RoleBridge, Site: own.Site}
-	diskStore, err := consensus.OpenDisk(options.version, options.dataDirectory, logger)
+	diskStore, err := consensus.OpenDisk(ctx, options.version, options.dataDirectory, logger)
 	if err != nil {
 		return err
 	}

@@ -10,11 +10,16 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/zorvanne/cutover/internal/disk"
 	"github.com/zorvanne/cutover/internal/wakeup"
 )
 
-// fetchRetryInterval separates attempts to fetch a required checkpoint.
-const fetchRetryInterval = 100 * time.Millisecond
+const (
+	// fetchRetryInterval separates attempts to fetch a required checkpoint.
+	fetchRetryInterval = 100 * time.Millisecond
+	// fullDiskRetryInterval separates attempts to write or fetch a checkpoint that did not fit.
+	fullDiskRetryInterval = 2 * time.Second
+)
 
 // applyTask has one field set. Both checkpoints carry a reference to their chunks.
 type applyTask struct {
@@ -100,7 +105,11 @@ func (a *applier) run(ctx context.Context) error {
 			a.isRequested = a.isRequested || a.hasCommands
 			a.timer.Reset(a.node.tuning.checkpointInterval)
 		case result := <-a.written:
-			if err := a.finishCheckpoint(result); err != nil {
+			if err := a.finishCheckpoint(result); disk.IsFullError(err) {
+				a.node.logger.Error("the disk is full; the checkpoint is postponed", "error", err)
+				a.hasCommands = true
+				a.timer.Reset(fullDiskRetryInterval)
+			} else if err != nil {
 				return err
 			}
 		case <-ctx.Done():

@@ -95,7 +95,9 @@ type State struct {
 	// that was committed before it started. It must not answer clients until then.
 	// That includes a restart command, if the node is unproven. A node that hears from an
 	// unproven one is Recovering again, until a later read barrier has passed.
-	Recovering      bool
+	Recovering bool
+	// IsDiskStalled means that a quorum has overtaken a stalled write of this node, which will soon stop applying.
+	IsDiskStalled   bool
 	Term            uint64
 	AppliedIndex    uint64
 	CommitIndex     uint64

@@ -273,7 +273,7 @@ func (c *testCluster) start(index int) *testProcess {
 	c.t.Helper()
 	node := c.nodes[index]
 	logger := slog.New(slog.NewTextHandler(&node.log, nil))
-	store, err := OpenDisk(c.format, node.directory, logger)
+	store, err := OpenDisk(context.Background(), c.format, node.directory, logger)
 	testsupport.RequireNoError(c.t, err)
 	testsupport.RequireNoError(c.t, node.listener.SetDeadline(time.Time{}))
 	ctx, cancel := context.WithCancel(context.Background())

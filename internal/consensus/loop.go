@@ -240,6 +240,7 @@ func (l *loop) tick(now time.Time) {
 	lastIndex, _ := l.node.storage.LastIndex() // MemoryStorage never fails here
 	l.stall.update(now, l.appender.writeStart.Load(), lastIndex, l.node.commitIndex.Load())
 	l.replica.isStalled = l.stall.isStalled()
+	l.node.isDiskStalled.Store(l.stall.isOutpaced)
 	l.isRefusing = false
 	clear(l.sent)
 	if l.tickCount%getTickDivisor(l.term, l.leaderTerm) == 0 {

@@ -38,9 +38,10 @@ type Node struct {
 	// inbox carries everything else that the loop must act on.
 	inbox *mailbox[event]
 
-	leadership  atomic.Pointer[leadership]
-	commitIndex atomic.Uint64
-	recovery    *recoveryState
+	leadership    atomic.Pointer[leadership]
+	commitIndex   atomic.Uint64
+	recovery      *recoveryState
+	isDiskStalled atomic.Bool
 	// unpacedUntil is the end of the latest SuspendPacing, or nil.
 	unpacedUntil atomic.Pointer[time.Time]
 	stopped      chan struct{}
@@ -111,6 +112,7 @@ func generateID() uint64 { return rand.Uint64()>>2 + 1 }
 func (n *Node) Run(ctx context.Context) error {
 	defer close(n.stopped)
 	group, groupContext := errgroup.WithContext(ctx)
+	n.disk.WaitForSpace(groupContext, n.logger)
 	group.Go(func() error { return n.transport.acceptConnections(groupContext, group) })
 	group.Go(func() error { return n.serve(groupContext, group) })
 	err := group.Wait()
@@ -170,6 +172,7 @@ func (n *Node) GetState() State {
 	state := State{
 		IsLeader:        current.leader == n.members.self,
 		Recovering:      n.recovery.isActive(),
+		IsDiskStalled:   n.isDiskStalled.Load(),
 		Term:            current.term,
 		AppliedIndex:    n.reads.appliedIndex.Load(),
 		CommitIndex:     n.commitIndex.Load(),

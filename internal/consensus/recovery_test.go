@@ -63,7 +63,7 @@ func (c *testCluster) tearLog(index int) {
 }
 
 func (c *testCluster) changeStore(index int, change func(store *disk.Store) error) {
-	store, err := openStore(c.format, c.nodes[index].directory)
+	store, err := disk.Open(c.nodes[index].directory, backends[c.format])
 	testsupport.RequireNoError(c.t, err)
 	testsupport.RequireNoError(c.t, errors.Join(change(store), store.Close()))
 }
@@ -303,17 +303,6 @@ func TestCorruptClusterIsNotCreatedAgain(t *testing.T) {
 		c.start(index)
 	}
 	c.requireBlocked()
-}
-
-func TestInterruptedReplacementKeepsDamageMark(t *testing.T) {
-	t.Parallel()
-	c := newTestCluster(t, codec.V2, 1)
-	c.changeStore(0, func(store *disk.Store) error { return saveIdentity(store, identity{IsDamaged: true}) })
-	testsupport.RequireNoError(t, os.Rename(c.nodes[0].directory, c.nodes[0].directory+".replacement"))
-	c.start(0)
-	if err := c.waitForFailure(0); !errors.Is(err, errOnlyCopyDamaged) {
-		t.Fatalf("the node stopped with %v, expected errOnlyCopyDamaged", err)
-	}
 }
 
 // The crash comes after a peer's checkpoint was saved and before the log was reset.

@@ -140,7 +140,7 @@ func TestRunningMinorityRecordsRestoreOfMajority(t *testing.T) {
 
 // saveUnversionedIdentity rewrites a stopped node's identity as release v0.1.0 stored it.
 func (c *testCluster) saveUnversionedIdentity(index int) {
-	store, err := OpenDisk(c.format, c.nodes[index].directory, slog.New(slog.DiscardHandler))
+	store, err := OpenDisk(c.t.Context(), c.format, c.nodes[index].directory, slog.New(slog.DiscardHandler))
 	testsupport.RequireNoError(c.t, err)
 	defer store.Close()
 	stored, err := loadStoredState(store)

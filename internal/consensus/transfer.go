@@ -29,7 +29,7 @@ type fetchedCheckpoint struct {
 }
 
 // fetchCheckpoint copies a peer's checkpoint. It returns nil if the peer or the
-// connection failed, and an error only if this node's disk failed or ctx ended.
+// connection failed or the disk is full, and an error only if this node's disk failed or ctx ended.
 func (n *Node) fetchCheckpoint(ctx context.Context, request fetchRequest) (*fetchedCheckpoint, error) {
 	logger := n.logger.With("source", n.members.getPeer(request.source).Name)
 	c, _, err := n.transport.connect(ctx, request.source, hello{Purpose: purposeCheckpoint, MinimumIndex: request.minimumIndex})
@@ -58,6 +58,11 @@ func (n *Node) fetchCheckpoint(ctx context.Context, request fetchRequest) (*fetc
 		id, err := n.disk.WriteChunk(ctx, frame.Chunk)
 		if err != nil {
 			n.disk.Release(root.Chunks)
+			if disk.IsFullError(err) {
+				logger.Error("the disk is full; the checkpoint will be fetched again", "error", err)
+				wakeup.Sleep(ctx, fullDiskRetryInterval)
+				return nil, ctx.Err()
+			}
 			return nil, fmt.Errorf("store the checkpoint at index %d: %w", header.ID.Index, err)
 		}
 		root.Chunks = append(root.Chunks, id)

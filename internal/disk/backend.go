@@ -13,6 +13,8 @@ type Backend struct {
 	Framing Framing
 	// LogDirectory is the subdirectory that holds the log segments.
 	LogDirectory string
+	// BlobNames are the entries of the data directory that hold chunks and roots.
+	BlobNames []string
 	// OpenBlobs opens or creates the chunk and root storage in the data directory.
 	OpenBlobs func(directory string) (Blobs, error)
 }
@@ -29,7 +31,7 @@ type Framing interface {
 }
 
 // Blobs stores framed chunks and roots. Its methods may run concurrently.
-// Missing or damaged data is reported as ErrCorrupt.
+// Missing or damaged data is reported as ErrCorrupt. A failed write may be repeated, unless it returns the result of MarkPermanent.
 type Blobs interface {
 	// WriteChunk returns once frame has reached the device, and does not retain it.
 	// The chunk need not survive a crash until the next WriteRoot.
@@ -37,6 +39,8 @@ type Blobs interface {
 	ReadChunk(id ChunkID) ([]byte, error)
 	// DeleteChunks ignores missing chunks and need not be durable.
 	DeleteChunks(ids []ChunkID) error
+	// ReleaseSpace returns the space of deleted and failed chunks to the file system.
+	ReleaseSpace() error
 	ListChunks() ([]ChunkID, error)
 	// WriteRoot makes all written chunks durable, and then replaces the root
 	// atomically and durably. A nil frame deletes the root.

@@ -18,3 +18,8 @@ func ReleaseMappedPages(address, byteCount uintptr) {
 	// After a failure the pages stay resident, which is harmless.
 	_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, byteCount, unix.MADV_DONTNEED)
 }
+
+// PunchHole returns the blocks of a range of file to the file system, if that supports it.
+func PunchHole(file *os.File, offset, byteCount int64) {
+	_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, byteCount)
+}

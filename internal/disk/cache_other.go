@@ -9,3 +9,6 @@ func DropCachedPages(*os.File, int64, int64) {}
 
 // ReleaseMappedPages does nothing on this system.
 func ReleaseMappedPages(uintptr, uintptr) {}
+
+// PunchHole does nothing on this system.
+func PunchHole(*os.File, int64, int64) {}

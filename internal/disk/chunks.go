@@ -45,8 +45,12 @@ func (s *Store) WriteChunk(ctx context.Context, data []byte) (ChunkID, error) {
 		s.chunkBuffer = frame
 	}
 	start := time.Now()
-	if err := s.useBlobs(func() error { return s.blobs.WriteChunk(id, frame) }); err != nil {
+	write := func() error { return s.blobs.WriteChunk(id, frame) }
+	if err := s.writeOrReclaim(func() error { return s.modifyBlobs(write) }); err != nil {
 		s.Release([]ChunkID{id})
+		if IsFullError(err) {
+			s.space.refusalTime.Store(new(time.Now()))
+		}
 		return 0, fmt.Errorf("write chunk %d of %d bytes: %w", id, len(data), err)
 	}
 	s.pacer.observeChunkWrite(start, len(data))
@@ -97,7 +101,8 @@ func (s *Store) SaveRoot(name string, root Root) error {
 	err := s.references.acquireChunks(root.Chunks, chunkCounts{rootCount: 1})
 	if err == nil {
 		// If this fails, either root may be on disk, so the chunks of both stay until the next Open.
-		err = s.useBlobs(func() error { return s.blobs.WriteRoot(name, frame) })
+		write := func() error { return s.blobs.WriteRoot(name, frame) }
+		err = s.writeOrWait(func() error { return s.modifyBlobs(write) })
 	}
 	if err != nil {
 		return fmt.Errorf("save root %q: %w", name, err)
@@ -160,13 +165,17 @@ func (s *Store) collectGarbage(ctx context.Context) {
 // deleteGarbageBatch runs one step. A failure only leaves unused data behind:
 // chunks are retried in a later step, and spares after the next Open.
 func (s *Store) deleteGarbageBatch(ctx context.Context) {
-	if path := s.log.takeExcessSpare(); path != "" {
+	if path := s.log.takeSpare(maxSpareCount); path != "" {
 		_ = s.runDeletion(ctx, func() error { return os.Remove(path) })
 	}
 	ids := s.references.takeGarbage(deletionBatchSize)
-	if len(ids) > 0 && s.runDeletion(ctx, func() error { return s.blobs.DeleteChunks(ids) }) != nil {
+	if len(ids) > 0 && s.runDeletion(ctx, func() error { return s.deleteChunks(ids) }) != nil {
 		s.references.returnGarbage(ids)
 	}
+}
+
+func (s *Store) deleteChunks(ids []ChunkID) error {
+	return s.modifyBlobs(func() error { return s.blobs.DeleteChunks(ids) })
 }
 
 func (s *Store) runDeletion(ctx context.Context, deletion func() error) error {

@@ -42,17 +42,22 @@ func unlockDirectory(lockFile *os.File) error {
 	return errors.Join(unix.Flock(int(lockFile.Fd()), unix.LOCK_UN), lockFile.Close())
 }
 
-// CreateDirectory is os.MkdirAll, but it makes each new directory entry durable.
+// CreateDirectory is os.MkdirAll, but it makes each new directory entry durable. It also
+// syncs the last entry that exists already, because a crashed process may have created that.
 func CreateDirectory(directory string) error {
-	if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) || directory == "" {
-		return err
-	}
 	parent := filepath.Dir(filepath.Clean(directory))
-	if err := CreateDirectory(parent); err != nil {
+	_, err := os.Stat(directory)
+	isNew := errors.Is(err, fs.ErrNotExist) && directory != ""
+	if isNew {
+		if err = CreateDirectory(parent); err == nil {
+			err = os.Mkdir(directory, 0o700)
+		}
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	if err := os.Mkdir(directory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
+	if !isNew && unix.Access(parent, unix.R_OK|unix.W_OK) != nil {
+		return nil // No process of this user has created and synced an entry there.
 	}
 	return SyncDirectory(parent)
 }
@@ -67,25 +72,26 @@ func OpenSubdirectory(directory, name string) (string, error) {
 	return path, SyncDirectory(path)
 }
 
+// createEmptyFile leaves the sync of directory to its caller.
 func createEmptyFile(directory, name string) error {
-	if err := WriteFile(filepath.Join(directory, name), nil); err != nil {
-		return err
-	}
-	return SyncDirectory(directory)
+	return os.WriteFile(filepath.Join(directory, name), nil, 0o600)
 }
 
 // WriteFile creates or replaces a file and syncs its contents, but not its directory entry.
-// It then drops the contents from the page cache.
+// It then drops the contents from the page cache. If it fails it removes the file.
 func WriteFile(path string, data []byte) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
-	if _, err = file.Write(data); err == nil {
+	if _, err = file.WriteAt(data, 0); err == nil {
 		err = file.Sync()
 		DropCachedPages(file, 0, 0)
 	}
-	return errors.Join(err, file.Close())
+	if err = errors.Join(err, file.Close()); err != nil {
+		_ = os.Remove(path) // err is the more useful error.
+	}
+	return err
 }
 
 // SyncDirectory makes the entries of directory durable.
@@ -96,5 +102,5 @@ func syncPath(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close())
+	return errors.Join(MarkPermanent(file.Sync()), file.Close())
 }

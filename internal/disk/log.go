@@ -63,18 +63,22 @@ func (s *Store) ReadLog() (Log, error) {
 // replace earlier ones of the same or a higher index. With sync, all appends so far are
 // durable on return. After an error the unsynced appends may or may not survive; synced ones are intact.
 func (s *Store) AppendLog(state *raftpb.HardState, entries []*raftpb.Entry, sync bool) error {
+	if err := s.writeOrWait(func() error { return s.appendOnce(state, entries, sync) }); err != nil {
+		return fmt.Errorf("append %d entries to the log: %w", len(entries), err)
+	}
+	return nil
+}
+
+func (s *Store) appendOnce(state *raftpb.HardState, entries []*raftpb.Entry, sync bool) error {
 	s.log.mutex.Lock()
 	defer s.log.mutex.Unlock()
 	writtenBytes, err := s.log.appendRecord(state, entries)
 	if err == nil && sync && s.log.syncedSize < s.log.size {
 		start := time.Now()
-		err = s.log.syncSegment()
+		err = s.log.syncSegment(writtenBytes)
 		s.pacer.observeLogSync(start, writtenBytes)
 	}
-	if err != nil {
-		return fmt.Errorf("append %d entries to the log: %w", len(entries), err)
-	}
-	return nil
+	return err
 }
 
 // TruncateLog drops the leading segments that hold no entry above throughIndex.
@@ -87,9 +91,11 @@ func (s *Store) TruncateLog(throughIndex uint64) error {
 
 // ResetLog durably drops all entries and keeps the hard state.
 func (s *Store) ResetLog() error {
-	s.log.mutex.Lock()
-	err := s.log.startSegment(true)
-	s.log.mutex.Unlock()
+	err := s.writeOrWait(func() error {
+		s.log.mutex.Lock()
+		defer s.log.mutex.Unlock()
+		return s.log.startSegment(true)
+	})
 	if err != nil {
 		return fmt.Errorf("reset the log: %w", err)
 	}
@@ -146,17 +152,26 @@ func (l *writeAheadLog) writeRecord(record *logRecord) error {
 	return nil
 }
 
-func (l *writeAheadLog) syncSegment() error {
-	if l.syncedSize < l.size {
-		if l.failure = syncData(l.file); l.failure != nil {
-			// Linux keeps the unwritten pages readable and reports the error only once,
-			// so the next Open would take these records for durable.
-			_ = os.Truncate(l.getSegmentPath(l.segments[len(l.segments)-1].sequence), l.syncedSize)
-			return l.failure
-		}
-		l.syncedSize = l.size
+// syncSegment discards the unsynced records if it fails. That is permanent unless the cause is a
+// lack of space and they are only the last repeatableBytes, which the caller will write again.
+func (l *writeAheadLog) syncSegment(repeatableBytes int) error {
+	if l.syncedSize == l.size {
+		return nil
 	}
-	return nil
+	err := syncData(l.file)
+	if err == nil {
+		l.syncedSize = l.size
+		return nil
+	}
+	// Linux keeps the unwritten pages readable and reports the error only once,
+	// so the next sync or the next Open would take these records for durable.
+	truncateError := os.Truncate(l.getSegmentPath(l.segments[len(l.segments)-1].sequence), l.syncedSize)
+	if IsFullError(err) && truncateError == nil && l.size-l.syncedSize == int64(repeatableBytes) {
+		l.size = l.syncedSize
+		return err
+	}
+	l.failure = MarkPermanent(err)
+	return l.failure
 }
 
 // close ends the segment with an empty record, whose SyncedSize covers all the others.
@@ -167,9 +182,9 @@ func (l *writeAheadLog) close() error {
 	defer l.mutex.Unlock()
 	var err error
 	if l.file != nil && l.failure == nil {
-		// The empty record is optional, so a full disk is not an error here.
-		if err = l.syncSegment(); err == nil && l.writeRecord(&logRecord{}) == nil {
-			err = l.syncSegment()
+		// The empty record is optional, so its failure is not an error.
+		if err = l.syncSegment(0); err == nil && l.writeRecord(&logRecord{}) == nil {
+			_ = l.syncSegment(0)
 		}
 	}
 	if l.file != nil {

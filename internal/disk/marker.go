@@ -33,7 +33,8 @@ func (s *Store) claimMarker() error {
 		return err
 	}
 	s.requiredVersion.Store(uint32(stored))
-	return s.RequireVersion(version.Oldest)
+	// An unchanged marker is synced too: a crashed process may have left it in the page cache.
+	return s.setMarker(max(stored, version.Oldest))
 }
 
 // readMarker returns the feature version in the marker's name, or 0 if the directory is empty.
@@ -75,16 +76,20 @@ func (s *Store) GetRequiredVersion() version.Number { return version.Number(s.re
 func (s *Store) RequireVersion(number version.Number) error {
 	s.markerMutex.Lock()
 	defer s.markerMutex.Unlock()
-	var err error
-	switch previous := s.GetRequiredVersion(); {
-	case number <= previous:
+	if number <= s.GetRequiredVersion() {
 		return nil
-	case previous == 0:
+	}
+	return s.writeOrWait(func() error { return s.setMarker(number) })
+}
+
+func (s *Store) setMarker(number version.Number) (err error) {
+	if previous := s.GetRequiredVersion(); previous == 0 {
 		err = createEmptyFile(s.directory, s.getMarkerName(number))
-	default:
-		if err = os.Rename(filepath.Join(s.directory, s.getMarkerName(previous)), filepath.Join(s.directory, s.getMarkerName(number))); err == nil {
-			err = SyncDirectory(s.directory)
-		}
+	} else if previous != number {
+		err = os.Rename(filepath.Join(s.directory, s.getMarkerName(previous)), filepath.Join(s.directory, s.getMarkerName(number)))
+	}
+	if err == nil {
+		err = SyncDirectory(s.directory)
 	}
 	if err == nil {
 		s.requiredVersion.Store(uint32(number))

@@ -75,7 +75,7 @@ func (l *writeAheadLog) startSegment(reset bool) error {
 	if l.failure != nil {
 		return l.failure
 	}
-	if err := l.syncSegment(); err != nil {
+	if err := l.syncSegment(0); err != nil {
 		return err
 	}
 	sequence := uint64(1)
@@ -99,7 +99,7 @@ func (l *writeAheadLog) startSegment(reset bool) error {
 		err = errors.Join(err, l.file.Close())
 	}
 	l.file = file
-	if l.failure = errors.Join(err, SyncDirectory(l.directory)); l.failure != nil {
+	if l.failure = MarkPermanent(errors.Join(err, SyncDirectory(l.directory))); l.failure != nil {
 		return l.failure
 	}
 	if reset {
@@ -115,7 +115,7 @@ func installSegment(sparePath, path string, headerFrame []byte) error {
 	if err != nil {
 		return err
 	}
-	if _, err = file.Write(headerFrame); err == nil {
+	if _, err = file.WriteAt(headerFrame, 0); err == nil {
 		err = syncData(file)
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
@@ -141,7 +141,9 @@ func (l *writeAheadLog) dropSegments(throughIndex uint64) error {
 			return err
 		}
 		sparePath := l.newSparePath()
-		if err := os.Rename(l.getSegmentPath(sequence), sparePath); err != nil {
+		if err := os.Rename(l.getSegmentPath(sequence), sparePath); IsFullError(err) {
+			return nil // The directory cannot grow, so the segment stays until the next call.
+		} else if err != nil {
 			return err
 		}
 		err = SyncDirectory(l.directory)
@@ -165,11 +167,11 @@ func (l *writeAheadLog) findDroppableSegment(throughIndex uint64) (sequence uint
 	return l.segments[0].sequence, true, nil
 }
 
-// takeExcessSpare removes one spare past maxSpareCount from the list, or returns "".
-func (l *writeAheadLog) takeExcessSpare() (path string) {
+// takeSpare removes one spare past keptCount from the list, or returns "".
+func (l *writeAheadLog) takeSpare(keptCount int) (path string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.sparePaths) > maxSpareCount {
+	if len(l.sparePaths) > keptCount {
 		path, l.sparePaths = l.sparePaths[0], l.sparePaths[1:]
 	}
 	return path

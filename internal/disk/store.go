@@ -68,6 +68,9 @@ type Store struct {
 	blobs      Blobs
 	pacer      *pacer
 	references *referenceTable
+	space      spaceState
+	// blobFailure is the first permanent failure of blobs, or nil.
+	blobFailure atomic.Pointer[error]
 
 	// markerMutex orders the changes of requiredVersion, which is the version.Number in the format marker.
 	markerMutex     sync.Mutex
@@ -92,8 +95,13 @@ type Store struct {
 // Open locks directory, which it creates if necessary, and verifies every checksum
 // in it. Callers use diskv1.Open or diskv2.Open.
 func Open(directory string, backend Backend) (*Store, error) {
+	return openStore(directory, backend, (*Store).checkNoPartialCopy)
+}
+
+// openStore calls prepare once it holds the lock, before it reads the contents.
+func openStore(directory string, backend Backend, prepare func(*Store) error) (*Store, error) {
 	s := &Store{backend: backend, directory: directory, pacer: newPacer(), references: newReferenceTable(), deletionDue: make(chan struct{}, maxDueDeletionCount)}
-	if err := s.recoverDirectory(); err != nil {
+	if err := s.recoverDirectory(prepare); err != nil {
 		_ = s.closeFiles() // err is the more useful error.
 		return nil, fmt.Errorf("open %s data directory %s: %w", backend.Format, directory, err)
 	}
@@ -103,7 +111,7 @@ func Open(directory string, backend Backend) (*Store, error) {
 	return s, nil
 }
 
-func (s *Store) recoverDirectory() (err error) {
+func (s *Store) recoverDirectory(prepare func(*Store) error) (err error) {
 	if err := CreateDirectory(s.directory); err != nil {
 		return err
 	}
@@ -113,13 +121,13 @@ func (s *Store) recoverDirectory() (err error) {
 	if err := s.claimMarker(); err != nil {
 		return err
 	}
+	if err := prepare(s); err != nil {
+		return err
+	}
 	if s.log, err = openLog(s.directory, &s.backend); err != nil {
 		return err
 	}
 	if s.blobs, err = s.backend.OpenBlobs(s.directory); err != nil {
-		return err
-	}
-	if err := SyncDirectory(s.directory); err != nil {
 		return err
 	}
 	return s.recoverRoots()
@@ -145,6 +153,18 @@ func (s *Store) useBlobs(operation func() error) error {
 		return ErrClosed
 	}
 	return operation()
+}
+
+// modifyBlobs is useBlobs for a write. After a permanent failure it runs no other.
+func (s *Store) modifyBlobs(operation func() error) error {
+	if failure := s.blobFailure.Load(); failure != nil {
+		return *failure
+	}
+	err := s.useBlobs(operation)
+	if _, isPermanent := errors.AsType[permanentError](err); isPermanent {
+		s.blobFailure.CompareAndSwap(nil, &err)
+	}
+	return err
 }
 
 // Close waits for running I/O, syncs the log and unlocks the directory. It is idempotent.

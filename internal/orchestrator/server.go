@@ -59,7 +59,7 @@ type server struct {
 func Run(ctx context.Context, config Config) error {
 	defer config.Listener.Close()
 	defer config.PeerListener.Close()
-	store, err := consensus.OpenDisk(codec.V2, config.DataDirectory, config.Logger)
+	store, err := consensus.OpenDisk(ctx, codec.V2, config.DataDirectory, config.Logger)
 	if err != nil {
 		return fmt.Errorf("open the decision log: %w", err)
 	}

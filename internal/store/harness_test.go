@@ -120,7 +120,7 @@ func (c *testCluster) startNode(index int) {
 		peers = append(peers, consensus.Peer{Name: fmt.Sprint("n", i), Address: peer.peerPort.Addr().String()})
 	}
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil)).With("cluster", c.name, "node", index)
-	disk, err := consensus.OpenDisk(c.format, node.directory, logger)
+	disk, err := consensus.OpenDisk(context.Background(), c.format, node.directory, logger)
 	testsupport.RequireNoError(t, err)
 	node.Node, err = store.Open(store.Config{
 		Cluster: c.name, Name: peers[index].Name, Peers: peers, PeerListener: node.peerPort.listen(t),

@@ -106,7 +106,7 @@ func (n *Node) checkHealth(v *view, now time.Time) {
 	}
 	isCurrent := v.IsAuthoritative() ||
 		v.SharesStream(&v.Peer.Confirmation) && lag < lagLimit && now.Sub(h.contactAt) < stallLimit
-	h.serving.Store(v.IsReady() && isCurrent && !raft.Recovering && now.Sub(h.leaderSeenAt) < maxLeaderlessTime)
+	h.serving.Store(v.IsReady() && isCurrent && !raft.Recovering && !raft.IsDiskStalled && now.Sub(h.leaderSeenAt) < maxLeaderlessTime)
 	h.disconnected.Store(!isCurrent && h.noContactCheckCount >= disconnectedCheckCount)
 	h.canStandbyRead.Store(raft.Leader != "" && !raft.Recovering && lag < getMaxStandbyReadWait())
 }

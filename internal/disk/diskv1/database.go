@@ -2,6 +2,7 @@ package diskv1
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -22,6 +24,8 @@ import (
 )
 
 const (
+	databaseName  = "chunks.db"
+	metaPageCount = 2
 	// pageSize is large because every commit writes the list of free pages. NoFreelistSync
 	// would avoid that, but then a corrupt file panics on a goroutine that bbolt owns.
 	pageSize = 32 << 10
@@ -42,14 +46,24 @@ type database struct {
 	file *os.File
 	// panicked is set once bbolt has panicked, after which it may still hold its locks.
 	panicked atomic.Bool
+	// writeMutex keeps another commit from following a failed one before runWrite has examined it.
+	writeMutex sync.Mutex
+	// transactionMutex is held for reading by every transaction but that of ReleaseSpace.
+	transactionMutex sync.RWMutex
+	// hasUnreleasedPages is set if pages may have become free since ReleaseSpace last ran.
+	hasUnreleasedPages atomic.Bool
 }
 
 func openDatabase(directory string) (disk.Blobs, error) {
-	path := filepath.Join(directory, "chunks.db")
+	path := filepath.Join(directory, databaseName)
 	if err := createDatabase(path); err != nil {
 		return nil, fmt.Errorf("create chunks.db: %w", err)
 	}
+	if err := disk.SyncDirectory(directory); err != nil {
+		return nil, err
+	}
 	d := &database{}
+	d.hasUnreleasedPages.Store(true)
 	options := &bbolt.Options{
 		PageSize: pageSize, InitialMmapSize: initialMapBytes, FreelistType: bbolt.FreelistArrayType,
 		Timeout: time.Second,
@@ -70,7 +84,7 @@ func openDatabase(directory string) (disk.Blobs, error) {
 	}
 	if err == nil {
 		// After a process crash, the last commit may exist only in the page cache.
-		err = d.bolt.Sync()
+		err = disk.MarkPermanent(d.bolt.Sync())
 	}
 	if err != nil {
 		return nil, errors.Join(err, d.Close())
@@ -119,10 +133,27 @@ func (d *database) runRead(read func(*bbolt.Tx) error) error {
 }
 
 func (d *database) runWrite(write func(*bbolt.Tx) error) error {
-	return d.runTransaction(func() error { return d.bolt.Update(write) })
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	return d.runTransaction(func() error {
+		var id int
+		err := d.bolt.Update(func(tx *bbolt.Tx) error { id = tx.ID(); return write(tx) })
+		if err == nil {
+			return nil
+		}
+		// bbolt rolls a commit back unless it has written the meta page, whose sync has then failed.
+		return cmp.Or(d.bolt.View(func(tx *bbolt.Tx) error {
+			if tx.ID() >= id {
+				return disk.MarkPermanent(err)
+			}
+			return nil
+		}), err)
+	})
 }
 
 func (d *database) runTransaction(transaction func() error) error {
+	d.transactionMutex.RLock()
+	defer d.transactionMutex.RUnlock()
 	return d.recoverCorruption(func() error {
 		if err := transaction(); err != nil {
 			return err
@@ -184,6 +215,9 @@ func deleteFrame(tx *bbolt.Tx, bucketName []byte) error {
 func (d *database) WriteChunk(id disk.ChunkID, frame []byte) error {
 	bucketName := getChunkBucketName(id)
 	err := d.runWrite(func(tx *bbolt.Tx) error { return putFrame(tx, bucketName, frame) })
+	if err != nil {
+		d.hasUnreleasedPages.Store(true)
+	}
 	if err != nil || len(frame) <= pageSize {
 		return err
 	}
@@ -203,6 +237,7 @@ func (d *database) ReadChunk(id disk.ChunkID) (frame []byte, err error) {
 }
 
 func (d *database) DeleteChunks(ids []disk.ChunkID) error {
+	defer d.hasUnreleasedPages.Store(true)
 	return d.runWrite(func(tx *bbolt.Tx) error {
 		for _, id := range ids {
 			if err := deleteFrame(tx, getChunkBucketName(id)); err != nil {

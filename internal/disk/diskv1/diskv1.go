@@ -15,7 +15,7 @@ func Open(directory string) (*disk.Store, error) { return disk.Open(directory, N
 
 // NewBackend returns the v1 byte formats.
 func NewBackend() disk.Backend {
-	return disk.Backend{Format: codec.V1, Framing: framing{}, LogDirectory: "wal", OpenBlobs: openDatabase}
+	return disk.Backend{Format: codec.V1, Framing: framing{}, LogDirectory: "wal", BlobNames: []string{databaseName}, OpenBlobs: openDatabase}
 }
 
 // A frame header is big-endian: checksum (4 bytes), payload length (4), salt (8).

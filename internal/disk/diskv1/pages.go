@@ -15,7 +15,6 @@ import (
 // later write overwrote live data. Tx.Check cannot be used: it runs on a goroutine where
 // a read outside the file ends the process.
 func (d *database) checkPages(tx *bbolt.Tx) error {
-	const metaPageCount = 2
 	pageCount, freeCount := int(tx.Size()/pageSize), 0
 	// usedEnd is the page that follows the last used page and its overflow pages.
 	usedEnd := metaPageCount

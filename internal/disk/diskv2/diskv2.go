@@ -16,7 +16,7 @@ func Open(directory string) (*disk.Store, error) { return disk.Open(directory, N
 
 // NewBackend returns the v2 byte formats.
 func NewBackend() disk.Backend {
-	return disk.Backend{Format: codec.V2, Framing: framing{}, LogDirectory: "log", OpenBlobs: openFiles}
+	return disk.Backend{Format: codec.V2, Framing: framing{}, LogDirectory: "log", BlobNames: []string{chunkDirectoryName, rootDirectoryName}, OpenBlobs: openFiles}
 }
 
 // A frame header is little-endian: checksum (8 bytes), salt (8), payload length (4).

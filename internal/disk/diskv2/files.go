@@ -13,6 +13,9 @@ import (
 )
 
 const (
+	chunkDirectoryName = "chunks"
+	rootDirectoryName  = "roots"
+
 	chunkSuffix     = ".chunk"
 	rootSuffix      = ".root"
 	temporarySuffix = ".tmp"
@@ -24,11 +27,11 @@ type files struct {
 }
 
 func openFiles(directory string) (disk.Blobs, error) {
-	chunkDirectory, err := disk.OpenSubdirectory(directory, "chunks")
+	chunkDirectory, err := disk.OpenSubdirectory(directory, chunkDirectoryName)
 	if err != nil {
 		return nil, err
 	}
-	rootDirectory, err := disk.OpenSubdirectory(directory, "roots")
+	rootDirectory, err := disk.OpenSubdirectory(directory, rootDirectoryName)
 	if err != nil {
 		return nil, err
 	}
@@ -59,6 +62,9 @@ func (f *files) DeleteChunks(ids []disk.ChunkID) error {
 	}
 	return nil
 }
+
+// ReleaseSpace has nothing to do, because a chunk's space goes with its file.
+func (*files) ReleaseSpace() error { return nil }
 
 func (f *files) ListChunks() ([]disk.ChunkID, error) {
 	names, err := listNames(f.chunkDirectory, chunkSuffix)
