@@ -148,10 +148,10 @@ func (k *call) retryUntilDone() {
 }
 
 func (k *call) explainTimeout(err error) error {
-	switch {
-	case k.lastErr != nil:
-		return fmt.Errorf("%w (last attempt: %s)", err, k.lastErr.Error())
-	case k.client.router.GetActive() == nil:
+	if k.lastErr != nil {
+		err = fmt.Errorf("%w (last attempt: %s)", err, k.lastErr.Error())
+	}
+	if k.client.router.GetActive() == nil {
 		return k.client.explainWait(err)
 	}
 	return err

@@ -4,6 +4,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,12 @@ type Client struct {
 	sessionErr error
 	// incompatible holds the endpoints that speak another protocol than configured.
 	incompatible map[string]struct{}
+	// refusals is parallel to config.Clusters.
+	refusals [maxClusterCount]clusterRefusal
+	// keyspaceOrigin describes the node whose keyspace the router has pinned.
+	keyspaceOrigin string
+	// startErr makes New fail.
+	startErr error
 
 	writer  writer
 	windows callWindows
@@ -74,10 +81,13 @@ type Status struct {
 	Serving bool
 	// Assignment names the cluster that the client's group should use.
 	Assignment kv.Assignment
+	// Keyspace identifies the data that the client found at its start. It uses no cluster that holds another.
+	Keyspace kv.KeyspaceID
 }
 
 // New returns a client once it has a session on a node that holds data. It tries
 // every endpoint until ctx ends. ctx has no effect after New returns.
+// If the two clusters answer with different keyspaces, the error matches ErrKeyspaceMismatch.
 func New(ctx context.Context, config Config) (*Client, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
@@ -107,13 +117,14 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	c.mutex.Lock()
 	c.stepTimer = time.AfterFunc(time.Hour, c.handleStepTimer)
 	c.stepRouter(time.Now())
-	for err == nil && c.router.GetActive() == nil {
+	for err == nil && c.startErr == nil && c.router.GetActive() == nil {
 		if len(c.incompatible) == endpointTotal {
 			err = c.sessionErr
 		} else if c.changed.wait(ctx, &c.mutex) != nil {
 			err = fmt.Errorf("no endpoint is serving: %w", c.explainWait(ctx.Err()))
 		}
 	}
+	err = cmp.Or(c.startErr, err)
 	c.mutex.Unlock()
 	// The store refuses a write whose floor is too old to deduplicate. The session's first update normally sets the floor.
 	if err == nil && c.GetFloor() == 0 {
@@ -169,7 +180,7 @@ func (c *Client) GetFloor() kv.Revision {
 func (c *Client) GetStatus() Status {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	status := Status{ClusterIndex: -1, Assignment: c.router.GetAssignment()}
+	status := Status{ClusterIndex: -1, Assignment: c.router.GetAssignment(), Keyspace: c.router.GetKeyspace()}
 	if active := c.router.GetActive(); active != nil && !c.closed {
 		status.Cluster, status.ClusterIndex, status.Serving = active.Notice.Cluster, active.Cluster, active.Notice.Serving
 		status.Address = c.config.Clusters[active.Cluster].Endpoints[active.Endpoint]
@@ -177,9 +188,14 @@ func (c *Client) GetStatus() Status {
 	return status
 }
 
-// explainWait adds the latest connection failure to err, as text only.
+// explainWait adds the reasons to refuse a cluster and the latest connection failure to err, as text only.
 func (c *Client) explainWait(err error) error {
-	if c.sessionErr == nil {
+	for _, refusal := range c.refusals {
+		if refusal.err != nil {
+			err = fmt.Errorf("%w (%s)", err, refusal.err.Error())
+		}
+	}
+	if c.sessionErr == nil || errors.Is(c.sessionErr, ErrKeyspaceMismatch) {
 		return err
 	}
 	return fmt.Errorf("%w (last connection error: %s)", err, c.sessionErr.Error())

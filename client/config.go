@@ -3,10 +3,13 @@ package client
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
 
 	"github.com/zorvanne/cutover/kv"
 )
+
+const maxClusterCount = 2
 
 // Cluster lists the nodes of one cluster.
 type Cluster struct {
@@ -32,10 +35,12 @@ type Config struct {
 	// that it returns, unless nil, is called once with the result. Both may run
 	// concurrently with other calls, and must not block.
 	TraceRenewal func(lease kv.LeaseID) func(Renewal)
+	// Logger gets an error when the client refuses a cluster that holds another keyspace. The default is slog.Default().
+	Logger *slog.Logger
 }
 
 func (c *Config) validate() error {
-	if len(c.Clusters) < 1 || len(c.Clusters) > 2 {
+	if len(c.Clusters) < 1 || len(c.Clusters) > maxClusterCount {
 		return fmt.Errorf("client configuration has %d clusters; 1 or 2 are required", len(c.Clusters))
 	}
 	for i, cluster := range c.Clusters {

@@ -36,12 +36,19 @@ func (c *Credentials) WrapDialer(dial func(context.Context, string) (net.Conn, e
 }
 
 // newDialer returns the dialer of cluster. With credentials it accepts only nodes of their site.
-func (c *Config) newDialer(cluster Cluster) network.DialFunc {
-	dial := c.Dial
-	if dial == nil {
-		dial = network.DialTCP
+func (c *Config) newDialer(cluster Cluster, onConnect func()) network.DialFunc {
+	connect := c.Dial
+	if connect == nil {
+		connect = network.DialTCP
 	}
-	if dial = limitDialer(dial); c.Credentials == nil {
+	dial := limitDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := connect(ctx, address)
+		if err == nil {
+			onConnect()
+		}
+		return conn, err
+	})
+	if c.Credentials == nil {
 		return dial
 	}
 	loaded := c.Credentials.loaded

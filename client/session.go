@@ -23,6 +23,7 @@ const (
 // session is the I/O side of one of the router's sessions.
 type session struct {
 	id      route.SessionID
+	cluster int
 	address string
 	cancel  context.CancelFunc
 	// connection is nil until the dial has succeeded.
@@ -102,9 +103,9 @@ func (c *Client) reportCaughtUp() (changed bool) {
 func (c *Client) executeAction(action route.Action) {
 	if action.Kind == route.Dial {
 		ctx, cancel := context.WithCancel(context.Background())
-		s := &session{id: action.Session, address: c.config.Clusters[action.Cluster].Endpoints[action.Endpoint], cancel: cancel}
+		s := &session{id: action.Session, cluster: action.Cluster, address: c.config.Clusters[action.Cluster].Endpoints[action.Endpoint], cancel: cancel}
 		c.sessions = append(c.sessions, s)
-		c.goroutines.Go(func() { c.runSession(ctx, s, action.Cluster) })
+		c.goroutines.Go(func() { c.runSession(ctx, s) })
 		return
 	}
 	s := c.findSession(action.Session)
@@ -128,8 +129,12 @@ func (c *Client) executeAction(action route.Action) {
 }
 
 // runSession owns a session's connection from the dial to the close.
-func (c *Client) runSession(ctx context.Context, s *session, cluster int) {
-	opened, err := c.open(ctx, cluster, s.address, kv.Hello{Client: c.id, Group: c.config.Group})
+func (c *Client) runSession(ctx context.Context, s *session) {
+	opened, err := c.open(ctx, s.cluster, s.address, kv.Hello{Client: c.id, Group: c.config.Group}, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.router.HandleConnect(s.id)
+	})
 	if err != nil {
 		c.endSession(s, err)
 		return
@@ -175,6 +180,11 @@ func (c *Client) receiveUpdates(ctx context.Context, s *session, resume func()) 
 		}
 		c.router.HandleMessage(now, s.id)
 		if update.Notice != nil {
+			if err := c.checkNotice(s, *update.Notice); err != nil {
+				c.failSession(s, err)
+				c.mutex.Unlock()
+				return err
+			}
 			c.router.HandleNotice(now, s.id, *update.Notice)
 			c.changed.broadcast()
 		}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/zorvanne/cutover/internal/codec"
-	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -19,20 +18,19 @@ type connection interface {
 }
 
 // openFunc opens a connection to an endpoint of the cluster with the given index.
-type openFunc func(ctx context.Context, cluster int, address string, hello kv.Hello) (connection, error)
+// It calls onConnect when the host has accepted the connection, before any handshake.
+type openFunc func(ctx context.Context, cluster int, address string, hello kv.Hello, onConnect func()) (connection, error)
 
 func newOpenFunc(config *Config) (openFunc, error) {
 	formats := make([]codec.Format, len(config.Clusters))
-	dialers := make([]network.DialFunc, len(config.Clusters))
 	for i, cluster := range config.Clusters {
-		dialers[i] = config.newDialer(cluster)
 		var err error
 		if formats[i], err = codec.ParseFormat(cluster.Protocol); err != nil {
 			return nil, fmt.Errorf("protocol of cluster %d: %w", i, err)
 		}
 	}
-	return func(ctx context.Context, cluster int, address string, hello kv.Hello) (connection, error) {
-		opened, err := wire.DialSession(ctx, formats[cluster], address, hello, dialers[cluster])
+	return func(ctx context.Context, cluster int, address string, hello kv.Hello, onConnect func()) (connection, error) {
+		opened, err := wire.DialSession(ctx, formats[cluster], address, hello, config.newDialer(config.Clusters[cluster], onConnect))
 		if err != nil {
 			return nil, err
 		}

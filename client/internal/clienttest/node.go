@@ -15,6 +15,12 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
+// Keyspace is the keyspace of every Site, and ForeignKeyspace that of a Foreign node.
+const (
+	Keyspace        kv.KeyspaceID = 1111
+	ForeignKeyspace kv.KeyspaceID = 2222
+)
+
 // Faults is what is wrong with a node.
 type Faults struct {
 	// Paused holds every request and update.
@@ -23,6 +29,8 @@ type Faults struct {
 	NotServing, Unseeded bool
 	// Lagging holds the events and the CaughtUp of watches, but sends heartbeats.
 	Lagging bool
+	// Foreign shows ForeignKeyspace in place of Keyspace, and Restored the Notice of a source before the migration.
+	Foreign, Restored bool
 }
 
 // Node is one mock node. It implements kv.Service.
@@ -174,9 +182,16 @@ func (s *session) pollUpdate() (*kv.Update, time.Duration) {
 	if !faults.Lagging && !faults.Unseeded {
 		update = s.stream.Poll()
 	}
-	notice := kv.Notice{Cluster: clusterNames[s.node.Cluster]}
+	notice := kv.Notice{Cluster: clusterNames[s.node.Cluster], Empty: faults.Unseeded}
 	if !faults.Unseeded {
 		notice.Assignment, notice.Serving, notice.Linked = site.assignment, !faults.NotServing, site.linked
+		notice.Keyspace = Keyspace
+	}
+	if faults.Foreign {
+		notice.Keyspace = ForeignKeyspace
+	}
+	if faults.Restored {
+		notice.Assignment, notice.Linked = kv.Assignment{Cluster: notice.Cluster, Epoch: 1}, false
 	}
 	if s.notice == nil || *s.notice != notice {
 		s.notice, update.Notice = &notice, &notice

@@ -49,22 +49,22 @@ func (r *Router) findDestination() *Session {
 
 func (r *Router) chooseCandidate() {
 	if c := r.candidate; c != nil {
-		isObsolete := !r.hasFailed(r.active) && !r.isAssigned(c.Cluster)
-		if !isObsolete && !r.hasFailed(c) {
+		isUnneeded := !r.hasFailed(r.active) && !r.isAssigned(c.Cluster)
+		if !isUnneeded && !r.hasFailed(c) {
 			return
 		}
 		// A candidate that was chosen while not Serving stays until there is a better one.
-		if !isObsolete && r.findDestination() == c {
+		if !isUnneeded && r.findDestination() == c {
 			return
 		}
 		r.candidate = nil
 		r.detachSession(c)
 	}
 	destination := r.findDestination()
-	if destination == nil {
+	if destination == nil || r.isAwaitingFirstNotice(destination) {
 		return
 	}
-	r.candidate = destination
+	r.candidate, r.hasStarted = destination, true
 	destination.answered, destination.caughtUp, destination.attachedAt = false, false, r.now
 	destination.silenceDeadline = r.getDeadline(&r.silenceTimeout)
 	r.hasPassed(destination.silenceDeadline)

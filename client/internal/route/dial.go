@@ -198,7 +198,7 @@ func (r *Router) closeSurplus(index int, level demand) {
 	if !r.isAssigned(index) && !r.linked && r.degradedAt.IsZero() && retainedHealth != healthUnusable {
 		retained = nil
 	}
-	mayBeEmpty := !r.linked && r.clusters[index].name == ""
+	mayBeEmpty := r.clusters[index].name == ""
 	for i := len(r.sessions) - 1; i >= 0; i-- {
 		s := r.sessions[i]
 		if s.Cluster != index || r.isAttached(s) {

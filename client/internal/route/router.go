@@ -6,6 +6,7 @@
 package route
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -83,6 +84,10 @@ type Router struct {
 	lastID            SessionID
 	assignment        kv.Assignment
 	linked            bool
+	keyspace          kv.KeyspaceID
+	// announced is the highest assignment in any Notice. assignment may come from a fenced write.
+	announced  kv.Assignment
+	hasStarted bool
 	// fellBack is true if a failure, not an assignment, is why active is not on the assigned cluster.
 	fellBack bool
 
@@ -169,6 +174,13 @@ func (r *Router) HandleNotice(now time.Time, id SessionID, notice kv.Notice) {
 	// A node that was never seen Serving gets no time for an election, since that state may be of any age.
 	if s.Notice.Serving != notice.Serving {
 		s.servingChangedAt = now
+	}
+	if !s.open {
+		s.openedAt = now
+	}
+	r.keyspace = cmp.Or(r.keyspace, notice.Keyspace)
+	if notice.Assignment.Epoch > r.announced.Epoch {
+		r.announced = notice.Assignment
 	}
 	s.recordDisconnection(now, notice.Disconnected)
 	s.open, s.Notice, s.noticePending = true, notice, true

@@ -17,6 +17,8 @@ type Session struct {
 	// Notice is the latest one received.
 	Notice kv.Notice
 
+	// isConnected is true once the host has accepted the connection.
+	isConnected bool
 	// open is true from the first Notice on.
 	open bool
 	// silent is true from a missed heartbeat to the next message.
@@ -31,6 +33,7 @@ type Session struct {
 	report        kv.Report
 
 	dialedAt         time.Time
+	openedAt         time.Time
 	receivedAt       time.Time
 	servingChangedAt time.Time
 	disconnectedAt   time.Time
@@ -48,7 +51,7 @@ type Session struct {
 type health int
 
 const (
-	// healthUnusable is a session that is being dialed, or whose cluster holds no data.
+	// healthUnusable is a session that is being dialed, or whose cluster holds no data or is obsolete.
 	healthUnusable health = iota
 	// healthSilent has missed a heartbeat.
 	healthSilent
@@ -63,7 +66,7 @@ const (
 
 func (r *Router) getHealth(s *Session) health {
 	switch {
-	case s == nil || !s.open || (!s.Notice.Serving && s.Notice.Assignment.Epoch == 0):
+	case s == nil || !s.open || (!s.Notice.Serving && s.Notice.Assignment.Epoch == 0) || r.isObsolete(s):
 		return healthUnusable
 	case s.silent:
 		return healthSilent
