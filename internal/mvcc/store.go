@@ -174,6 +174,20 @@ func (s *Store) GetLeaseKeys(id kv.LeaseID) [][]byte {
 	return listLeaseKeys(snapshot, id)
 }
 
+// MeasureLeaseKeys returns the size of GetLeaseKeys(id) in a reply. It stops once that exceeds maxBytes.
+func (s *Store) MeasureLeaseKeys(id kv.LeaseID, maxBytes int) (size int) {
+	s.writeMutex.Lock()
+	snapshot := s.leaseKeys.Copy()
+	s.writeMutex.Unlock()
+	snapshot.Ascend(leaseKey{lease: id}, func(item leaseKey) bool {
+		if item.lease == id {
+			size += kv.KeyValueOverheadBytes + len(item.key)
+		}
+		return item.lease == id && size <= maxBytes
+	})
+	return size
+}
+
 func listLeaseKeys(leaseKeys *btree.BTreeG[leaseKey], id kv.LeaseID) [][]byte {
 	var keys [][]byte
 	leaseKeys.Ascend(leaseKey{lease: id}, func(item leaseKey) bool {

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
+	"github.com/zorvanne/cutover/internal/wire/grpcbudget"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -89,11 +90,12 @@ func Register(grpcServer *grpc.Server, service kv.Service, member Member) {
 		member.ProgressNotifyInterval = defaultProgressNotifyInterval
 	}
 	s := &server{service: service, member: member, memberID: getMemberID(member.Name)}
-	pb.RegisterKVServer(grpcServer, s)
-	pb.RegisterWatchServer(grpcServer, s)
-	pb.RegisterLeaseServer(grpcServer, s)
-	pb.RegisterMaintenanceServer(grpcServer, s)
-	pb.RegisterClusterServer(grpcServer, s)
+	registrar := grpcbudget.Registrar{ServiceRegistrar: grpcServer}
+	pb.RegisterKVServer(registrar, s)
+	pb.RegisterWatchServer(registrar, s)
+	pb.RegisterLeaseServer(registrar, s)
+	pb.RegisterMaintenanceServer(registrar, s)
+	pb.RegisterClusterServer(registrar, s)
 }
 
 func getMemberID(name string) uint64 {
@@ -139,7 +141,7 @@ func (s *server) execute(ctx context.Context, request *kv.Request) (*kv.Response
 	if request.IsWrite() && request.Grant == nil && request.Revoke == nil {
 		return s.executeOnce(ctx, request)
 	}
-	response, err := s.service.Do(ctx, request)
+	response, err := grpcbudget.Do(ctx, request, s.service.Do)
 	if err != nil && ctx.Err() != nil {
 		return nil, status.FromContextError(ctx.Err()).Err()
 	}
@@ -154,7 +156,7 @@ func (s *server) executeOnce(ctx context.Context, request *kv.Request) (*kv.Resp
 		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-min(time.Until(deadline)/deadlineMarginDivisor, maxDeadlineMargin)))
 		defer cancel()
 	}
-	response, err := s.service.Do(ctx, request)
+	response, err := grpcbudget.Do(ctx, request, s.service.Do)
 	if err != nil && ctx.Err() != nil {
 		return nil, rpctypes.ErrGRPCTimeout
 	}
