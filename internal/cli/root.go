@@ -23,7 +23,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newKVCommand(), newCertsCommand(), newAuditCommand())
 	root.AddCommand(newDevCommand(), newBenchCommand(), newDemoCommand(), newGeneratorCommand())
 	root.AddCommand(newMatrixCommand(), newCheckCommand())
-	root.AddCommand(newRunCommand(), newPreflightCommand(), newStatusCommand(), newSeedCommand(), newVerifyCommand(), newMoveCommand(), newPromoteCommand())
+	root.AddCommand(newInitCommand(), newRunCommand(), newPreflightCommand(), newStatusCommand(), newSeedCommand(), newVerifyCommand(), newMoveCommand(), newPromoteCommand())
 	root.AddCommand(newRollbackCommand(), newRetireCommand(), newCancelCommand(), newPauseCommand(), newResumeCommand())
 	root.AddCommand(newVersionCommand())
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {

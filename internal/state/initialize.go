@@ -19,7 +19,7 @@ func (m *Machine) applyInit(keyspace kv.KeyspaceID, isUnversioned bool) *kv.Erro
 	case m.control.Phase == replication.PhaseEmpty:
 		m.createKeyspace(keyspace)
 	case m.control.Link.Keyspace != keyspace:
-		return kv.NewError(kv.CodeRefused, "cluster %s is not empty: it is %s with keyspace %d", m.name, m.control.Phase, m.control.Link.Keyspace)
+		return kv.NewError(kv.CodeRefused, "cluster %s already holds keyspace %d", m.name, m.control.Link.Keyspace)
 	}
 	return nil
 }

@@ -47,6 +47,7 @@ func TestEachRoleReachesOnlyItsMethods(t *testing.T) {
 		"Forward": bindCall((*client).Forward, &replication.ForwardRequest{Request: newPut(nil)}),
 		"Confirm": bindCall((*client).Confirm, nil), "GetStatus": bindCall((*client).GetStatus, nil),
 		"Execute": bindCall((*client).Execute, nil), "ReadChanges": bindCall((*client).ReadChanges, nil),
+		"Init":         bindCall((*client).Execute, &replication.Command{Init: &replication.InitCommand{Keyspace: 1}}),
 		"ApplyChanges": bindCall((*client).ApplyChanges, nil), "Acknowledge": bindCall((*client).Acknowledge, nil),
 		"ReadSeed": bindCall((*client).ReadSeed, nil), "StageSeed": bindCall((*client).StageSeed, nil), "Scan": bindCall((*client).Scan, nil),
 	}
@@ -54,9 +55,9 @@ func TestEachRoleReachesOnlyItsMethods(t *testing.T) {
 		"client/east/app": "session",
 		"node/east/old":   "Confirm Forward",
 		"orchestrator":    "Execute GetStatus Scan",
-		"operator/alice":  "GetStatus",
+		"operator/alice":  "GetStatus Init",
 		"monitor/alerts":  "GetStatus",
-		"bridge/east/b1":  "Acknowledge ApplyChanges Confirm Execute Forward GetStatus ReadChanges ReadSeed Scan StageSeed session",
+		"bridge/east/b1":  "Acknowledge ApplyChanges Confirm Execute Forward GetStatus Init ReadChanges ReadSeed Scan StageSeed session",
 	}
 	runForFormats(t, func(t *testing.T, format codec.Format) {
 		for identity, expected := range permitted {
@@ -73,7 +74,10 @@ func TestEachRoleReachesOnlyItsMethods(t *testing.T) {
 			var reached []string
 			var mutex sync.Mutex
 			service := newMockService()
-			serveListener(t, format, listener, wire.Backend{Service: service, Endpoint: mockEndpoint{func(_ context.Context, method string, _ any) (any, error) {
+			serveListener(t, format, listener, wire.Backend{Service: service, Endpoint: mockEndpoint{func(_ context.Context, method string, request any) (any, error) {
+				if command, isCommand := request.(*replication.Command); isCommand && command.Init != nil {
+					method = "Init"
+				}
 				mutex.Lock()
 				defer mutex.Unlock()
 				reached = append(reached, method)

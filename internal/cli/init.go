@@ -1,0 +1,157 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zorvanne/cutover/internal/cluster"
+	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/orchestrator"
+	"github.com/zorvanne/cutover/internal/orchestrator/core"
+	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/internal/security"
+	"github.com/zorvanne/cutover/internal/security/certs"
+	"github.com/zorvanne/cutover/internal/wakeup"
+	"github.com/zorvanne/cutover/kv"
+)
+
+const initPollInterval = 100 * time.Millisecond
+
+type initOptions struct {
+	planOptions
+	endpoints   []string
+	protocol    string
+	assumeEmpty bool
+	timeout     time.Duration
+}
+
+func newInitCommand() *cobra.Command {
+	var options initOptions
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Create the keyspace of a new site on its empty source",
+		Long: `Create the keyspace of a new site on its empty source. A new cluster serves nothing until then.
+Run it once, by hand: a script that ran it at each start would hide the loss of a cluster's disks.
+
+With a plan it is refused while the target holds the site's keyspace or the orchestrator knows one.
+--endpoints is for a cluster that has no migration yet, and checks only that cluster.
+On a cluster that already holds a keyspace it changes nothing.`,
+		Example: "  cutover init --plan plan.yaml\n  cutover init --endpoints 127.0.0.1:2379 --protocol v1",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return options.runInit(command) },
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.path, "plan", defaultPlanPath, "plan `file`")
+	flags.StringVar(&options.site, "site", "", "`name` of the site; required if the plan has several")
+	flags.BoolVar(&options.assumeEmpty, "assume-empty", false, "proceed if the target or the orchestrator does not answer within --timeout; if either has the site's keyspace, the site then has two")
+	flags.StringSliceVar(&options.endpoints, "endpoints", nil, "comma-separated `addresses` of one cluster, instead of --plan")
+	flags.StringVar(&options.protocol, "protocol", "", "protocol of --endpoints: v1 or v2")
+	flags.DurationVar(&options.timeout, "timeout", 10*time.Second, "timeout for the answers, and again for the cluster's commit")
+	addIdentityFlag(flags)
+	for _, name := range []string{"plan", "site", "assume-empty"} {
+		command.MarkFlagsMutuallyExclusive("endpoints", name)
+	}
+	command.MarkFlagsRequiredTogether("endpoints", "protocol")
+	return command
+}
+
+func (o *initOptions) runInit(command *cobra.Command) error {
+	if o.timeout <= 0 {
+		return fmt.Errorf("--timeout is %v; it must be positive", o.timeout)
+	}
+	if command.Flags().Changed("endpoints") {
+		return o.initializeEndpoints(command)
+	}
+	migration, sites, err := o.loadSites(false)
+	if err != nil {
+		return err
+	}
+	dial, err := newOperatorDialer(command, migration)
+	if err != nil {
+		return err
+	}
+	site := sites[0]
+	switch err := o.waitForInitDecision(command.Context(), migration, site, dial); {
+	case errors.Is(err, core.ErrInitialized):
+		printLine(command.OutOrStdout(), "%s", err.Error())
+		return nil
+	case errors.Is(err, core.ErrEmptinessUnknown) && o.assumeEmpty:
+		printLine(command.ErrOrStderr(), "proceeding because of --assume-empty, although %s", err.Error())
+	case errors.Is(err, core.ErrEmptinessUnknown):
+		return fmt.Errorf("init of site %s refused: %w; start those processes, or pass --assume-empty if they have never held this site's data", site.Name, err)
+	case err != nil:
+		return fmt.Errorf("init of site %s refused: %w", site.Name, err)
+	}
+	return o.initializeCluster(command, cluster.Address{Format: site.Source.Version, Endpoints: site.Source.Endpoints}, dial)
+}
+
+// waitForInitDecision repeats core.CheckInit while an answer is missing, for at most o.timeout.
+func (o *initOptions) waitForInitDecision(ctx context.Context, migration *plan.Plan, site plan.Site, dial network.DialFunc) error {
+	deadline := time.Now().Add(o.timeout)
+	observers, stop := startObservers(ctx, []plan.Site{site}, dial)
+	defer stop()
+	client := orchestrator.NewClient(migration, dial)
+	defer client.Close()
+	for {
+		var view core.OrchestratorView
+		if status, err := client.GetStatus(ctx); err == nil {
+			view.HasLeader = true
+			for _, known := range status.Sites {
+				if known.Name == site.Name {
+					view.Orchestration = known.Orchestration
+				}
+			}
+		}
+		err := core.CheckInit(site, observers[0].GetObservation(), view)
+		if !errors.Is(err, core.ErrEmptinessUnknown) && !errors.Is(err, core.ErrSourceUnavailable) || time.Now().After(deadline) {
+			return err
+		}
+		if !wakeup.Sleep(ctx, initPollInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (o *initOptions) initializeEndpoints(command *cobra.Command) error {
+	format, err := codec.ParseFormat(o.protocol)
+	if err != nil {
+		return fmt.Errorf("--protocol: %w", err)
+	}
+	if len(o.endpoints) == 0 {
+		return errors.New("--endpoints is empty; expected host:port of the cluster's nodes")
+	}
+	for _, endpoint := range o.endpoints {
+		if _, _, err := net.SplitHostPort(endpoint); err != nil {
+			return fmt.Errorf("--endpoints: %w; expected host:port", err)
+		}
+	}
+	policy, err := loadPolicy(command, "", certs.AnyOperator)
+	if err != nil {
+		return err
+	}
+	dial := policy.Credentials.WrapDialer(network.DialTCP, security.Identity{Role: security.RoleNode})
+	return o.initializeCluster(command, cluster.Address{Format: format, Endpoints: o.endpoints}, dial)
+}
+
+func (o *initOptions) initializeCluster(command *cobra.Command, address cluster.Address, dial network.DialFunc) error {
+	ctx, cancel := context.WithTimeout(command.Context(), o.timeout)
+	defer cancel()
+	status, err := cluster.Initialize(ctx, address, dial)
+	switch {
+	case errors.Is(err, kv.ErrRefused):
+		printLine(command.OutOrStdout(), "%s; nothing changed", err.Error())
+	case errors.Is(err, context.DeadlineExceeded):
+		return fmt.Errorf("init was not confirmed within --timeout %v; check that every node of the cluster runs, and repeat it: %w", o.timeout, err)
+	case err != nil:
+		return fmt.Errorf("init failed: %w", err)
+	default:
+		printLine(command.OutOrStdout(), "created keyspace %d on cluster %s", status.Control.Link.Keyspace, status.Cluster)
+	}
+	return nil
+}

@@ -1,0 +1,85 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
+)
+
+const commandInit = "cutover init"
+
+// Targets for errors.Is on the result of CheckInit.
+var (
+	// ErrInitialized means that the source already holds a keyspace.
+	ErrInitialized = errors.New("nothing changed")
+	// ErrSourceUnavailable means that the source cannot execute a command now.
+	ErrSourceUnavailable = errors.New("the source is unavailable")
+	// ErrEmptinessUnknown means that a party that might know the site's keyspace has not answered.
+	ErrEmptinessUnknown = errors.New("the site may already have a keyspace")
+)
+
+// CheckInit returns nil if a keyspace may be created on the source of site, because no party holds or knows one.
+func CheckInit(site plan.Site, observation Observation, orchestrator OrchestratorView) error {
+	f := newSiteFacts(site, plan.Settings{}.ApplyDefaults(), Record{}, observation)
+	if failed := f.checkIdentity(); failed != nil {
+		return errors.New(failed.reason)
+	}
+	if keyspace, found := f.source.findKeyspace(); found {
+		return fmt.Errorf("cluster %s already holds keyspace %d; %w", f.source.Name, keyspace, ErrInitialized)
+	}
+	// A node looks empty until it has replayed its log.
+	if failed := f.source.checkHealth(); failed != nil {
+		return fmt.Errorf("%w: %s", ErrSourceUnavailable, failed.reason)
+	}
+	if keyspace, found := f.target.findKeyspace(); found {
+		return fmt.Errorf("cluster %s holds the site's keyspace %d, and a second keyspace on cluster %s would split the clients; see %s for the next step",
+			f.target.Name, keyspace, f.source.Name, commandStatus)
+	}
+	if known := orchestrator.Orchestration; known != nil && known.Transition.To.Epoch != 0 {
+		return fmt.Errorf("the orchestrator has recorded epoch %d of this site's keyspace; restore a cluster from a backup, or give the site another name in the plan to start without its data",
+			known.Transition.To.Epoch)
+	}
+	if failed := f.target.checkHealth(); failed != nil {
+		return fmt.Errorf("%w: %s", ErrEmptinessUnknown, failed.reason)
+	}
+	if !orchestrator.HasLeader {
+		return fmt.Errorf("%w: no orchestrator leader answers", ErrEmptinessUnknown)
+	}
+	return nil
+}
+
+// findKeyspace returns the keyspace of any node that has ever reported one. A cluster does not lose it while its disks last.
+func (c *clusterFacts) findKeyspace() (keyspace kv.KeyspaceID, found bool) {
+	for _, view := range c.views {
+		if view.Status != nil && view.Status.Control.Phase != replication.PhaseEmpty {
+			keyspace, found = max(keyspace, view.Status.Control.Link.Keyspace), true
+		}
+	}
+	return keyspace, found
+}
+
+// acceptsWritesAlone reports whether the cluster acknowledges writes without the other one.
+func (c *clusterFacts) acceptsWritesAlone() bool {
+	return c.countNodes(func(status *replication.Status) bool {
+		return status.Serving && status.Control.IsPrimary(c.Name) && status.Control.Configuration.Mode != replication.ModeSync
+	}) > 0
+}
+
+// checkSingleKeyspace passes if the site has exactly one keyspace, and at most one cluster that assigns its revisions.
+func (f *siteFacts) checkSingleKeyspace() *refusal {
+	source, target := f.source.getLink().Keyspace, f.target.getLink().Keyspace
+	switch {
+	case f.source.isHealthy() && f.source.getPhase() == replication.PhaseEmpty && f.target.getPhase() == replication.PhaseEmpty:
+		return refusePermanently(commandInit+", if the site is new", "cluster %s holds no keyspace", f.source.Name)
+	case source != 0 && target != 0 && source != target:
+		return refusePermanently("check the plan's endpoints; only if one cluster's data is disposable, restart its nodes with empty data directories",
+			"cluster %s holds keyspace %d, but cluster %s holds keyspace %d", f.source.Name, source, f.target.Name, target)
+	case f.source.acceptsWritesAlone() && f.target.acceptsWritesAlone():
+		return refuseTemporarily(commandStatus, "both clusters accept writes: %s is the primary of epoch %d, and %s of epoch %d",
+			f.source.Name, f.source.getEpoch(), f.target.Name, f.target.getEpoch())
+	}
+	return nil
+}
