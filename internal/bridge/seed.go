@@ -32,7 +32,7 @@ func (d *direction) advanceSeed(ctx context.Context, from, to *replication.Statu
 	if !from.Control.IsPrimary(from.Cluster) || from.Control.Link.State != replication.LinkSeeding {
 		return nil
 	}
-	command := &replication.SeedCommand{Configuration: from.Control.Configuration, Link: from.Control.Link}
+	command := from.GetSeedCommand()
 	switch link := to.Control.Link; {
 	case link.SeedID < command.Link.SeedID || link.Keyspace != command.Link.Keyspace:
 		err := d.execute(ctx, &replication.Command{BeginSeed: command})

@@ -24,7 +24,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newDevCommand(), newBenchCommand(), newDemoCommand(), newGeneratorCommand())
 	root.AddCommand(newMatrixCommand(), newCheckCommand())
 	root.AddCommand(newInitCommand(), newRunCommand(), newPreflightCommand(), newStatusCommand(), newSeedCommand(), newVerifyCommand(), newMoveCommand(), newPromoteCommand())
-	root.AddCommand(newRollbackCommand(), newRetireCommand(), newCancelCommand(), newPauseCommand(), newResumeCommand())
+	root.AddCommand(newRollbackCommand(), newRetireCommand(), newRecoverCommand(), newCancelCommand(), newPauseCommand(), newResumeCommand())
 	root.AddCommand(newVersionCommand())
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see %s --help", err, command.CommandPath())

@@ -120,7 +120,7 @@ func (d *siteDriver) sendCommand(ctx context.Context, command core.Command, vers
 	if command.Scan != nil {
 		result.Scan, result.Err = client.GetNode(command.NodeIndex).Scan(ctx, command.Scan)
 	} else {
-		_, result.Err = client.Execute(ctx, command.Execute)
+		result.Status, result.Err = client.Execute(ctx, command.Execute)
 	}
 	if result.Err != nil {
 		d.server.config.Logger.Debug("command failed", "site", d.site.Name, "command", name, "error", result.Err)

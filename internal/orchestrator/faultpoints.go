@@ -19,6 +19,8 @@ const (
 	commandAdmit    = "admit"
 	commandFence    = "fence"
 	commandScan     = "scan"
+	// commandReconcile names the commands that follow a restart: a probe, Resume, Fence and Discard.
+	commandReconcile = "reconcile"
 )
 
 func getCommandName(command core.Command) string {
@@ -29,6 +31,8 @@ func getCommandName(command core.Command) string {
 		return core.GetTransitionName(execute.Transition.Kind)
 	case execute.OpenLink != nil:
 		return commandOpenLink
+	case execute.Route == nil:
+		return commandReconcile
 	case execute.Route.Fence:
 		return commandFence
 	}

@@ -51,6 +51,10 @@ type Change struct {
 	SendClocks []time.Duration `field:"15"`
 	// Jump is the revision that the store skips to, without an event.
 	Jump kv.Revision `field:"16"`
+	// Branch is the branch of the previous change. A standby applies only a change that continues its own.
+	Branch BranchID `field:"17"`
+	// NewBranch is set if this change is the first of a branch.
+	NewBranch *Branch `field:"18"`
 }
 
 // Gap is the revisions between From and To, both excluded, which a jump skipped. To has no event.

@@ -1,6 +1,10 @@
 package replication
 
-import "github.com/zorvanne/cutover/kv"
+import (
+	"time"
+
+	"github.com/zorvanne/cutover/kv"
+)
 
 // Phase says whether a cluster holds a usable copy of the keyspace.
 type Phase uint8
@@ -13,6 +17,8 @@ const (
 	PhaseReady
 	// PhaseDiverged is a standby whose digest differed from the primary's. It needs a new seed.
 	PhaseDiverged
+	// PhaseFenced is a copy that cannot follow the primary. It keeps its data until a seed, a Discard or a Takeover.
+	PhaseFenced
 )
 
 // LinkState says what a cluster knows about the other one's copy.
@@ -80,9 +86,64 @@ type Control struct {
 	Configuration Configuration `field:"2" json:"configuration"`
 	Link          Link          `field:"3" json:"link"`
 	Routes        Routes        `field:"4" json:"routes"`
+	Lineage       Lineage       `field:"5" json:"lineage,omitempty"`
+	// Restart is set while the cluster is unproven.
+	Restart Restart `field:"6" json:"restart,omitzero"`
+	// Ballot is the highest that a command has carried.
+	Ballot Ballot `field:"7" json:"ballot,omitempty"`
+}
+
+// RestartID identifies one restart of a cluster's quorum. It is not 0.
+type RestartID uint64
+
+// Restart records that a cluster's quorum has restarted, from disks that may be old.
+// Until another party vouches for it the cluster is unproven: it serves, applies and confirms nothing.
+type Restart struct {
+	ID RestartID `field:"1" json:"id"`
+	// Position is the last one from before the restart. A primary follows it with a jump, which it does not release yet.
+	Position Position `field:"2" json:"position"`
+}
+
+// Ballot orders the lives of the orchestrator's log. A cluster refuses the commands
+// of an earlier life, whose decisions a restored log may have forgotten.
+type Ballot uint64
+
+// IsUnproven reports whether the cluster waits for another party to vouch for its disks.
+func (c *Control) IsUnproven() bool { return c.Restart.ID != 0 }
+
+// IsUsable reports whether the cluster may answer from its own data.
+func (c *Control) IsUsable() bool { return c.Phase == PhaseReady && !c.IsUnproven() }
+
+// HoldsCopy reports whether the cluster has an intact history of the keyspace, usable or not.
+func (c *Control) HoldsCopy() bool { return c.Phase == PhaseReady || c.Phase == PhaseFenced }
+
+// ClaimsAuthority reports whether the cluster named self is the primary according to its own disks.
+func (c *Control) ClaimsAuthority(self kv.ClusterName) bool {
+	return c.Phase == PhaseReady && c.Configuration.Primary == self
 }
 
 // IsPrimary reports whether the cluster named self assigns revisions.
 func (c *Control) IsPrimary(self kv.ClusterName) bool {
-	return c.Phase == PhaseReady && c.Configuration.Primary == self
+	return c.ClaimsAuthority(self) && !c.IsUnproven()
+}
+
+// StandaloneResumeDelay is how long a restarted standalone primary stays unproven. Its disks may predate
+// a migration, and in that time an orchestrator that knows better can fence it.
+const StandaloneResumeDelay = time.Second
+
+// CanResumeAlone reports whether the cluster named self is unproven and knows of no party that could vouch for it.
+func (c *Control) CanResumeAlone(self kv.ClusterName) bool {
+	return c.IsUnproven() && c.ClaimsAuthority(self) && c.Configuration.Mode == ModeStandalone
+}
+
+// GetCopy describes the cluster, given its position and the last one that it is known to have released.
+func (c *Control) GetCopy(position, released Position) Copy {
+	lineage := c.Lineage
+	if c.IsUnproven() {
+		position = c.Restart.Position
+		for len(lineage) > 0 && lineage.GetCurrent().Base.Sequence >= position.Sequence {
+			lineage = lineage[:len(lineage)-1]
+		}
+	}
+	return Copy{History: History{Lineage: lineage, Position: position}, Released: released}
 }

@@ -56,6 +56,10 @@ type Confirmation struct {
 	// Digest is the cluster's digest at Position.
 	Digest   Digest        `field:"6"`
 	Keyspace kv.KeyspaceID `field:"7"`
+	// Branch is the branch of Position.
+	Branch Branch `field:"8"`
+	// IsUnproven is true if the cluster vouches for nothing; see Restart.
+	IsUnproven bool `field:"9"`
 }
 
 // ForwardRequest carries a client's request to the other cluster, once.
@@ -67,7 +71,7 @@ type ForwardRequest struct {
 	Keyspace kv.KeyspaceID `field:"3"`
 }
 
-// Command changes a cluster's migration state. Exactly one field is set.
+// Command changes a cluster's migration state. At most one field other than Ballot is set.
 type Command struct {
 	// Transition is a no-op if the cluster has already reached its epoch.
 	// A Promote is refused unless a fresh round trip shows the standby close behind.
@@ -84,6 +88,20 @@ type Command struct {
 	// Init makes an empty cluster the standalone primary of a new keyspace.
 	// It is a no-op if the cluster holds that keyspace, and refused if it holds another.
 	Init *InitCommand `field:"6"`
+	// Resume ends the restart with this ID, and is a no-op after any other.
+	Resume RestartID     `field:"7"`
+	Fence  *FenceCommand `field:"8"`
+	// Discard erases a fenced cluster whose copy ends at this position.
+	Discard *Position `field:"9"`
+	// Ballot may accompany any command. By itself it only yields a status that follows every earlier command.
+	Ballot Ballot `field:"10"`
+}
+
+// FenceCommand stops a cluster from serving its copy. It is a no-op unless the cluster still has these values.
+type FenceCommand struct {
+	Configuration Configuration `field:"1"`
+	SeedID        SeedID        `field:"2"`
+	Keyspace      kv.KeyspaceID `field:"3"`
 }
 
 // InitCommand creates a keyspace.
@@ -97,6 +115,8 @@ type SeedCommand struct {
 	Configuration Configuration `field:"1"`
 	// Link.State is ignored, and so is Link.Keyspace if the primary already has one.
 	Link Link `field:"2"`
+	// History is the primary's. BeginSeed is refused if it would erase a released change that History lacks.
+	History History `field:"3"`
 }
 
 // ReadChangesRequest asks for the cluster's own changes that follow After and
@@ -287,4 +307,17 @@ type Status struct {
 	MirroringBridge string `field:"30" json:"mirroring_bridge"`
 	// ConnectedPeers names the other nodes of this cluster that have answered this node within the last second.
 	ConnectedPeers []string `field:"31" json:"connected_peers"`
+}
+
+// GetHistory returns all changes that the node has applied.
+func (s *Status) GetHistory() History {
+	return History{Lineage: s.Control.Lineage, Position: s.Position}
+}
+
+// GetCopy describes what erasing the node's cluster would discard.
+func (s *Status) GetCopy() Copy { return s.Control.GetCopy(s.Position, s.Released) }
+
+// GetSeedCommand returns the command that begins or completes the seed of the primary that reported s.
+func (s *Status) GetSeedCommand() *SeedCommand {
+	return &SeedCommand{Configuration: s.Control.Configuration, Link: s.Control.Link, History: s.GetHistory()}
 }

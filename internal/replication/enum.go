@@ -8,9 +8,9 @@ import (
 // The names of each enum's values, in order. Logs, JSON and messages use them.
 var (
 	modeNames       = []string{"standalone", "async", "sync"}
-	phaseNames      = []string{"empty", "seeding", "ready", "diverged"}
+	phaseNames      = []string{"empty", "seeding", "ready", "diverged", "fenced"}
 	linkStateNames  = []string{"none", "seeding", "following", "broken"}
-	transitionNames = []string{"none", "attach", "promote", "rollback", "forced rollback", "detach", "reattach", "retire"}
+	transitionNames = []string{"none", "attach", "promote", "rollback", "forced rollback", "detach", "reattach", "retire", "takeover"}
 )
 
 func formatEnum[T ~uint8](value T, names []string) string {

@@ -32,7 +32,7 @@ type Configuration struct {
 // TransitionKind names an epoch change.
 type TransitionKind uint8
 
-// The transitions. The current primary executes each, except ForcedRollback,
+// The transitions. The current primary executes each, except ForcedRollback and Takeover,
 // which the cluster that becomes primary executes.
 const (
 	// Attach starts a migration: standalone to async.
@@ -51,6 +51,9 @@ const (
 	// Retire drops the standby for good: async or sync to standalone. Executed by
 	// the source, it cancels the migration.
 	Retire
+	// Takeover makes any copy the async or standalone primary. It may lack released
+	// changes, so its revision jumps, and no seed erases what only the other cluster holds.
+	Takeover
 )
 
 // Transition is an epoch change that the orchestrator has decided.
@@ -60,6 +63,10 @@ type Transition struct {
 	// it is the sync epoch being ended, which a standby must have applied.
 	From Epoch         `field:"2" json:"from"`
 	To   Configuration `field:"3" json:"to"`
+	// Jumps makes a ForcedRollback jump, because the orchestrator may have forgotten a Detach.
+	Jumps bool `field:"4" json:"jumps,omitempty"`
+	// Compared is the position at which the new primary held all of the other cluster's changes, if it was chosen for that.
+	Compared Position `field:"5" json:"compared,omitzero"`
 }
 
 // transitionRule gives the modes that a transition joins, and whether it changes the primary.
@@ -86,11 +93,18 @@ func (c *Control) CheckTransition(self kv.ClusterName, transition Transition) er
 		return kv.NewError(kv.CodeRefused, "%s to epoch %d refused by %s at epoch %d: %s",
 			transition.Kind, next.Epoch, self, current.Epoch, fmt.Sprintf(format, arguments...))
 	}
-	if c.Phase != PhaseReady {
+	isTakeover := transition.Kind == Takeover
+	switch {
+	case !c.HoldsCopy() || c.Phase != PhaseReady && !isTakeover:
 		return refuse("the cluster is %s", c.Phase)
-	}
-	if next.Epoch <= current.Epoch {
+	case next.Epoch <= current.Epoch:
 		return refuse("the epoch must increase")
+	case isTakeover && (next.Primary != self || next.Mode == ModeSync):
+		return refuse("the new configuration must be (%s, async) or (%s, standalone)", self, self)
+	case isTakeover:
+		return nil
+	case c.IsUnproven():
+		return refuse("the cluster has restarted, and its disks may be old")
 	}
 	if transition.Kind == ForcedRollback {
 		if next.Primary != self || next.Mode != ModeAsync {

@@ -124,6 +124,19 @@ func (r Routes) With(route Route) Routes {
 	return r
 }
 
+// jumpGroupEpochStep exceeds the number of times that a group is moved between a backup and its restore.
+const jumpGroupEpochStep = 1 << 12
+
+// Jump returns the same routes with group epochs that outrank those of a lost history.
+func (r Routes) Jump() Routes {
+	r.Default.Epoch += jumpGroupEpochStep
+	r.Groups = slices.Clone(r.Groups)
+	for index := range r.Groups {
+		r.Groups[index].Epoch += jumpGroupEpochStep
+	}
+	return r
+}
+
 // Collapse returns routes that send every group to home from epoch on.
 // A group that is already there keeps its epoch, so its writes are not fenced.
 func (r Routes) Collapse(home kv.ClusterName, epoch Epoch) Routes {

@@ -131,7 +131,7 @@ func (d *direction) advanceSeed(from, to *replication.Status) {
 	if !from.Control.IsPrimary(from.Cluster) || from.Control.Link.State != replication.LinkSeeding {
 		return
 	}
-	command := &replication.SeedCommand{Configuration: from.Control.Configuration, Link: from.Control.Link}
+	command := from.GetSeedCommand()
 	switch link := to.Control.Link; {
 	case link.SeedID < command.Link.SeedID || link.Keyspace != command.Link.Keyspace:
 		d.execute(&replication.Command{BeginSeed: command})

@@ -1,9 +1,10 @@
 package simulation
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/google/go-cmp/cmp"
@@ -17,13 +18,23 @@ import (
 // It watches every node, so it treats whatever any node has released as seen by a client.
 type checker struct {
 	*scheduler
-	// decided holds the configuration of each epoch, and newestEpoch the highest that a cluster has reached.
-	decided     map[replication.Epoch]replication.Configuration
+	// decided holds every decided configuration, entered the one that clusters have reached in each epoch, and newestEpoch the highest of those.
+	decided     map[replication.Configuration]bool
+	entered     map[replication.Epoch]replication.Configuration
 	newestEpoch replication.Epoch
-	// history holds the events of each released revision; the index is the revision.
-	history            [][]kv.Event
+	// revisions holds each released revision, and head the latest. They form one chain until something is lost.
+	revisions          map[kv.Revision]revisionRecord
+	head               kv.Revision
 	releasedSequence   replication.Sequence
 	releasedCompaction kv.Revision
+	// hasLoss is true after a fault that the promises do not cover. mayRewind is true from each such fault until
+	// the next jump, at rewoundAt, which may leave the chain. From then on every promise holds again, for new clients.
+	hasLoss, mayRewind bool
+	rewoundAt          kv.Revision
+	// mayHaveTwoPrimaries leaves only the check that no revision is reused.
+	mayHaveTwoPrimaries bool
+	// Clients below firstClient ran before a rewind. lastClient is the latest to start.
+	firstClient, lastClient kv.ClientID
 	// valueRevisions maps each unique value to its revision, or to 0 if its write was reported as failed.
 	valueRevisions map[string]kv.Revision
 	assignments    map[groupEpoch]kv.ClusterName
@@ -38,24 +49,33 @@ type groupEpoch struct {
 
 func newChecker(s *scheduler, source kv.ClusterName) *checker {
 	return &checker{
-		scheduler: s, decided: map[replication.Epoch]replication.Configuration{1: {Epoch: 1, Primary: source}},
-		history: make([][]kv.Event, 2), valueRevisions: map[string]kv.Revision{},
+		scheduler: s, decided: map[replication.Configuration]bool{{Epoch: 1, Primary: source}: true, {}: true},
+		entered:   map[replication.Epoch]replication.Configuration{},
+		revisions: map[kv.Revision]revisionRecord{1: {}}, head: 1, valueRevisions: map[string]kv.Revision{},
 		assignments: map[groupEpoch]kv.ClusterName{}, leasesByKey: map[string]*leaseRecord{},
 	}
 }
 
-func (c *checker) getReleasedRevision() kv.Revision { return kv.Revision(len(c.history) - 1) }
+// allowRewind records a fault that may have destroyed the only copy of a released change.
+func (c *checker) allowRewind() {
+	c.hasLoss, c.mayRewind = true, true
+	c.forgetClients()
+}
 
-func (c *checker) checkDecision(next replication.Configuration) {
-	if earlier, found := c.decided[next.Epoch]; found && earlier != next {
-		failf("epoch %d has two configurations: %+v and %+v", next.Epoch, earlier, next)
-	}
-	c.decided[next.Epoch] = next
+// forgetClients ends the promises to the running clients, whose writes and leases may be lost.
+func (c *checker) forgetClients() {
+	c.firstClient, c.lockHolders = c.lastClient+1, nil
+	clear(c.leasesByKey)
+}
+
+// isPromised reports whether the promises apply to client.
+func (c *checker) isPromised(client kv.ClientID) bool {
+	return client >= c.firstClient && !c.mayHaveTwoPrimaries
 }
 
 func (c *checker) checkAssignment(group string, assignment kv.Assignment) {
 	key := groupEpoch{group, assignment.Epoch}
-	if earlier, found := c.assignments[key]; found && earlier != assignment.Cluster {
+	if earlier, found := c.assignments[key]; found && earlier != assignment.Cluster && !c.hasLoss {
 		failf("group %s has two clusters at group epoch %d: %s and %s", group, assignment.Epoch, earlier, assignment.Cluster)
 	}
 	c.assignments[key] = assignment.Cluster
@@ -67,9 +87,10 @@ func (c *checker) checkCommit(command *state.Command, before, after *state.View)
 	if after.Control.Phase == replication.PhaseDiverged {
 		failf("cluster %s diverged after %+v", after.Name, after.Position)
 	}
-	if configuration != c.decided[configuration.Epoch] {
-		failf("cluster %s entered %+v, but the orchestrator decided %+v", after.Name, configuration, c.decided[configuration.Epoch])
+	if earlier, found := c.entered[configuration.Epoch]; !c.decided[configuration] || found && earlier != configuration && !c.hasLoss {
+		failf("cluster %s entered %+v, which is undecided or differs from %+v", after.Name, configuration, earlier)
 	}
+	c.entered[configuration.Epoch] = configuration
 	madeChange := after.Position != before.Position && (command.Request != nil || command.Tick != nil)
 	if madeChange && configuration.Primary != after.Name {
 		failf("two primaries: cluster %s made change %d in %+v", after.Name, after.Position.Sequence, configuration)
@@ -80,48 +101,24 @@ func (c *checker) checkCommit(command *state.Command, before, after *state.View)
 		}
 	}
 	c.newestEpoch = max(c.newestEpoch, configuration.Epoch)
-	if after.IsAuthoritative() && configuration.Epoch == c.newestEpoch &&
+	if after.IsAuthoritative() && configuration.Epoch == c.newestEpoch && !c.mayRewind && !c.mayHaveTwoPrimaries && after.Position.Revision >= c.rewoundAt &&
 		(after.Position.Sequence < c.releasedSequence || after.GetCompaction() < c.releasedCompaction) {
 		failf("released state was discarded: the primary %s is at sequence %d and compaction %d, but clients saw %d and %d",
 			after.Name, after.Position.Sequence, after.GetCompaction(), c.releasedSequence, c.releasedCompaction)
 	}
 }
 
-func isSamePair(a, b kv.KeyValue) bool {
-	return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) &&
-		a.CreateRevision == b.CreateRevision && a.ModRevision == b.ModRevision && a.Version == b.Version && a.Lease == b.Lease
-}
-
-// checkReleased receives what v has released after cursor, as a watch does, and returns the next cursor.
-func (c *checker) checkReleased(v *state.View, cursor kv.Revision) kv.Revision {
-	released := v.GetReleased()
-	c.releasedSequence, c.releasedCompaction = max(c.releasedSequence, released.Sequence), max(c.releasedCompaction, v.GetCompaction())
-	for ; cursor < released.Revision; cursor++ {
-		events, _, err := v.Keys.ScanHistory(cursor, cursor+1, 1<<20)
-		requireNoError(err, "read released history")
-		if cursor == c.getReleasedRevision() {
-			c.appendRevision(events)
-		}
-		if seen := c.history[cursor+1]; !slices.EqualFunc(seen, events, func(a, b kv.Event) bool { return a.Type == b.Type && isSamePair(a.KV, b.KV) }) {
-			failf("released state was discarded: cluster %s reuses revision %d:\n%s", v.Name, cursor+1, cmp.Diff(seen, events))
-		}
-	}
-	return cursor
-}
-
-func (c *checker) appendRevision(events []kv.Event) {
-	c.history = append(c.history, events)
-	for _, event := range events {
-		if event.Type == kv.EventPut {
-			c.recordValue(event.KV.Value, event.KV.ModRevision)
-		} else if lease := c.leasesByKey[string(event.KV.Key)]; lease != nil {
-			c.recordLeaseEnd(lease)
-		}
+// checkErasure checks a seed's erasure of a cluster that has released up to revision.
+func (c *checker) checkErasure(cluster kv.ClusterName, revision kv.Revision) {
+	if revision != 0 && !c.isAncestor(revision, c.head) && !c.mayHaveTwoPrimaries {
+		failf("a seed erases revision %d, which only cluster %s holds", revision, cluster)
 	}
 }
 
 func (c *checker) recordValue(value []byte, revision kv.Revision) {
-	if earlier, found := c.valueRevisions[string(value)]; found && earlier != revision {
+	writer, _, _ := strings.Cut(string(value), "/")
+	client, _ := strconv.ParseUint(writer, 10, 64)
+	if earlier, found := c.valueRevisions[string(value)]; found && earlier != revision && c.isPromised(kv.ClientID(client)) {
 		failf("write %s has two outcomes: revisions %d and %d (0 is a reported failure)", value, earlier, revision)
 	}
 	c.valueRevisions[string(value)] = revision
@@ -138,7 +135,7 @@ func (c *checker) beginOperation(request *kv.Request) operation {
 	if request.Monotonic {
 		return operation{request, request.Floor}
 	}
-	return operation{request, c.getReleasedRevision()}
+	return operation{request, c.head}
 }
 
 func (c *checker) checkReply(o operation, response *kv.Response, err *kv.Error) {
@@ -151,7 +148,7 @@ func (c *checker) checkReply(o operation, response *kv.Response, err *kv.Error) 
 		failf("request %+v failed: %v", o.request, err)
 	case err == nil && response.Revision < o.minRevision:
 		failf("stale reply to %+v: revision %d, although revision %d was seen before it was sent", o.request, response.Revision, o.minRevision)
-	case err == nil && response.Revision > c.getReleasedRevision():
+	case err == nil && !c.isReleased(response.Revision):
 		failf("the reply to %+v has revision %d, which no node has released", o.request, response.Revision)
 	case put != nil && (err != nil || response.Result.Txn != nil && !response.Result.Txn.Succeeded):
 		c.recordValue(put.Value, 0)
@@ -164,26 +161,15 @@ func (c *checker) checkReply(o operation, response *kv.Response, err *kv.Error) 
 	}
 }
 
-// listPairs returns all keys at revision, in order.
-func (c *checker) listPairs(revision kv.Revision) (pairs []kv.KeyValue) {
-	for _, events := range c.history[:revision+1] {
-		for _, event := range events {
-			switch index, found := slices.BinarySearchFunc(pairs, event.KV.Key, func(pair kv.KeyValue, key []byte) int { return bytes.Compare(pair.Key, key) }); {
-			case event.Type == kv.EventDelete:
-				pairs = slices.Delete(pairs, index, index+1)
-			case found:
-				pairs[index] = event.KV
-			default:
-				pairs = slices.Insert(pairs, index, event.KV)
-			}
-		}
-	}
-	return pairs
+func (c *checker) isReleased(revision kv.Revision) bool {
+	_, found := c.revisions[revision]
+	return found
 }
 
 // leaseRecord is what the holder of a lease was promised.
 type leaseRecord struct {
-	id kv.LeaseID
+	id     kv.LeaseID
+	holder kv.ClientID
 	// clockSample is that of the reply that the holder received last.
 	clockSample kv.LeaseClockSample
 	// validUntil is the send time of the latest acknowledged grant or renewal, plus the TTL.
@@ -196,28 +182,28 @@ type leaseRecord struct {
 
 func (l *leaseRecord) getKey() string { return fmt.Sprint("lease/", l.id) }
 
-func (l *leaseRecord) checkEnd() {
-	if l.endedAt != 0 && !l.revoked && l.endedAt < l.validUntil {
+func (c *checker) checkLeaseEnd(l *leaseRecord) {
+	if c.isPromised(l.holder) && l.endedAt != 0 && !l.revoked && l.endedAt < l.validUntil {
 		failf("lease %d expired early: at %v, although it was valid until %v", l.id, l.endedAt, l.validUntil)
 	}
 }
 
-func (c *checker) addLease(id kv.LeaseID, validUntil time.Duration) *leaseRecord {
-	lease := &leaseRecord{id: id, validUntil: validUntil}
+func (c *checker) addLease(holder kv.ClientID, id kv.LeaseID, validUntil time.Duration) *leaseRecord {
+	lease := &leaseRecord{id: id, holder: holder, validUntil: validUntil}
 	c.leasesByKey[lease.getKey()] = lease
 	return lease
 }
 
 func (c *checker) recordRenewal(lease *leaseRecord, validUntil time.Duration) {
 	lease.validUntil = max(lease.validUntil, validUntil)
-	lease.checkEnd()
+	c.checkLeaseEnd(lease)
 }
 
 func (c *checker) recordLeaseEnd(lease *leaseRecord) {
 	if lease.endedAt == 0 {
 		lease.endedAt = c.now
 	}
-	lease.checkEnd()
+	c.checkLeaseEnd(lease)
 }
 
 type lockHolder struct {
@@ -227,6 +213,9 @@ type lockHolder struct {
 
 // recordLockHolder checks that of any two holders, the one with the lower token no longer counts on its lease.
 func (c *checker) recordLockHolder(lease *leaseRecord, token kv.Revision) {
+	if !c.isPromised(lease.holder) {
+		return
+	}
 	next := lockHolder{lease, token}
 	for _, other := range c.lockHolders {
 		earlier := other

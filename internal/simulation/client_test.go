@@ -36,10 +36,25 @@ type client struct {
 	writeStartedAt time.Duration
 }
 
+// newClient returns a client that has seen nothing, and starts on any node.
 func newClient(s *site, index int) *client {
-	c := &client{site: s, id: kv.ClientID(1 + 300*index), group: groupNames[index%len(groupNames)], session: s.source.nodes[index%nodeCount]}
+	s.checker.lastClient += 301
+	c := &client{site: s, id: s.checker.lastClient, group: groupNames[index%len(groupNames)], session: s.drawNode()}
 	c.renewals.Writer = kv.WriterID(c.id)
+	return c
+}
+
+func (s *site) drawNode() *node {
+	return drawElement(s.scheduler, drawElement(s.scheduler, []*cluster{s.source, s.target}).nodes)
+}
+
+// runClients keeps the client at index running, and replaces it now and then.
+func (s *site) runClients(index int) {
 	s.runEvery(clientInterval, func() {
+		if s.clients[index].id < s.checker.firstClient || !s.leasesEnded && s.drawChance(0.01) {
+			s.clients[index] = newClient(s, index)
+		}
+		c := s.clients[index]
 		c.followNotices()
 		if c.lease != nil && c.drawChance(0.5) {
 			c.renewLease(c.lease)
@@ -50,7 +65,6 @@ func newClient(s *site, index int) *client {
 			c.retry()
 		}
 	})
-	return c
 }
 
 func isServing(n *node) bool { return n.status != nil && n.status.Serving }
@@ -83,7 +97,7 @@ func (c *client) followNotices() {
 func (c *client) sendRequest(request *kv.Request, handle func(*kv.Response, *kv.Error)) {
 	n := c.session
 	if c.drawChance(0.3) {
-		n = drawElement(c.scheduler, drawElement(c.scheduler, []*cluster{c.source, c.target}).nodes)
+		n = c.drawNode()
 	}
 	n.receive(func() {
 		n.dispatch(&call{request: request, deadline: c.now + callTimeout, reply: func(response *kv.Response, err *kv.Error) {
@@ -113,7 +127,9 @@ func (c *client) run(request kv.Request, complete func(*kv.Response)) {
 			case err != nil && (err.Code == kv.CodeUnavailable || err.Code == kv.CodeUnknownOutcome && done):
 				return
 			}
-			c.checker.checkReply(operation, response, err)
+			if c.checker.isPromised(c.id) {
+				c.checker.checkReply(operation, response, err)
+			}
 			if done {
 				return
 			}
@@ -154,7 +170,7 @@ func (c *client) startOperation() {
 func (c *client) grantLease() {
 	sentAt, sendTime := c.now, c.getTime()
 	c.run(kv.Request{Grant: &kv.GrantRequest{TTLSeconds: int64(leaseTTL / time.Second)}}, func(response *kv.Response) {
-		c.lease = c.checker.addLease(response.Leases[0].ID, sentAt+leaseTTL)
+		c.lease = c.checker.addLease(c.id, response.Leases[0].ID, sentAt+leaseTTL)
 		c.lease.clockSample = kv.LeaseClockSample{Reading: response.LeaseClock, SentAt: sendTime}
 		c.run(kv.Request{Op: c.newPut(c.lease.getKey(), c.lease.id)}, func(*kv.Response) {})
 	})

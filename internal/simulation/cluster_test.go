@@ -28,6 +28,15 @@ type cluster struct {
 	committed *state.View
 	// startsAsPrimary is the role that a node without a checkpoint starts in.
 	startsAsPrimary bool
+	backups         []backup
+	// needsRestart is true from the loss of the quorum until that is recorded in the log.
+	needsRestart bool
+	// isRestored is true from a replacement of the disks until the cluster is usable again.
+	isRestored bool
+	// releasedRevision is the latest that a node has released from the present disks.
+	releasedRevision kv.Revision
+	// erasedIndex is the log index of the latest erasure.
+	erasedIndex int
 
 	leader      *node
 	term        uint64
@@ -57,7 +66,10 @@ func getOutcome(v *state.View) outcome {
 
 func newCluster(s *site, planned plan.Cluster, startsAsPrimary bool) *cluster {
 	c := &cluster{site: s, Cluster: planned, startsAsPrimary: startsAsPrimary, term: 1}
-	c.resetLog()
+	c.reference = c.newMachine()
+	c.refreshCommitted()
+	c.backups = []backup{{image: c.saveCheckpoint(c.reference, 0)}}
+	s.runEvery(backupInterval, c.takeBackup)
 	for _, address := range planned.Endpoints {
 		c.nodes = append(c.nodes, newNode(c, address))
 	}
@@ -66,15 +78,21 @@ func newCluster(s *site, planned plan.Cluster, startsAsPrimary bool) *cluster {
 }
 
 func (c *cluster) newMachine() *state.Machine {
+	machine := state.NewStandby(c.Name)
 	if c.startsAsPrimary {
-		return state.NewPrimary(c.Name)
+		machine.Apply(&state.Command{Control: &replication.Command{Init: &replication.InitCommand{Keyspace: 1}}})
 	}
-	return state.NewStandby(c.Name)
+	return machine
 }
 
-func (c *cluster) resetLog() {
-	c.log, c.reference = nil, c.newMachine()
-	c.committed = c.reference.GetView(state.PeerState{})
+func (c *cluster) refreshCommitted() { c.committed = c.reference.GetView(state.PeerState{}) }
+
+// getUnixMicroseconds returns the wall clock, which differs a little between the clusters.
+func (c *cluster) getUnixMicroseconds() int64 {
+	if c == c.target {
+		return c.getTime().UnixMicro() + 500
+	}
+	return c.getTime().UnixMicro()
 }
 
 func (c *cluster) crashAll() {
@@ -89,25 +107,6 @@ func (c *cluster) restartAll() {
 	}
 }
 
-// erase replaces the cluster with an empty standby on new machines.
-func (c *cluster) erase() {
-	c.crashAll()
-	c.startsAsPrimary = false
-	c.resetLog()
-	for _, n := range c.nodes {
-		n.checkpoint, n.staged = nil, stagedSeed{}
-	}
-}
-
-func (c *cluster) restoreBackup(backup *storedImage) {
-	c.crashAll()
-	c.log, c.reference = c.log[:backup.logIndex], backup.load(c)
-	c.committed = c.reference.GetView(state.PeerState{})
-	for _, n := range c.nodes {
-		n.checkpoint = backup
-	}
-}
-
 func (c *cluster) countRunning() (count int) {
 	for _, n := range c.nodes {
 		if !n.down {
@@ -117,7 +116,9 @@ func (c *cluster) countRunning() (count int) {
 	return count
 }
 
-func (c *cluster) isAvailable() bool {
+func (c *cluster) isAvailable() bool { return c.hasLeader() && !c.needsRestart }
+
+func (c *cluster) hasLeader() bool {
 	return c.now >= c.electionEnd && !c.leader.down && c.countRunning() >= quorumSize
 }
 
@@ -156,7 +157,21 @@ func (c *cluster) commit(command *state.Command) {
 	}
 	before := c.committed
 	c.reference.Apply(command)
-	c.committed = c.reference.GetView(state.PeerState{})
+	c.refreshCommitted()
+	if before.Control.HoldsCopy() && !c.committed.Control.HoldsCopy() {
+		if command.Control != nil && command.Control.BeginSeed != nil && c.wasReadAfterRewind(command.Control.BeginSeed) {
+			c.checker.checkErasure(c.Name, c.releasedRevision)
+		}
+		c.releasedRevision, c.erasedIndex = 0, len(c.log)
+	}
+	if !before.IsReady() && c.committed.IsReady() {
+		if command.Token == aloneToken && c.isRestored && c.peer.committed.Control.Configuration.Epoch > c.committed.Control.Configuration.Epoch {
+			// Its disks know nothing of the migration, and no orchestrator has fenced it in time.
+			c.checker.allowRewind()
+			c.checker.mayHaveTwoPrimaries = true
+		}
+		c.isRestored = false
+	}
 	if before.GetRole() != c.committed.GetRole() {
 		c.tracef("%s commits %+v at %+v", c.Name, c.committed.GetRole(), c.committed.Position)
 	}
@@ -166,6 +181,11 @@ func (c *cluster) commit(command *state.Command) {
 	for _, n := range c.nodes {
 		n.startTimer(c.drawLatency(), func() { n.applyThrough(index) })
 	}
+}
+
+// wasReadAfterRewind is false for a command that a primary issued before it lost its own history.
+func (c *cluster) wasReadAfterRewind(command *replication.SeedCommand) bool {
+	return !c.checker.mayRewind && command.History.Position.Revision >= c.checker.rewoundAt
 }
 
 // storedImage is an image on a disk, in the cluster's encoding.

@@ -15,6 +15,7 @@ const (
 // runFaults lets an operator issue random steps under random faults, and then heals the site.
 func (s *site) runFaults() {
 	s.faultRate = drawElement(s.scheduler, []float64{0, 0.005, 0.03})
+	s.allowsLoss = s.drawChance(0.4)
 	s.orchestrator.submit(core.Step{Action: core.ActionSeed})
 	// Transitions are short, so random times alone would rarely hit one.
 	s.orchestrator.onTransition = func() {
@@ -55,7 +56,7 @@ func (s *site) drawStep() core.Step {
 
 func (s *site) heal() {
 	s.tracef("all faults end")
-	s.faultRate = 0
+	s.faultRate, s.isHealed = 0, true
 	for _, c := range []*cluster{s.source, s.target} {
 		c.isolated, c.hidden = false, false
 		c.restartAll()
@@ -73,8 +74,12 @@ type fault struct {
 }
 
 func (s *site) injectFault() {
+	if s.isHealed {
+		return
+	}
 	c := drawElement(s.scheduler, []*cluster{s.source, s.target})
 	n, b, duration := drawElement(s.scheduler, c.nodes), drawElement(s.scheduler, s.bridges), s.drawDuration(maxFaultDuration)
+	o := s.orchestrator
 	setLink := func(cut bool) func() { return func() { c.isolated, c.peer.isolated = cut, cut } }
 	chosen := drawElement(s.scheduler, []fault{
 		{"node crash", n.crash, n.restart},
@@ -82,8 +87,12 @@ func (s *site) injectFault() {
 		{"node stall", func() { n.stalledUntil = s.now + duration }, nil},
 		{"election", c.startElection, nil},
 		{"cluster outage", c.crashAll, c.restartAll},
-		{"cluster replacement", func() { s.replaceCluster(c) }, c.restartAll},
-		{"standby restored from a backup", func() { s.rewindStandby(c) }, c.restartAll},
+		{"cluster wiped", func() { s.replaceDisks(c, backup{}) }, c.restartAll},
+		{"cluster restored", func() { s.replaceDisks(c, drawBackup(s.scheduler, c.backups)) }, c.restartAll},
+		{"cluster restored", func() { s.replaceDisks(c, drawBackup(s.scheduler, c.backups)) }, c.restartAll},
+		{"power loss", s.cutPower, s.restorePower},
+		{"orchestrator wiped", func() { o.replaceLog("wiped", core.State{}) }, o.restart},
+		{"orchestrator restored", func() { o.replaceLog("restored", drawBackup(s.scheduler, o.backups)) }, o.restart},
 		{"link cut", setLink(true), setLink(false)},
 		{"link cut on one side", func() { c.isolated = true }, func() { c.isolated = false }},
 		{"control partition", func() { c.hidden = true }, func() { c.hidden = false }},
@@ -102,48 +111,16 @@ func (s *site) loseDisk(n *node) {
 	n.checkpoint = n.saveCheckpoint(n.reference, len(n.log))
 }
 
-// canLose reports whether the promises cover the loss of all of c's disks now. They do
-// not if c is the only cluster with some acknowledged write, or has been chosen to become that.
-func (s *site) canLose(c *cluster) bool {
-	record := s.orchestrator.getRecord()
-	transition := record.Transition
-	switch {
-	case s.orchestrator.uncommittedCount > 0:
-		return false
-	case c == s.source:
-		return transition.To.Primary == s.target.Name && record.Applied && s.target.committed.IsPrimary()
-	case transition.To.Primary != c.Name:
-		return true
-	}
-	source := s.source.committed
-	return transition.To.Mode == replication.ModeSync && source.IsReady() &&
-		(transition.Kind == replication.Promote || source.Control.Configuration == transition.To)
+func (s *site) cutPower() {
+	s.source.crashAll()
+	s.target.crashAll()
+	s.orchestrator.stopQuorum()
 }
 
-func (s *site) replaceCluster(c *cluster) {
-	if !s.canLose(c) {
-		return
+func (s *site) restorePower() {
+	for _, restart := range []func(){s.source.restartAll, s.target.restartAll, s.orchestrator.restart} {
+		s.schedule(s.drawDuration(time.Second), restart)
 	}
-	s.tracef("%s is erased", c.Name)
-	s.coverage["replaced "+string(c.Name)]++
-	c.erase()
-	s.closeConnections(c)
-}
-
-// rewindStandby takes all disks of an async standby back to an earlier checkpoint of the same epoch.
-func (s *site) rewindStandby(c *cluster) {
-	decided := s.orchestrator.getRecord().Transition.To
-	if !s.canLose(c) || !c.committed.IsReady() || decided.Mode != replication.ModeAsync || c.committed.Control.Configuration != decided {
-		return
-	}
-	n := drawElement(s.scheduler, c.nodes)
-	if n.down || n.checkpoint == nil || n.checkpoint.header.Control.Configuration != decided || n.checkpoint.header.Control.Phase != replication.PhaseReady {
-		return
-	}
-	s.tracef("%s returns to %+v", c.Name, n.checkpoint.header.Position)
-	s.coverage["rewound standby"]++
-	c.restoreBackup(n.checkpoint)
-	s.closeConnections(c)
 }
 
 func (s *site) closeConnections(c *cluster) {

@@ -16,6 +16,8 @@ const (
 	reproposeDelay = 300 * time.Millisecond
 	// callTimeout is how long a node works on a call.
 	callTimeout = time.Second
+	// aloneToken marks the command with which a standalone primary resumes unaided.
+	aloneToken = 1
 )
 
 // node is the equivalent of store.Node.
@@ -40,6 +42,7 @@ type nodeMemory struct {
 	view         *state.View
 	// roleSerial counts the changes of view.GetRole().
 	roleSerial int
+	roleSince  time.Duration
 	proposals  map[*state.Command]func(state.Result)
 	waiters    []waiter
 	// watchCursor is the last revision that the checker's watch on this node has received.
@@ -73,7 +76,7 @@ func newNode(c *cluster, address string) *node {
 
 func (n *node) crash() {
 	n.kill()
-	n.nodeMemory = nodeMemory{}
+	n.nodeMemory, n.needsRestart = nodeMemory{}, n.needsRestart || n.countRunning() < quorumSize
 	if !n.staged.progress.Complete {
 		n.staged = stagedSeed{}
 	}
@@ -130,12 +133,16 @@ func (n *node) publishView() {
 	n.peerState = n.view.Peer
 	if previous == nil || previous.GetRole() != n.view.GetRole() {
 		n.roleSerial++
+		n.roleSince = n.now
 	}
-	if previous == nil || previous.Keys != n.view.Keys {
-		n.watchCursor = n.view.Keys.GetHistoryFloor()
+	if previous == nil || previous.Keys != n.view.Keys || !previous.IsReady() {
+		n.watchCursor = n.view.Keys.SkipGap(n.view.Keys.GetHistoryFloor())
 	}
 	if n.view.IsReady() {
 		n.watchCursor = n.checker.checkReleased(n.view, n.watchCursor)
+		if n.appliedCount > n.erasedIndex || n.erasedIndex == 0 {
+			n.releasedRevision = max(n.releasedRevision, n.view.GetReleased().Revision)
+		}
 	}
 	n.resumeWaiters()
 }
@@ -189,6 +196,9 @@ func (n *node) commitCommand(deadline time.Duration, command *state.Command, del
 // passReadBarrier calls resume once the node has applied all that was committed before the call.
 func (n *node) passReadBarrier(deadline time.Duration, resume func()) {
 	count := len(n.log)
+	if n.needsRestart {
+		count++ // The restart is recorded first.
+	}
 	n.startTimer(n.drawLatency(), func() {
 		if n.isAvailable() {
 			n.waitUntil(deadline, func() bool { return n.appliedCount >= count }, resume)
@@ -201,6 +211,13 @@ func (n *node) isLeader() bool { return n.leader == n && n.isAvailable() || n.no
 func (n *node) runPeriodicTasks() {
 	if n.leader.down && n.now >= n.electionEnd {
 		n.startElection()
+	}
+	if n.needsRestart && n.hasLeader() {
+		n.needsRestart = false
+		n.commit(&state.Command{Restart: &state.RestartCommand{}, UnixMicroseconds: n.getUnixMicroseconds()})
+	}
+	if control := &n.view.Control; control.CanResumeAlone(n.Name) && n.now-n.roleSince >= replication.StandaloneResumeDelay {
+		n.propose(&state.Command{Control: &replication.Command{Resume: control.Restart.ID}, Token: aloneToken})
 	}
 	if n.isAvailable() {
 		n.leaderSeenAt = n.now

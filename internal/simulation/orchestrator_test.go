@@ -25,6 +25,9 @@ type orchestrator struct {
 	// uncommittedCount counts the decisions that are on their way to the log.
 	uncommittedCount int
 	submissionCount  int
+	backups          []core.State
+	// logSerial counts the replacements of the log.
+	logSerial int
 	// onTransition runs when a transition has been decided or confirmed.
 	onTransition func()
 }
@@ -35,7 +38,9 @@ func newOrchestrator(s *site) *orchestrator {
 		observers: [2]*observer{core.RoleSource: {cluster: s.source}, core.RoleTarget: {cluster: s.target}},
 	}
 	o.restart()
+	o.backups = []core.State{o.state}
 	s.runEvery(orchestratorInterval, o.runTick)
+	s.runEvery(backupInterval, func() { o.backups = append(o.backups, o.state) })
 	return o
 }
 
@@ -77,14 +82,19 @@ func (o *orchestrator) observe() (observation core.Observation) {
 }
 
 func (o *orchestrator) runTick() {
-	if o.down {
+	if _, isKnown := o.state.Sites[siteName]; o.down || !isKnown {
 		return
 	}
 	output := o.machine.Tick(core.Input{Now: o.getTime(), State: o.state, Observation: o.observe(), Results: o.results})
 	o.results, o.progress = nil, output.Progress
 	if decision := output.Decision; decision != nil && !o.drawChance(o.faultRate) {
 		o.uncommittedCount++
-		o.schedule(o.drawLatency(), func() { o.commitDecision(decision) })
+		logSerial := o.logSerial
+		o.schedule(o.drawLatency(), func() {
+			if o.uncommittedCount--; logSerial == o.logSerial {
+				o.commitDecision(decision)
+			}
+		})
 	}
 	for _, command := range output.Commands {
 		o.sendCommand(command)
@@ -92,7 +102,6 @@ func (o *orchestrator) runTick() {
 }
 
 func (o *orchestrator) commitDecision(decision *core.Decision) {
-	o.uncommittedCount--
 	before := o.getRecord()
 	next, err := o.state.Apply(core.Entry{Decision: decision})
 	if errors.Is(err, core.ErrStaleDecision) {
@@ -102,7 +111,11 @@ func (o *orchestrator) commitDecision(decision *core.Decision) {
 	o.state = next
 	o.tracef("decision %s: %s %s", decision.Kind, decision.Reason, decision.Message)
 	o.coverage[string(decision.Kind)]++
-	o.checker.checkDecision(decision.Record.Transition.To)
+	o.checker.decided[decision.Record.Transition.To] = true
+	if operation := before.Operation; operation != nil && operation.Step.Primary != "" && decision.Kind == "takeover" {
+		// The previous primary may serve until its fence arrives, and its copy is abandoned.
+		o.checker.allowRewind()
+	}
 	if decision.Record.Transition != before.Transition || decision.Record.Applied != before.Applied {
 		o.onTransition()
 	}
@@ -131,7 +144,7 @@ func (o *orchestrator) sendCommand(command core.Command) {
 				if err != nil {
 					reply(core.Result{Err: err})
 				} else {
-					reply(core.Result{})
+					reply(core.Result{Status: n.buildStatus()})
 				}
 			})
 		})

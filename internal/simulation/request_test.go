@@ -49,6 +49,8 @@ func (n *node) route(c *call, execute func(*call)) {
 		execute(c)
 	case c.senderEpoch == 0 && v.Control.Phase == replication.PhaseEmpty:
 		c.reply(nil, kv.ErrUnavailable)
+	case c.senderEpoch == 0 && v.Control.Link.State == replication.LinkNone:
+		n.dispatchLater(c)
 	case c.senderEpoch == 0:
 		n.forward(c)
 	case v.Control.Configuration.Epoch >= c.senderEpoch || !v.IsReady() || v.IsSuperseded():
@@ -150,9 +152,9 @@ func (n *node) readLinearizably(c *call, fallBack func()) {
 		})
 		return
 	}
-	roleSerial, earlierSequence := n.roleSerial, n.view.Position.Sequence
+	roleSerial := n.roleSerial
 	n.confirmWithBothClusters(c.deadline, func(confirmation *replication.Confirmation) {
-		sequence, usable := n.view.GetReadSequence(confirmation, earlierSequence)
+		sequence, usable := n.view.GetReadSequence(confirmation)
 		isCurrent := func() bool { return usable && n.view.GetReleased().Sequence >= sequence }
 		waitEnd := n.now + maxStandbyReadWait
 		n.startTimer(maxStandbyReadWait, n.resumeWaiters)
@@ -204,7 +206,7 @@ func (n *node) readReleased(c *call) {
 // execute follows store.Node.Execute.
 func (n *node) execute(command *replication.Command, reply func(*kv.Error)) {
 	commit := func() {
-		n.commitCommand(n.now+callTimeout, &state.Command{Control: command}, func(result state.Result) { reply(result.Error) })
+		n.commitCommand(n.now+callTimeout, &state.Command{Control: command, UnixMicroseconds: n.getUnixMicroseconds()}, func(result state.Result) { reply(result.Error) })
 	}
 	v, transition := n.view, command.Transition
 	if transition == nil || transition.Kind != replication.Promote || v.Control.Configuration.Epoch >= transition.To.Epoch {

@@ -76,7 +76,8 @@ func TestMigrationKeepsItsPromises(t *testing.T) {
 	}
 	for _, name := range []string{
 		"promote", "rollback", "forced_rollback", "detach", "reattach", "retire", "move",
-		"replaced source", "replaced target", "rewound standby", "fenced write", "lock",
+		"takeover", "unproven", "quarantined", "uncovered loss",
+		"wiped source", "wiped target", "wiped orchestrator", "restored source", "restored target", "restored orchestrator", "fenced write", "lock",
 	} {
 		if coverage[name] == 0 {
 			t.Errorf("none of %d seeds reached %q", *seedCount, name)

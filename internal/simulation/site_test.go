@@ -31,6 +31,9 @@ type site struct {
 	checker        *checker
 	// leasesEnded stops all grants and renewals.
 	leasesEnded bool
+	// allowsLoss permits faults that destroy the only copy of a write. Only after one may the operator use an override.
+	allowsLoss, isHealed bool
+alertsFollowedAt time.Duration
 	// coverage counts decisions, faults and client outcomes by name.
 	coverage map[string]int
 }
@@ -72,6 +75,7 @@ func newSite(seed uint64, trace io.Writer) *site {
 	}
 	for index := range clientCount {
 		s.clients = append(s.clients, newClient(s, index))
+		s.runClients(index)
 	}
 	s.orchestrator = newOrchestrator(s)
 	return s
@@ -79,6 +83,10 @@ func newSite(seed uint64, trace io.Writer) *site {
 
 func (s *site) runUntil(description string, condition func() bool) {
 	for deadline := s.now + progressTimeout; !condition(); s.runFor(50 * time.Millisecond) {
+		if s.checker.hasLoss && s.now-s.alertsFollowedAt > time.Second {
+			s.alertsFollowedAt = s.now
+			s.followAlerts()
+		}
 		if s.now > deadline {
 			failf("no progress: %v passed before %s\nactivity: %s\nrecord: %+v\nsource: %+v\ntarget: %+v", progressTimeout, description,
 				s.orchestrator.progress.Message, s.orchestrator.getRecord(), getOutcome(s.source.committed), getOutcome(s.target.committed))
@@ -110,11 +118,14 @@ func (s *site) requireStep(step core.Step) {
 // expire, and the migration finishes, also if one cluster is lost for good in sync mode.
 func (s *site) requireProgress() {
 	s.leasesEnded = true
+	if _, isKnown := s.orchestrator.state.Sites[siteName]; !isKnown {
+		s.orchestrator.submit(core.Step{Action: core.ActionResume}) // A wiped orchestrator learns the plan from any step.
+	}
 	s.requireWrites()
 	s.requireStep(core.Step{Action: core.ActionResume})
 	s.requireStep(core.Step{Action: core.ActionRun})
 	survivor, last := s.target, core.Step{Action: core.ActionRetire}
-	if s.orchestrator.getRecord().Transition.To.Mode == replication.ModeSync && s.drawChance(0.3) {
+	if s.orchestrator.getRecord().Transition.To.Mode == replication.ModeSync && !s.checker.mayRewind && s.drawChance(0.3) {
 		s.runUntil("the source was in sync mode", func() bool { return s.canLose(s.target) && s.canLose(s.source) })
 		if s.drawChance(0.5) {
 			survivor, last = s.source, core.Step{Action: core.ActionCancel}
@@ -126,7 +137,7 @@ func (s *site) requireProgress() {
 	s.requireStep(last)
 	s.requireWrites()
 	s.runUntil("all leases expired", func() bool { return survivor.committed.LeaseCount == 0 })
-	if final := survivor.committed; !final.IsAuthoritative() || final.Position.Revision < s.checker.getReleasedRevision() {
-		failf("cluster %s ends at %+v, expected the primary at revision %d", final.Name, getOutcome(final), s.checker.getReleasedRevision())
+	if final := survivor.committed; !final.IsAuthoritative() || final.Position.Revision < s.checker.head && !s.checker.mayHaveTwoPrimaries {
+		failf("cluster %s ends at %+v, expected the primary at revision %d", final.Name, getOutcome(final), s.checker.head)
 	}
 }

@@ -5,37 +5,65 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-func (m *Machine) applyControl(command *replication.Command) *kv.Error {
+func (m *Machine) applyControl(logged *Command) *kv.Error {
+	command := logged.Control
+	if command.Ballot != 0 && command.Ballot < m.control.Ballot {
+		return kv.NewError(kv.CodeRefused, "cluster %s has seen ballot %d, so a command of ballot %d is obsolete", m.name, m.control.Ballot, command.Ballot)
+	}
+	m.control.Ballot = max(m.control.Ballot, command.Ballot)
 	switch {
 	case command.Transition != nil:
-		return m.applyTransition(*command.Transition)
+		return m.applyTransition(logged)
 	case command.Route != nil:
 		return m.applyRouteUpdate(*command.Route)
 	case command.OpenLink != nil:
 		return m.openLink(command.OpenLink)
 	case command.BeginSeed != nil:
-		return m.beginSeed(command.BeginSeed)
+		return m.beginSeed(command.BeginSeed, logged.isUnversioned)
 	case command.CompleteSeed != nil:
 		return checkLink(m.name, &m.control, command.CompleteSeed.Link.SeedID)
+	case command.Resume != 0:
+		m.resume(command.Resume)
+	case command.Fence != nil:
+		m.fence(command.Fence)
+	case command.Discard != nil:
+		return m.discard(*command.Discard)
+	case command.Ballot == 0:
+		return kv.NewError(kv.CodeInvalidRequest, "replication command has no known field set")
 	}
-	return kv.NewError(kv.CodeInvalidRequest, "replication command has no known field set")
+	return nil
 }
 
-func (m *Machine) applyTransition(transition replication.Transition) *kv.Error {
+func (m *Machine) applyTransition(logged *Command) *kv.Error {
+	transition := *logged.Control.Transition
 	if m.control.Phase == replication.PhaseReady && m.control.Configuration.Epoch >= transition.To.Epoch {
 		return nil
 	}
 	if err := m.control.CheckTransition(m.name, transition); err != nil {
 		return kv.ConvertError(err)
 	}
-	if !m.control.IsPrimary(m.name) {
-		// A forced rollback on a standby: the other cluster may hold changes that
-		// this one will number differently, so it is cut off until it is seeded again.
-		m.closeLink(replication.LinkBroken)
+	change, isTakeover := &replication.Change{Configuration: &transition.To}, transition.Kind == replication.Takeover
+	isLossless := !isTakeover || transition.Compared == m.getCopy().History.Position
+	if isTakeover || !m.control.IsPrimary(m.name) {
+		// The other cluster may hold changes that this one will number differently, so it is cut off until it is seeded again.
+		m.breakLink()
+		m.control.Phase, m.control.Restart = replication.PhaseReady, replication.Restart{}
 		m.control.Routes = replication.NewRoutes(m.name, transition.To.Epoch)
+		if isTakeover || transition.Jumps {
+			m.jumpRevision(logged.UnixMicroseconds, isLossless)
+		} else if !logged.isUnversioned {
+			change.NewBranch = m.newBranch(logged.UnixMicroseconds, isLossless)
+		}
 	}
-	m.emit(&replication.Change{Configuration: &transition.To})
+	m.emit(change)
 	return nil
+}
+
+// breakLink ends the link, if there is one.
+func (m *Machine) breakLink() {
+	if m.control.Link.State != replication.LinkNone {
+		m.closeLink(replication.LinkBroken)
+	}
 }
 
 // enterEpoch applies the epoch change at position, on either cluster.
@@ -105,23 +133,27 @@ func (m *Machine) releasePinnedSeed() {
 }
 
 // beginSeed erases the cluster, unless that could destroy data that exists nowhere else.
-func (m *Machine) beginSeed(command *replication.SeedCommand) *kv.Error {
-	own, link := m.control.Configuration, command.Link
+// A command of release v0.1.0 names no history, and is replayed without that comparison.
+func (m *Machine) beginSeed(command *replication.SeedCommand, isUnversioned bool) *kv.Error {
+	own, link, isFenced := m.control.Configuration, command.Link, m.control.Phase == replication.PhaseFenced
 	switch {
 	case command.Configuration.Primary == m.name || link.GetMember(m.name).Name == "":
 		return kv.NewError(kv.CodeRefused, "cluster %s is not the standby of seed %d", m.name, link.SeedID)
-	case m.control.Phase != replication.PhaseEmpty && (m.control.Link.Keyspace != link.Keyspace || own.Mode == replication.ModeStandalone):
+	case m.control.Phase != replication.PhaseEmpty && (m.control.Link.Keyspace != link.Keyspace || own.Mode == replication.ModeStandalone && !isFenced):
 		return kv.NewError(kv.CodeRefused, "cluster %s holds data that does not come from this migration; seeding would erase it", m.name)
 	case link.SeedID <= m.control.Link.SeedID:
 		return nil
-	case own.Epoch > command.Configuration.Epoch || own.Epoch == command.Configuration.Epoch && own.Primary == m.name:
+	case !isFenced && (own.Epoch > command.Configuration.Epoch || own.Epoch == command.Configuration.Epoch && own.Primary == m.name):
 		return kv.NewError(kv.CodeRefused, "seed %d comes from epoch %d, but cluster %s is at epoch %d with primary %s",
 			link.SeedID, command.Configuration.Epoch, m.name, own.Epoch, own.Primary)
 	}
-	m.releasePinnedSeed()
-	*m = *NewStandby(m.name)
+	if loss, found := m.getCopy().FindLoss(command.History); found && !isUnversioned {
+		first, last := loss.GetRevisions()
+		return kv.NewError(kv.CodeRefused, "seed %d would erase revisions %d to %d, which only cluster %s holds", link.SeedID, first, last, m.name)
+	}
+	m.erase()
 	link.State = replication.LinkSeeding
-	m.control = replication.Control{Phase: replication.PhaseSeeding, Configuration: command.Configuration, Link: link}
+	m.control.Phase, m.control.Configuration, m.control.Link = replication.PhaseSeeding, command.Configuration, link
 	return nil
 }
 

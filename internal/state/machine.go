@@ -29,7 +29,10 @@ type Command struct {
 	// It is in the log so that replicas agree even if their flags differ.
 	MaxDatabaseBytes int64 `field:"7"`
 	// Version selects the rules that the command is applied by. EncodeCommand sets it.
-	Version uint32 `field:"8"`
+	Version uint32          `field:"8"`
+	Restart *RestartCommand `field:"9"`
+	// UnixMicroseconds is the proposer's clock, for a Control or Restart command. It only makes identifiers and jumps unique.
+	UnixMicroseconds int64 `field:"10"`
 
 	// isUnversioned marks a command from a log of release v0.1.0, whose replay must give the result that it had then.
 	isUnversioned bool
@@ -120,7 +123,9 @@ func (m *Machine) Apply(command *Command) Result {
 	case command.Control != nil && command.Control.Init != nil:
 		result.Error = m.applyInit(command.Control.Init.Keyspace, command.isUnversioned)
 	case command.Control != nil:
-		result.Error = m.applyControl(command.Control)
+		result.Error = m.applyControl(command)
+	case command.Restart != nil:
+		m.applyRestart(command.Restart, command.UnixMicroseconds)
 	default:
 		result.Error = kv.NewError(kv.CodeInvalidRequest, "log command has no known field set")
 	}
@@ -138,7 +143,7 @@ func (m *Machine) checkPrimary() *kv.Error {
 
 // emit completes a change made on this cluster, whose events are already in m.keys.
 func (m *Machine) emit(change *replication.Change) {
-	change.Epoch = m.control.Configuration.Epoch
+	change.Epoch, change.Branch = m.control.Configuration.Epoch, m.control.Lineage.GetCurrent().ID
 	change.Position = replication.Position{Sequence: m.position.Sequence + 1, Revision: m.keys.GetRevision()}
 	m.applyEffects(change)
 	m.position = change.Position
@@ -177,6 +182,12 @@ func (m *Machine) applyEffects(change *replication.Change) {
 	}
 	if change.Compaction != 0 {
 		m.compact(change.Compaction, change.Position.Sequence)
+	}
+	if change.NewBranch != nil {
+		m.control.Lineage = m.control.Lineage.With(*change.NewBranch)
+	}
+	if change.Jump != 0 {
+		m.control.Routes = m.control.Routes.Jump()
 	}
 	if change.Route != nil {
 		m.control.Routes = m.control.Routes.With(*change.Route)

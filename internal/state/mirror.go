@@ -8,7 +8,7 @@ import (
 
 // applyMirror applies the changes of batch that continue this cluster's stream.
 func (m *Machine) applyMirror(batch *replication.ChangeBatch) *kv.Error {
-	if err := checkLink(m.name, &m.control, batch.SeedID); err != nil {
+	if err := checkStandby(m.name, &m.control, batch.SeedID); err != nil {
 		return err
 	}
 	for i := range batch.Changes {
@@ -20,6 +20,9 @@ func (m *Machine) applyMirror(batch *replication.ChangeBatch) *kv.Error {
 		if m.control.IsPrimary(m.name) || change.Epoch != epoch || change.Position.Sequence != m.position.Sequence+1 {
 			return kv.NewError(kv.CodeRefused, "change %d of epoch %d does not continue cluster %s, which is at sequence %d of epoch %d with primary %s",
 				change.Position.Sequence, change.Epoch, m.name, m.position.Sequence, epoch, m.control.Configuration.Primary)
+		}
+		if branch := m.control.Lineage.GetCurrent().ID; change.Branch != branch {
+			return kv.NewError(kv.CodeRefused, "change %d continues branch %d, but cluster %s is on branch %d", change.Position.Sequence, change.Branch, m.name, branch)
 		}
 		// The other cluster made this change, so it holds all of ours.
 		m.local.Gated = false
@@ -71,6 +74,7 @@ func (m *Machine) applyAcknowledgement(acknowledgement *replication.Acknowledgem
 	m.control.Link.State = replication.LinkFollowing
 	m.releasePinnedSeed()
 	m.acknowledge(minPosition(acknowledgement.Position, m.position))
+	m.resumeIfFollowed(acknowledgement.Position)
 }
 
 func (m *Machine) acknowledge(position replication.Position) {

@@ -9,9 +9,10 @@ type Role struct {
 	LinkState     replication.LinkState
 	SeedID        replication.SeedID
 	Superseded    bool
+	Restart       replication.RestartID
 }
 
 // GetRole returns the role of the node that holds v.
 func (v *View) GetRole() Role {
-	return Role{v.Control.Phase, v.Control.Configuration, v.Control.Link.State, v.Control.Link.SeedID, v.IsSuperseded()}
+	return Role{v.Control.Phase, v.Control.Configuration, v.Control.Link.State, v.Control.Link.SeedID, v.IsSuperseded(), v.Control.Restart.ID}
 }

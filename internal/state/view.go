@@ -64,7 +64,7 @@ func (p *PeerState) RecordConfirmation(confirmation replication.Confirmation) {
 
 func holdsStream(confirmation *replication.Confirmation) bool {
 	link := replication.Link{State: confirmation.LinkState}
-	return confirmation.Phase == replication.PhaseReady && link.IsRetaining()
+	return confirmation.Phase == replication.PhaseReady && !confirmation.IsUnproven && link.IsRetaining()
 }
 
 // matchAcknowledgements advances peer.matched.
@@ -91,7 +91,7 @@ func (m *Machine) GetView(peer PeerState) *View {
 }
 
 // IsReady reports whether the cluster holds a usable copy.
-func (v *View) IsReady() bool { return v.Control.Phase == replication.PhaseReady }
+func (v *View) IsReady() bool { return v.Control.IsUsable() }
 
 // IsPrimary reports whether the node should propose writes to its own cluster.
 func (v *View) IsPrimary() bool { return v.Control.IsPrimary(v.Name) && !v.IsSuperseded() }
@@ -103,14 +103,16 @@ func (v *View) IsAuthoritative() bool { return v.IsPrimary() && !v.Local.Gated }
 // SharesStream reports whether this cluster and the one that sent confirmation
 // hold prefixes of one change stream.
 func (v *View) SharesStream(confirmation *replication.Confirmation) bool {
-	return holdsStream(confirmation) && followsSeed(&v.Control, confirmation.SeedID)
+	history := replication.History{Lineage: v.Control.Lineage, Position: v.Position}
+	return v.IsReady() && holdsStream(confirmation) && followsSeed(&v.Control, confirmation.SeedID) &&
+		history.CanShareStream(confirmation.Branch, confirmation.Position)
 }
 
 // IsSuperseded reports whether the other cluster is the primary and will never
-// send this one another change: after a forced rollback, a broken link or retire.
+// send this one another change: after a forced rollback, a broken link, a fork or retire.
 func (v *View) IsSuperseded() bool {
 	peer, own := &v.Peer.Confirmation, v.Control.Configuration
-	return peer.Phase == replication.PhaseReady && peer.Configuration.Primary != v.Name && own.Mode != replication.ModeStandalone &&
+	return peer.Phase == replication.PhaseReady && !peer.IsUnproven && peer.Configuration.Primary != v.Name && own.Mode != replication.ModeStandalone &&
 		peer.Configuration.Epoch >= own.Epoch && peer.SeedID >= v.Control.Link.SeedID && !v.SharesStream(peer)
 }
 
@@ -135,9 +137,9 @@ func (v *View) getAcknowledgedPosition(acknowledgement *replication.Acknowledgem
 // can discard changes after it, and never one up to it.
 func (v *View) GetReleased() replication.Position {
 	if !v.Local.Gated {
-		return v.Position
+		return getProvenPosition(&v.Control, v.Position)
 	}
-	return minPosition(v.Position, maxPosition(v.Local.GateFloor, v.getSharedPosition()))
+	return minPosition(getProvenPosition(&v.Control, v.Position), maxPosition(v.Local.GateFloor, v.getSharedPosition()))
 }
 
 // Release says whether a Result may leave the cluster.
@@ -198,13 +200,13 @@ func (v *View) GetConfirmation() *replication.Confirmation {
 	return &replication.Confirmation{
 		Phase: v.Control.Phase, Configuration: v.Control.Configuration,
 		LinkState: v.Control.Link.State, SeedID: v.Control.Link.SeedID, Position: v.Position,
-		Digest: v.Digest, Keyspace: v.Control.Link.Keyspace,
+		Digest: v.Digest, Keyspace: v.Control.Link.Keyspace, Branch: v.Control.Lineage.GetCurrent(), IsUnproven: v.Control.IsUnproven(),
 	}
 }
 
 // GetAcknowledgement returns this cluster's position in the stream of seedID.
 func (v *View) GetAcknowledgement(seedID replication.SeedID) (*replication.Acknowledgement, error) {
-	if err := checkLink(v.Name, &v.Control, seedID); err != nil {
+	if err := checkStandby(v.Name, &v.Control, seedID); err != nil {
 		return nil, err
 	}
 	return &replication.Acknowledgement{SeedID: seedID, Epoch: v.Control.Configuration.Epoch, Position: v.Position, Digest: v.Digest}, nil
@@ -222,8 +224,7 @@ func (v *View) ReadChanges(request *replication.ReadChangesRequest, maxBytes int
 // linearizable read, or false if this cluster's copy cannot answer it.
 // The confirmation must have been requested after the read arrived. So must a
 // read barrier that precedes the view, unless IsSoleAuthority(confirmation).
-// earlierSequence is this node's sequence from before the confirmation was requested.
-func (v *View) GetReadSequence(confirmation *replication.Confirmation, earlierSequence replication.Sequence) (replication.Sequence, bool) {
+func (v *View) GetReadSequence(confirmation *replication.Confirmation) (replication.Sequence, bool) {
 	if !v.SharesStream(confirmation) {
 		return 0, false
 	}
@@ -231,11 +232,6 @@ func (v *View) GetReadSequence(confirmation *replication.Confirmation, earlierSe
 		configuration.Mode == replication.ModeSync && configuration.Primary != v.Name {
 		// In sync mode the standby holds every write that was acknowledged.
 		return v.Position.Sequence, true
-	}
-	if sequence := confirmation.Position.Sequence; confirmation.Configuration.Primary != v.Name &&
-		(sequence < earlierSequence || sequence == v.Position.Sequence && confirmation.Digest != v.Digest) {
-		// The primary was restored from a backup, and this copy holds the history that it lost.
-		return 0, false
 	}
 	return confirmation.Position.Sequence, true
 }
@@ -253,7 +249,7 @@ func (v *View) Read(request *kv.Request) (*kv.Response, error) {
 		return response, nil
 	}
 	var err error
-	if response.Result, err = v.Keys.Read(&request.Op, response.Revision, v.GetCompaction()); err != nil {
+	if response.Result, err = v.Keys.ReadWithin(&request.Op, response.Revision, v.GetCompaction(), request.GetMaxReplyBytes()); err != nil {
 		return nil, err
 	}
 	return response, nil

@@ -29,7 +29,7 @@ func (n *Node) Execute(ctx context.Context, command *replication.Command) (*repl
 	if transition != nil {
 		fault.Reach(PointTransitionProposed)
 	}
-	result, err := n.commit(ctx, state.Command{Control: command}, nil)
+	result, err := n.commit(ctx, state.Command{Control: command, UnixMicroseconds: time.Now().UnixMicro()}, nil)
 	if err != nil {
 		return nil, err
 	}

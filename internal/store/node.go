@@ -116,7 +116,8 @@ func Open(config Config) (*Node, error) {
 	}
 	n.raft, err = consensus.Open(consensus.Config{
 		Cluster: string(config.Cluster), Node: config.Name, Peers: config.Peers, Listener: config.PeerListener,
-		Dial: config.DialPeer, Disk: config.Disk, Machine: (*replica)(n), InitialCommand: initialCommand, Logger: config.Logger,
+		Dial: config.DialPeer, Disk: config.Disk, Machine: (*replica)(n), InitialCommand: initialCommand,
+		NewRestartCommand: n.newRestartCommand, Logger: config.Logger,
 	})
 	if err != nil {
 		return nil, err
@@ -130,7 +131,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.raft.Run(ctx) })
 	for _, task := range []func(context.Context){
 		n.hub.Run, n.renewals.run, n.confirmations.run,
-		n.runLeaseClock, n.runAcknowledgements, n.runProbes, n.runTrimming, n.runHealthChecks, n.sessions.runSweeps,
+		n.runStandaloneResume, n.runLeaseClock, n.runAcknowledgements, n.runProbes, n.runTrimming, n.runHealthChecks, n.sessions.runSweeps,
 	} {
 		group.Go(func() error {
 			task(ctx)

@@ -108,7 +108,7 @@ func (n *Node) getReadSequence(ctx context.Context, v *view) (replication.Sequen
 	if latest.role != v.role {
 		return 0, errRoleChanged
 	}
-	sequence, usable := latest.GetReadSequence(round.result, v.Position.Sequence)
+	sequence, usable := latest.GetReadSequence(round.result)
 	if !usable {
 		return 0, errNotCurrent
 	}
@@ -144,6 +144,9 @@ func (n *Node) waitForSequence(ctx context.Context, v *view, sequence replicatio
 func (n *Node) readReleased(ctx context.Context, v *view, request *kv.Request) (*kv.Response, error) {
 	if request.InspectLease == nil && request.ListLeases == nil {
 		return v.Read(request)
+	}
+	if err := v.CheckLeaseReply(request); err != nil {
+		return nil, err
 	}
 	// Leases have no history: read the latest state, and wait for its release.
 	response := &kv.Response{}

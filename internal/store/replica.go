@@ -119,7 +119,7 @@ func (n *Node) publishView() {
 		n.relays.setAddresses(next.Control.Link.GetMember(next.Name).Relays)
 		n.config.Logger.Info("role changed", "phase", next.Control.Phase, "epoch", next.Control.Configuration.Epoch,
 			"primary", next.Control.Configuration.Primary, "mode", next.Control.Configuration.Mode, "link", next.Control.Link.State,
-			"seed", next.Control.Link.SeedID, "superseded", next.IsSuperseded(), "revision", next.Position.Revision)
+			"seed", next.Control.Link.SeedID, "superseded", next.IsSuperseded(), "unproven", next.Control.IsUnproven(), "revision", next.Position.Revision)
 	} else {
 		next.role = previous.role
 	}

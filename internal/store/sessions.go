@@ -38,6 +38,10 @@ func (n *Node) getNoticeInputs(v *view) noticeInputs {
 		// Its routes may be old. Without an assignment, a client sends it no request.
 		return noticeInputs{cluster: v.Name}
 	}
+	if v.Control.IsUnproven() || v.Control.Phase == replication.PhaseFenced {
+		// So may the whole cluster's.
+		return noticeInputs{cluster: v.Name, keyspace: v.Control.Link.Keyspace}
+	}
 	serving := n.health.serving.Load() && v.IsReady()
 	return noticeInputs{
 		cluster: v.Name, routes: v.Control.Routes, serving: serving, disconnected: !serving && n.health.disconnected.Load(),

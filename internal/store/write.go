@@ -64,12 +64,16 @@ func (n *Node) routeRequest(ctx context.Context, v *view, request *kv.Request, s
 		return execute(ctx, v, request)
 	case senderEpoch == localOrigin && v.Control.Phase == replication.PhaseEmpty:
 		return nil, n.confirmEmptyState(ctx)
-	case senderEpoch == localOrigin:
+	case senderEpoch == localOrigin && v.Control.Link.State != replication.LinkNone:
 		return n.forward(ctx, v, request)
+	case senderEpoch == localOrigin && v.Control.Phase == replication.PhaseFenced:
+		return nil, kv.NewError(kv.CodeUnavailable, "cluster %s is fenced: another cluster holds a newer copy of its keyspace", v.Name)
+	case senderEpoch == localOrigin:
+		// An unproven primary without a link.
 	case epoch >= senderEpoch || !v.IsReady() || v.IsSuperseded():
 		return nil, kv.NewError(kv.CodeRefused, "cluster %s is not the primary at epoch %d", v.Name, epoch)
 	}
-	// The sender has sealed, and its epoch change is on the way here.
+	// Otherwise the sender has sealed, and its epoch change is on the way here.
 	select {
 	case <-ctx.Done():
 		return nil, ctx.Err()

@@ -11,6 +11,8 @@ type AlertKind string
 
 // The kinds of alert.
 const (
+	AlertUnproven       AlertKind = "unproven"
+	AlertQuarantined    AlertKind = "quarantined"
 	AlertMirrorUnknown  AlertKind = "mirror_unknown"
 	AlertCopyMismatched AlertKind = "copy_mismatched"
 )
@@ -28,6 +30,8 @@ var alertChecks = []struct {
 	kind  AlertKind
 	check func(*statusFacts) *refusal
 }{
+	{AlertUnproven, (*statusFacts).checkVouching},
+	{AlertQuarantined, (*statusFacts).checkQuarantineIsFinal},
 	{AlertCopyMismatched, (*statusFacts).checkCopyMatches},
 	{AlertMirrorUnknown, (*statusFacts).checkMirrorReported},
 }

@@ -4,67 +4,11 @@ import (
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
-// needsAdoption reports whether the log is empty or older than the clusters.
-func (f *siteFacts) needsAdoption() bool {
-	decided := f.record.Transition.To.Epoch
-	return decided == 0 || f.getObservedConfiguration().Epoch > decided
-}
-
-// checkAdoption passes if the observed configuration is certainly the newest.
-// One cluster proves that only as an async or standalone primary: from sync mode,
-// either cluster can advance without the other. No cluster validates an adoption, so it needs
-// the leader's own status: the followers may not have applied the newest epoch.
-func (f *siteFacts) checkAdoption() *refusal {
-	observed := f.getObservedConfiguration()
-	for _, cluster := range []*clusterFacts{f.source, f.target} {
-		isSolePrimary := observed.Mode != replication.ModeSync && observed.Primary == cluster.Name
-		if isSolePrimary && cluster.isLeaderObserved() && cluster.getEpoch() == observed.Epoch {
-			return nil
-		}
-	}
-	for _, cluster := range []*clusterFacts{f.source, f.target} {
-		if failed := cluster.checkHealth(); failed != nil {
-			return refuseTemporarily(failed.next, "the site's current epoch cannot be determined: %s", failed.reason)
-		}
-		if !cluster.isLeaderObserved() {
-			return refuseTemporarily("make that node reachable at an endpoint of the plan, or stop it",
-				"the site's current epoch cannot be determined: there is no status for %q, the leader of cluster %s", cluster.leaderName, cluster.Name)
-		}
-	}
-	if observed.Primary != f.source.Name && observed.Primary != f.target.Name {
-		return refuseTemporarily("check whether the plan swaps source and target; a new source needs `cutover init`",
-			"cluster %s is %s with primary %q, expected it to be the primary", f.source.Name, f.source.getPhase(), observed.Primary)
-	}
-	return nil
-}
-
-// adoptClusters records the clusters' configuration as decided.
-func (t *tick) adoptClusters() {
-	if !t.needsAdoption() || t.checkAdoption() != nil {
-		return
-	}
-	observed := t.getObservedConfiguration()
-	primary := t.source
-	if observed.Primary == t.target.Name {
-		primary = t.target
-	}
-	t.next.Transition = replication.Transition{To: observed}
-	t.next.Applied = primary.getEpoch() == observed.Epoch
-	if !t.next.Applied {
-		// The other cluster has sealed: a handover is in the change stream.
-		t.next.Transition.From, t.next.Transition.Kind = observed.Epoch-1, replication.Promote
-		if primary == t.source {
-			t.next.Transition.Kind = replication.Rollback
-		}
-	}
-	t.decide(DecisionAdopt, "the clusters are at epoch %d (%s, %s)", observed.Epoch, observed.Primary, observed.Mode)
-}
-
 // confirmTransition records that the decided epoch's primary has applied it. The standby's
 // copy of a Reattach also proves that, and is the only proof if the primary is lost since.
 func (t *tick) confirmTransition() {
 	decided := t.record.Transition.To
-	isApplied := t.primary.latest.Control.Configuration == decided ||
+	isApplied := t.primary.latest.Control.Configuration == decided && t.holdsCopy(t.primary, t.primary.latest) ||
 		t.isPending(replication.Reattach) && t.standby.latest.Control.Configuration == decided
 	if !t.record.Applied && !t.needsAdoption() && isApplied {
 		t.next.Applied = true
@@ -75,7 +19,7 @@ func (t *tick) confirmTransition() {
 // decideTransition decides the next epoch. No cluster hears of it until it is committed.
 func (t *tick) decideTransition(kind replication.TransitionKind, from replication.Epoch, primary *clusterFacts, mode replication.Mode, reason string) {
 	to := replication.Configuration{Epoch: t.record.Transition.To.Epoch + 1, Primary: primary.Name, Mode: mode}
-	t.next.Transition, t.next.Applied = replication.Transition{Kind: kind, From: from, To: to}, false
+	t.next.Transition, t.next.Applied, t.next.Keyspace = replication.Transition{Kind: kind, From: from, To: to}, false, t.getKeyspace()
 	t.decide(DecisionKind(GetTransitionName(kind)), "%s", reason)
 }
 
@@ -89,7 +33,7 @@ func (t *tick) sendDecided() {
 	}
 	if t.isSeedPending() && t.checkPrimary() == nil {
 		link := replication.Link{
-			SeedID: t.record.Seed, Keyspace: t.durable.Keyspace,
+			SeedID: t.record.Seed, Keyspace: t.getKeyspace(),
 			Members: t.listMembers(), RetentionBytes: t.settings.RetentionBytes,
 		}
 		command := replication.Command{OpenLink: &replication.SeedCommand{Configuration: t.configuration, Link: link}}
@@ -97,11 +41,21 @@ func (t *tick) sendDecided() {
 	}
 }
 
+// getExecutor returns the cluster that executes the decided transition.
+func (f *siteFacts) getExecutor() *clusterFacts {
+	if kind := f.record.Transition.Kind; kind == replication.Promote || kind == replication.Rollback {
+		return f.standby
+	}
+	return f.primary
+}
+
 func (t *tick) sendTransition() {
-	transition, executor := t.record.Transition, t.primary
+	transition, executor := t.record.Transition, t.getExecutor()
 	switch transition.Kind {
-	case replication.Promote, replication.Rollback:
-		executor = t.standby
+	case replication.Takeover:
+		if t.standby.isHealthy() && t.isStalePrimary(t.standby) {
+			return // It is being fenced.
+		}
 	case replication.Reattach:
 		// Sync mode without a working source would block writes, so the gate must still pass.
 		if t.checkCutover() != nil {

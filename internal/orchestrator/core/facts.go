@@ -1,11 +1,13 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
 )
 
 // siteFacts is what the gates know about a site at one moment.
@@ -52,24 +54,44 @@ func (f *siteFacts) isTransitionPending() bool {
 	return f.record.Transition.To.Epoch > 0 && !f.record.Applied && !f.isPending(replication.Reattach)
 }
 
-// isTargetForeign reports whether the target holds data from outside this migration.
-func (f *siteFacts) isTargetForeign() bool {
-	link := f.target.getLink()
-	switch {
-	case f.target.getPhase() == replication.PhaseEmpty:
-		return false
-	case f.source.getLink().Keyspace == 0:
-		return link.GetMember(f.source.Name).Name == ""
+// getKeyspace returns the id of the site's keyspace, or 0 if it is unknown. Outside a migration the source defines it.
+func (f *siteFacts) getKeyspace() kv.KeyspaceID {
+	keyspace, decided := f.source.getLink().Keyspace, f.record.Transition.To
+	if decided.Mode != replication.ModeStandalone || decided.Primary == f.target.Name || keyspace == 0 {
+		keyspace = cmp.Or(f.record.Keyspace, keyspace)
 	}
-	return link.Keyspace != f.source.getLink().Keyspace
+	if link := f.target.getLink(); keyspace == 0 && link.GetMember(f.source.Name).Name != "" {
+		return link.Keyspace
+	}
+	return keyspace
+}
+
+// isForeign reports whether status, which cluster gave, shows data from outside this migration.
+func (f *siteFacts) isForeign(cluster *clusterFacts, status *replication.Status) bool {
+	keyspace := f.getKeyspace()
+	return status.Control.Phase != replication.PhaseEmpty && (status.Control.Link.Keyspace != keyspace || keyspace == 0 && cluster == f.target)
+}
+
+func (f *siteFacts) isTargetForeign() bool { return f.isForeign(f.target, f.target.latest) }
+
+func (f *siteFacts) holdsCopy(cluster *clusterFacts, status *replication.Status) bool {
+	return status.Control.HoldsCopy() && !f.isForeign(cluster, status)
 }
 
 // getObservedConfiguration returns the newest configuration that a node of the site has applied.
 func (f *siteFacts) getObservedConfiguration() replication.Configuration {
-	if f.target.getEpoch() > f.source.getEpoch() && !f.isTargetForeign() {
-		return f.target.latest.Control.Configuration
+	return f.getNewestConfiguration(f.source.latest, f.target.latest)
+}
+
+// getNewestConfiguration ignores a fenced cluster, whose history may have been abandoned.
+func (f *siteFacts) getNewestConfiguration(source, target *replication.Status) (newest replication.Configuration) {
+	for index, status := range []*replication.Status{source, target} {
+		control := &status.Control
+		if control.Configuration.Epoch > newest.Epoch && control.Phase != replication.PhaseFenced && !f.isForeign([]*clusterFacts{f.source, f.target}[index], status) {
+			newest = control.Configuration
+		}
 	}
-	return f.source.latest.Control.Configuration
+	return newest
 }
 
 func (f *siteFacts) isStandalone() bool { return f.configuration.Mode == replication.ModeStandalone }
@@ -87,7 +109,7 @@ func (f *siteFacts) isDetachedByPlan() bool { return f.isDetached() && f.setting
 func (f *siteFacts) hasCurrentCopy() bool {
 	link := f.primary.getLink()
 	return !f.isStandalone() && !f.isSeedPending() && link.State == replication.LinkFollowing &&
-		f.standby.getPhase() == replication.PhaseReady && f.standby.getLink().SeedID == link.SeedID
+		f.standby.latest.Control.IsUsable() && f.standby.getLink().SeedID == link.SeedID && f.checkQuarantine() == nil
 }
 
 // isSeedPending reports whether the primary has yet to open the decided seed.

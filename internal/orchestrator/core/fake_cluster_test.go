@@ -153,7 +153,7 @@ func newFakeSite(site plan.Site, now time.Time) *fakeSite {
 		groupSizes: map[string]int64{"billing": 10_000, "routing": 20}, stuckCounts: map[string]int64{}, acknowledged: map[int]replication.Digest{},
 	}
 	s.source.control = replication.Control{
-		Phase: replication.PhaseReady, Routes: replication.NewRoutes(site.Source.Name, 1),
+		Phase: replication.PhaseReady, Routes: replication.NewRoutes(site.Source.Name, 1), Link: replication.Link{Keyspace: 7},
 		Configuration: replication.Configuration{Epoch: 1, Primary: site.Source.Name},
 	}
 	return s

@@ -67,9 +67,9 @@ func (f *siteFacts) checkPrimary() *refusal {
 		return failed
 	}
 	control := f.primary.latest.Control
-	if !control.IsPrimary(f.primary.Name) || control.Configuration != f.configuration {
+	if !control.IsPrimary(f.primary.Name) || control.Configuration != f.configuration || f.isForeign(f.primary, f.primary.latest) {
 		return refuseTemporarily(commandStatus, "cluster %s is %s at epoch %d with primary %q, expected it to be the primary of epoch %d",
-			f.primary.Name, control.Phase, control.Configuration.Epoch, control.Configuration.Primary, max(1, f.configuration.Epoch))
+			f.primary.Name, describePhase(f.primary.latest), control.Configuration.Epoch, control.Configuration.Primary, max(1, f.configuration.Epoch))
 	}
 	return nil
 }
@@ -82,6 +82,8 @@ func (f *siteFacts) checkCopy() *refusal {
 	switch {
 	case f.isStandalone():
 		return refusePermanently(commandSeed, "cluster %s has not been seeded", f.standby.Name)
+	case f.checkQuarantine() != nil:
+		return f.checkQuarantine()
 	case !f.hasCurrentCopy():
 		link := f.primary.getLink()
 		return refuseTemporarily(commandSeed, "the copy is incomplete: the link of seed %d is %s and cluster %s is %s at seed %d, expected following and ready",
@@ -180,7 +182,7 @@ func (f *siteFacts) checkRetire() *refusal {
 
 // checkSeed is the gate of a seed, which erases the standby.
 func (f *siteFacts) checkSeed() *refusal {
-	return cmp.Or(f.checkIdentity(), f.checkClusters(), f.checkOwnership(), f.checkDiskSpace())
+	return cmp.Or(f.checkIdentity(), f.checkClusters(), f.checkOwnership(), f.checkQuarantine(), f.checkDiskSpace())
 }
 
 // checkIdentity fails if an endpoint of the plan belongs to another cluster or version.

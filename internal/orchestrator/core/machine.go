@@ -38,7 +38,9 @@ type Command struct {
 type Result struct {
 	ID   CommandID
 	Scan *replication.ScanResult
-	Err  error
+	// Status is the answer to an Execute.
+	Status *replication.Status
+	Err    error
 }
 
 // Input is everything that a tick depends on.
@@ -73,6 +75,11 @@ type Machine struct {
 	proposal      proposal
 
 	transitionSender, linkSender, routeSender sender
+	// restartSenders and probes are indexed by Role.
+	restartSenders [2]sender
+	probes         [2]probe
+	// ballot is that of the adoption in progress.
+	ballot replication.Ballot
 
 	rates        rateTracker
 	task         taskMemory
@@ -102,8 +109,6 @@ type tick struct {
 	durable SiteState
 	// electing is true if either cluster is electing a leader or has just done so.
 	electing bool
-	// standbyLead is for how long the standby has held a change that the primary lacks.
-	standbyLead time.Duration
 
 	// next is the record to decide. Its Operation is a copy that may be modified.
 	next     Record
@@ -115,7 +120,7 @@ type tick struct {
 // It makes at most one decision, in the order of urgency.
 func (m *Machine) Tick(input Input) Output {
 	t := m.beginTick(input)
-	for _, stage := range []func(){t.adoptClusters, t.confirmTransition, t.recoverWrites, t.sendDecided, t.maintainLink, t.advanceOperation} {
+	for _, stage := range []func(){t.adoptClusters, t.confirmTransition, t.reconcileClusters, t.recoverWrites, t.sendDecided, t.quarantineFork, t.maintainLink, t.advanceOperation} {
 		if stage(); t.hasDecided() {
 			break
 		}
@@ -144,8 +149,11 @@ func (m *Machine) beginTick(input Input) *tick {
 		t.output.Progress, _ = durable.FindProgress(operation.ID)
 	}
 	for _, result := range input.Results {
-		for _, sender := range []*sender{&m.transitionSender, &m.linkSender, &m.routeSender} {
+		for _, sender := range []*sender{&m.transitionSender, &m.linkSender, &m.routeSender, &m.restartSenders[RoleSource], &m.restartSenders[RoleTarget]} {
 			sender.receiveResult(result, t.now)
+		}
+		for role := range m.probes {
+			m.probes[role].receiveResult(result, t.now)
 		}
 		if m.verification != nil {
 			m.verification.receiveResult(result)
@@ -156,7 +164,6 @@ func (m *Machine) beginTick(input Input) *tick {
 	t.electing = sourceElecting || targetElecting
 	t.source.isRewound, t.target.isRewound = t.detectRewind(t.source), t.detectRewind(t.target)
 	t.source.uncountedNodes, t.target.uncountedNodes = t.detectUncountedNodes(t.source), t.detectUncountedNodes(t.target)
-	t.standbyLead = t.measureStandbyLead()
 	return t
 }
 
@@ -247,6 +254,7 @@ func (t *tick) executeCommand(s *sender, subject uint64, interval time.Duration,
 		interval = resendInterval
 	}
 	if t.now.Sub(s.sent) >= interval {
+		command.Ballot = max(command.Ballot, t.record.Ballot)
 		s.id, s.inFlight, s.sent = t.sendCommand(Command{Cluster: cluster.role, Execute: &command}), true, t.now
 	}
 }

@@ -42,6 +42,8 @@ const (
 	taskListUnplanned TaskKind = "list unplanned groups"
 	// taskCloseLink makes the source standalone.
 	taskCloseLink TaskKind = "close link"
+	taskTakeover  TaskKind = "takeover"
+	taskDiscard   TaskKind = "discard"
 )
 
 // Task is one part of a step.
@@ -114,6 +116,11 @@ func listTasks(step Step, groups []string, settings plan.Settings) []Task {
 		return []Task{{Kind: taskPromote}}
 	case ActionRetire:
 		return []Task{{Kind: taskRetire}}
+	case ActionRecover:
+		if step.Primary != "" {
+			return []Task{{Kind: taskTakeover}}
+		}
+		return []Task{{Kind: taskDiscard}}
 	case ActionCancel:
 		return append(rollbackAll, Task{Kind: taskCloseLink})
 	case ActionRollback:
@@ -169,8 +176,12 @@ func (t *tick) advanceOperation() {
 	if t.task.operation != operation.ID || t.task.index != operation.TaskIndex {
 		t.resetTaskMemory(task)
 	}
+	if task.Kind == taskTakeover {
+		t.runTakeover(operation.Step.Primary)
+		return
+	}
 	if t.needsAdoption() {
-		t.blockTask(t.checkAdoption())
+		t.blockTask(cmp.Or(t.checkAdoption(), refuseTemporarily(commandStatus, "the clusters have not confirmed their epoch yet")))
 		return
 	}
 	if t.isTransitionPending() {
@@ -219,6 +230,8 @@ func (t *tick) runTask(task Task) {
 		t.runRetire()
 	case taskCloseLink:
 		t.runCloseLink()
+	case taskDiscard:
+		t.runDiscard(t.record.Operation.Step.Discard)
 	}
 }
 

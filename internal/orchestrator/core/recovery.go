@@ -25,8 +25,6 @@ const (
 	// confirmationPeriod is how long a stall must be seen in every tick. It is the last part
 	// of StallTimeout, and filters the ages that a node reports just after its own pause.
 	confirmationPeriod = 250 * time.Millisecond
-	// maxStandbyLead exceeds the time by which the statuses of the two clusters can differ.
-	maxStandbyLead = 2 * maxStatusAge
 	// electionSettlePeriod is the time that a new leader gets to clear its backlog.
 	electionSettlePeriod = 500 * time.Millisecond
 	// unobservedLeaderSettlePeriod is for how long followers may list a stopped leader in Status.ConnectedPeers.
@@ -51,26 +49,6 @@ func (t *tick) detectRewind(cluster *clusterFacts) bool {
 	return cluster.isHealthy() && cluster.getPhase() == replication.PhaseReady && other.getLink().State == replication.LinkFollowing &&
 		cluster.getLink().SeedID == other.getLink().SeedID && position < other.latest.Acknowledged.Sequence &&
 		t.measureCondition("rewound "+string(cluster.Name), uint64(position)) >= confirmationPeriod
-}
-
-// measureStandbyLead returns for how long the primary has been behind one position of its
-// standby. The standby gets only committed changes, so a lasting lead means that the primary
-// was restored from a backup, and is giving the lost sequence numbers to other changes.
-func (t *tick) measureStandbyLead() time.Duration {
-	primary, standby := &t.primary.latest.Control, &t.standby.latest.Control
-	sharesStream := primary.Link.IsRetaining() && standby.Link.IsRetaining() && standby.Phase == replication.PhaseReady &&
-		primary.Link.Keyspace == standby.Link.Keyspace && primary.Link.SeedID == standby.Link.SeedID
-	position := t.standby.latest.Position.Sequence
-	if !sharesStream || !t.primary.isHealthy() || !primary.IsPrimary(t.primary.Name) || standby.IsPrimary(t.standby.Name) ||
-		position <= t.primary.latest.Position.Sequence {
-		return 0
-	}
-	return t.measureCondition("standby lead", uint64(position))
-}
-
-func (f *siteFacts) describeStandbyLead() string {
-	return fmt.Sprintf("cluster %s has lost changes, as after a restore from a backup: it is at sequence %d, and its standby %s at %d",
-		f.primary.Name, f.primary.latest.Position.Sequence, f.standby.Name, f.standby.latest.Position.Sequence)
 }
 
 // isOverdue reports whether stall, the time without progress, calls for recovery.
@@ -114,24 +92,6 @@ func (t *tick) recoverWrites() {
 		t.recoverRollback()
 	case t.record.Applied && t.configuration.Mode == replication.ModeSync:
 		t.recoverSyncMode()
-	case t.record.Applied && t.primary == t.source && t.standbyLead >= maxStandbyLead:
-		// Followers may apply a change later than the standby does.
-		if t.source.isLeaderObserved() || t.standbyLead >= extendedStallTimeout {
-			t.cancelAfterRestore()
-		}
-	}
-}
-
-// cancelAfterRestore separates a restored source from the target, which then stops answering from
-// its copy. A new seed would do that too, but would erase the only copy of the lost writes.
-func (t *tick) cancelAfterRestore() {
-	reason := t.describeStandbyLead()
-	// The backup may be of an earlier epoch.
-	t.decideTransition(replication.Retire, t.source.getEpoch(), t.source, replication.ModeStandalone, reason)
-	t.next.LastRecovery = fmt.Sprintf("cancel at epoch %d: %s; only %s holds those changes, and the next seed erases them",
-		t.next.Transition.To.Epoch, reason, t.target.Name)
-	if t.record.Operation != nil {
-		t.endOperation(OutcomeInterrupted, fmt.Sprintf("%s; next: %s", t.next.LastRecovery, commandStatus))
 	}
 }
 
@@ -141,6 +101,9 @@ func (t *tick) recoverPromote() {
 	}
 	epoch := t.configuration.Epoch
 	if t.source.getEpoch() < epoch {
+		if !t.isSourceSufficient() {
+			return
+		}
 		if waited := t.measureCondition("unsealed promote", uint64(epoch)); waited >= extendedStallTimeout {
 			t.forceRollback(epoch, fmt.Sprintf("cluster %s did not execute the promote in %s%s", t.source.Name, roundDuration(waited), t.transitionSender.describeError()))
 		}
@@ -180,28 +143,20 @@ func (t *tick) recoverSyncMode() {
 		}
 		return
 	}
-	if !t.target.latest.Control.IsPrimary(t.target.Name) || t.target.getEpoch() < epoch {
-		// It restarted on empty or old disks, and answers the source's probes although it is lost.
+	if t.checkPrimary() != nil {
+		// It restarted, perhaps on empty or old disks, and answers the source's probes although it serves nothing.
 		if canForce && t.measureCondition("target without its data", 0) >= confirmationPeriod {
-			t.forceRollback(epoch, fmt.Sprintf("cluster %s is %s at epoch %d, expected the primary of epoch %d", t.target.Name, t.target.getPhase(), t.target.getEpoch(), epoch))
+			t.forceRollback(epoch, fmt.Sprintf("cluster %s is %s at epoch %d, expected the primary of epoch %d", t.target.Name, describePhase(t.target.latest), t.target.getEpoch(), epoch))
 		}
 		return
 	}
 
 	stall := max(t.target.getContactAge(), t.target.getLag())
-	if t.source.isHealthy() && t.source.getPhase() != replication.PhaseReady {
-		stall = max(stall, t.measureCondition("source without a copy", 0))
-	}
 	if writeStall := t.measureWriteStall(t.target); writeStall > stall && stall < StallTimeout && canForce {
 		t.forceRollback(epoch, fmt.Sprintf("cluster %s has completed no write for %s", t.target.Name, roundDuration(writeStall)))
 		return
 	}
 	if !t.isOverdue("confirmations", stall) {
-		return
-	}
-	if canForce && t.standbyLead >= confirmationPeriod {
-		// The target reports this as lag, but a detach would discard writes that only the source holds.
-		t.forceRollback(epoch, t.describeStandbyLead())
 		return
 	}
 	reason := fmt.Sprintf("cluster %s has confirmed nothing for %s", t.source.Name, roundDuration(stall))
@@ -211,9 +166,13 @@ func (t *tick) recoverSyncMode() {
 		t.forceRollback(epoch, reason+", and is healthy and still needed")
 		return
 	}
-	t.decideTransition(replication.Detach, epoch, t.target, replication.ModeAsync, reason)
+	t.detachSource(reason)
+}
+
+func (t *tick) detachSource(reason string) {
+	t.decideTransition(replication.Detach, t.configuration.Epoch, t.target, replication.ModeAsync, reason)
 	t.next.LastRecovery = fmt.Sprintf("detach at epoch %d: %s", t.next.Transition.To.Epoch, reason)
-	if operation != nil && operation.Step.Action == ActionRun {
+	if operation := t.record.Operation; operation != nil && operation.Step.Action == ActionRun {
 		t.endOperation(OutcomeInterrupted, fmt.Sprintf("%s; cluster %s accepts writes alone, and rollback is unavailable until %s follows again; next: %s",
 			t.next.LastRecovery, t.target.Name, t.source.Name, commandStatus))
 	}
@@ -221,13 +180,20 @@ func (t *tick) recoverSyncMode() {
 
 // canForceRollback reports whether the source holds every write acknowledged up to and in syncEpoch.
 func (f *siteFacts) canForceRollback(syncEpoch replication.Epoch) bool {
-	return f.source.isHealthy() && f.source.getPhase() == replication.PhaseReady && f.source.getEpoch() >= syncEpoch && !f.source.isRewound
+	return f.source.isHealthy() && f.source.latest.Control.IsUsable() && !f.isForeign(f.source, f.source.latest) &&
+		f.source.getEpoch() >= syncEpoch && !f.source.isRewound
 }
 
 func (t *tick) forceRollback(syncEpoch replication.Epoch, reason string) {
 	t.decideTransition(replication.ForcedRollback, syncEpoch, t.source, replication.ModeAsync, reason)
-	t.next.LastRecovery = fmt.Sprintf("forced rollback at epoch %d: %s", t.next.Transition.To.Epoch, reason)
+	t.next.Transition.Jumps = t.record.AdoptedEpoch >= syncEpoch
+	t.recordRecovery(t.source, reason)
+}
+
+// recordRecovery describes the decided transition, which gives authority to primary, and ends a step that it contradicts.
+func (t *tick) recordRecovery(primary *clusterFacts, reason string) {
+	t.next.LastRecovery = fmt.Sprintf("%s at epoch %d: %s", t.next.Transition.Kind, t.next.Transition.To.Epoch, reason)
 	if operation := t.record.Operation; operation != nil && operation.Step.isForward() {
-		t.endOperation(OutcomeInterrupted, fmt.Sprintf("%s; writes go to cluster %s; next: %s", t.next.LastRecovery, t.source.Name, commandStatus))
+		t.endOperation(OutcomeInterrupted, fmt.Sprintf("%s; writes go to cluster %s; next: %s", t.next.LastRecovery, primary.Name, commandStatus))
 	}
 }

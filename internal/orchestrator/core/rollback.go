@@ -32,7 +32,7 @@ func (f *siteFacts) checkRollback() *refusal {
 		return f.checkNotRetired()
 	case f.primary == f.source && f.isTransitionPending(), f.isPending(replication.Promote):
 		// The source executes that transition, or a forced rollback that supersedes it.
-		return f.source.checkHealth()
+		return cmp.Or(f.source.checkHealth(), f.checkProof())
 	case f.primary == f.source:
 		return f.checkPrimary()
 	case f.isDetached():
@@ -43,7 +43,7 @@ func (f *siteFacts) checkRollback() *refusal {
 	case !f.canForceRollback(epoch):
 		// Once a rollback is decided only the source can resume writes, so it must be able to.
 		return cmp.Or(f.source.checkHealth(), refuseTemporarily(commandStatus, "cluster %s is %s at epoch %d, expected ready at epoch %d",
-			f.source.Name, f.source.getPhase(), f.source.getEpoch(), epoch))
+			f.source.Name, describePhase(f.source.latest), f.source.getEpoch(), epoch))
 	}
 	return nil
 }
@@ -52,7 +52,7 @@ func (f *siteFacts) checkRollback() *refusal {
 func (f *siteFacts) checkReattach() *refusal {
 	failed := f.checkClusters()
 	if failed == nil {
-		failed = f.checkContact()
+		failed = cmp.Or(f.checkQuarantine(), f.checkContact())
 	}
 	if failed == nil && f.isMismatched() {
 		failed = f.checkVerified()

@@ -145,7 +145,7 @@ func (s *simulation) tickMachine(site *fakeSite) {
 			case command.Scan != nil:
 				result.Scan, result.Err = cluster.scanKeys(command.Scan)
 			default:
-				result.Err = cluster.executeCommand(command.Execute)
+				result.Status, result.Err = site.executeCommand(cluster, command.Execute, s.now)
 			}
 			s.scheduleDelivery(func() { s.results[machine] = append(s.results[machine], result) })
 		})
@@ -167,6 +167,20 @@ func (s *simulation) commitDecision(decision Decision) {
 	}
 	s.state, s.decisions = next, append(s.decisions, decision)
 	s.onDecision(decision)
+}
+
+// executeCommand answers a probe, and passes any other command to cluster.
+func (s *fakeSite) executeCommand(cluster *fakeCluster, command *replication.Command, now time.Time) (*replication.Status, error) {
+	if command.Ballot < cluster.control.Ballot {
+		return nil, kv.ErrRefused
+	}
+	cluster.control.Ballot = command.Ballot
+	if *command != (replication.Command{Ballot: command.Ballot}) {
+		if err := cluster.executeCommand(command); err != nil {
+			return nil, err
+		}
+	}
+	return s.getStatus(cluster, cluster.leaderIndex, now), nil
 }
 
 func (s *simulation) checkCommandIsLogged(site *fakeSite, command Command) {

@@ -35,8 +35,6 @@ type SiteState struct {
 	Version  uint64        `json:"version"`
 	Site     plan.Site     `json:"site"`
 	Settings plan.Settings `json:"settings"`
-	// Keyspace is offered to the primary with each OpenLink.
-	Keyspace kv.KeyspaceID `json:"keyspace"`
 	Paused   bool          `json:"paused"`
 	Record   Record        `json:"record"`
 	// History holds the latest finished operations, oldest first.
@@ -59,6 +57,13 @@ type Record struct {
 	// the one whose latest comparison found different keys.
 	VerifiedSeed   replication.SeedID `json:"verified_seed"`
 	MismatchedSeed replication.SeedID `json:"mismatched_seed"`
+	// Keyspace is the one that is being migrated, or 0 until the clusters' state has been adopted.
+	Keyspace kv.KeyspaceID `json:"keyspace,omitempty"`
+	// IsUnproven is true from a restart of the orchestrator's quorum, whose disks may be old, until the next adoption.
+	IsUnproven bool `json:"is_unproven,omitempty"`
+	// Ballot accompanies every command. It and AdoptedEpoch are those of the latest adoption.
+	Ballot       replication.Ballot `json:"ballot,omitempty"`
+	AdoptedEpoch replication.Epoch  `json:"adopted_epoch,omitempty"`
 	// LastRecovery describes the latest automatic action.
 	LastRecovery string     `json:"last_recovery,omitempty"`
 	Operation    *Operation `json:"operation,omitempty"`
@@ -103,6 +108,8 @@ type Entry struct {
 	Claim      Term        `json:"claim,omitempty"`
 	Submission *Submission `json:"submission,omitempty"`
 	Decision   *Decision   `json:"decision,omitempty"`
+	// Restart records that the orchestrator's quorum has restarted, with too few running replicas to vouch for its disks.
+	Restart bool `json:"restart,omitempty"`
 }
 
 // ErrStaleDecision reports a decision whose term or version has been superseded.
@@ -115,9 +122,23 @@ func (s State) Apply(entry Entry) (State, error) {
 		return s.applySubmission(*entry.Submission, entry.Origin)
 	case entry.Decision != nil:
 		return s.applyDecision(*entry.Decision, entry.Origin)
+	case entry.Restart:
+		return s.applyRestart(), nil
 	}
 	s.Term = max(s.Term, entry.Claim)
 	return s, nil
+}
+
+// applyRestart makes every site unproven, unless it is retired: no decision can have followed that.
+func (s State) applyRestart() State {
+	for _, site := range s.Sites {
+		decided := site.Record.Transition.To
+		if isRetired := decided.Mode == replication.ModeStandalone && decided.Primary == site.Site.Target.Name; !isRetired || !site.Record.Applied {
+			site.Record.IsUnproven = true
+			s = s.replaceSite(site)
+		}
+	}
+	return s
 }
 
 func (s State) applyDecision(decision Decision, origin Origin) (State, error) {
@@ -148,9 +169,11 @@ func (r Record) checkSuccessor(decision Decision) error {
 		return fmt.Errorf("seed %d precedes the decided seed %d", decision.Record.Seed, r.Seed)
 	case next == current:
 		return nil
+	case decision.Kind == DecisionAdopt && next.To.Epoch >= current.To.Epoch:
+		return nil
 	case next.To.Epoch <= current.To.Epoch:
 		return fmt.Errorf("epoch %d does not follow the decided epoch %d", next.To.Epoch, current.To.Epoch)
-	case decision.Kind == DecisionAdopt:
+	case next.Kind == replication.Takeover:
 		return nil
 	case next.Kind == replication.ForcedRollback && (current.Kind == replication.Promote || current.Kind == replication.Rollback):
 		return nil

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/quote"
+	"github.com/zorvanne/cutover/kv"
 )
 
 // Action names what an operator asks for.
@@ -22,6 +23,8 @@ const (
 	ActionCancel    Action = "cancel"
 	ActionPause     Action = "pause"
 	ActionResume    Action = "resume"
+	// ActionRecover is the operator's override, which may lose writes.
+	ActionRecover Action = "recover"
 	// ActionRun is the whole plan for one site.
 	ActionRun Action = "run"
 )
@@ -33,6 +36,9 @@ type Step struct {
 	Group string `json:"group,omitempty"`
 	// Retire makes ActionRun end with a retire.
 	Retire bool `json:"retire,omitempty"`
+	// ActionRecover either makes the cluster named Primary take over, or erases a quarantined standby that alone holds Discard.
+	Primary kv.ClusterName `json:"primary,omitempty"`
+	Discard RevisionRange  `json:"discard,omitzero"`
 }
 
 // String returns the step as it is written on the command line.
@@ -42,6 +48,10 @@ func (s Step) String() string {
 		return string(s.Action) + " -- " + quote.FormatShellWord(s.Group)
 	case s.Group != "":
 		return string(s.Action) + " " + quote.FormatShellWord(s.Group)
+	case s.Primary != "":
+		return string(s.Action) + " --primary " + string(s.Primary)
+	case s.Discard != RevisionRange{}:
+		return string(s.Action) + " --discard " + s.Discard.String()
 	case s.Retire:
 		return string(s.Action) + " --retire"
 	}

@@ -5,11 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/kv"
 )
 
 const (
@@ -59,6 +56,10 @@ func (s Step) validate() error {
 		return fmt.Errorf("%s requires a group, or %q", s.Action, plan.AllGroups)
 	case !needsGroup && s.Group != "":
 		return fmt.Errorf("%s takes no group", s.Action)
+	case s.Action == ActionRecover && (s.Primary == "") == (s.Discard == RevisionRange{}):
+		return fmt.Errorf("%s requires either a primary or revisions to discard", s.Action)
+	case s.Action != ActionRecover && (s.Primary != "" || s.Discard != RevisionRange{}):
+		return fmt.Errorf("%s takes no primary and no revisions to discard", s.Action)
 	case s.Retire && s.Action != ActionRun:
 		return fmt.Errorf("%s takes no retire option", s.Action)
 	}
@@ -73,6 +74,8 @@ func (s Step) isForward() bool {
 // getPriority ranks steps: a submission interrupts a running step of lower priority.
 func (s Step) getPriority() int {
 	switch {
+	case s.Action == ActionRecover:
+		return 4
 	case s.Action == ActionCancel:
 		return 3
 	case s.Action == ActionRollback && s.Group == plan.AllGroups:
@@ -157,7 +160,6 @@ func (s *SiteState) replacePlan(submission Submission, planned plan.Site) (confl
 				"next: cutover retire or cutover cancel, with the earlier plan", s.Site.Name, s.Site.Source.Name, s.Site.Target.Name, stored.Endpoints)
 		}
 		s.Record, s.Paused = Record{}, false
-		s.Keyspace = kv.KeyspaceID(xxh3.HashString(string(submission.ID)+planned.Name) | 1)
 	}
 	s.Site, s.Settings = planned, submission.Plan.ApplyDefaults()
 	return ""

@@ -1,0 +1,111 @@
+package core
+
+import (
+	"github.com/zorvanne/cutover/internal/replication"
+)
+
+// needsAdoption reports whether the log may be older than the clusters. Nothing is decided or sent meanwhile.
+func (f *siteFacts) needsAdoption() bool {
+	decided := f.record.Transition.To.Epoch
+	if decided == 0 || f.record.IsUnproven {
+		return true
+	}
+	if f.isRetired() && f.record.Applied {
+		return false // Later epochs and ballots belong to the next migration.
+	}
+	for _, cluster := range []*clusterFacts{f.source, f.target} {
+		// An unproven cluster at a later epoch was restored from a history that has been abandoned since.
+		control := &cluster.latest.Control
+		if !f.isForeign(cluster, cluster.latest) && (control.Ballot > f.record.Ballot || control.IsUsable() && control.Configuration.Epoch > decided) {
+			return true
+		}
+	}
+	return false
+}
+
+// isSolePrimary reports whether status shows that no later epoch exists. From sync mode
+// either cluster can advance without the other, and an unproven one may have lost epochs.
+func (f *siteFacts) isSolePrimary(cluster *clusterFacts, status *replication.Status) bool {
+	if status == nil || f.isForeign(cluster, status) {
+		return false
+	}
+	own, other := status.Control.Configuration, f.getOtherCluster(cluster)
+	// A standalone primary resumes unaided, so it may come from a backup too.
+	isOtherNewer := other.getEpoch() > own.Epoch && other.getPhase() == replication.PhaseReady && !f.isForeign(other, other.latest) &&
+		(!other.latest.Control.IsUnproven() || own.Mode == replication.ModeStandalone)
+	return status.Control.IsPrimary(cluster.Name) && own.Mode != replication.ModeSync && !isOtherNewer &&
+		(own.Epoch >= f.record.Transition.To.Epoch || f.isExpectedPrimary(cluster, status))
+}
+
+// checkAdoption says why the site's current epoch cannot be determined, or returns nil if the clusters can tell.
+func (f *siteFacts) checkAdoption() *refusal {
+	if f.isSolePrimary(f.source, f.source.latest) && f.source.isHealthy() || f.isSolePrimary(f.target, f.target.latest) && f.target.isHealthy() {
+		return nil
+	}
+	for _, cluster := range []*clusterFacts{f.source, f.target} {
+		if failed := cluster.checkHealth(); failed != nil {
+			return refuseTemporarily(failed.next, "the site's current epoch cannot be determined: %s", failed.reason)
+		}
+	}
+	if observed := f.getObservedConfiguration(); f.record.Transition.To.Epoch == 0 && observed.Primary != f.source.Name && observed.Primary != f.target.Name {
+		return refuseTemporarily("check whether the plan swaps source and target; a new source needs `cutover init`",
+			"cluster %s is %s with primary %q, expected it to be the primary", f.source.Name, f.source.getPhase(), observed.Primary)
+	}
+	return nil
+}
+
+// raiseBallot returns a ballot that no earlier life of the log has used.
+func (t *tick) raiseBallot() replication.Ballot {
+	if seen := max(t.source.latest.Control.Ballot, t.target.latest.Control.Ballot); t.ballot <= t.record.Ballot || t.ballot < seen {
+		t.ballot = max(t.record.Ballot+1, seen+1, replication.Ballot(t.now.UnixMicro()))
+	}
+	return t.ballot
+}
+
+// adoptClusters records the clusters' newest configuration as decided. They first accept
+// a new ballot, so no decision that the log has forgotten can take effect afterwards.
+func (t *tick) adoptClusters() {
+	if !t.needsAdoption() || t.checkAdoption() != nil {
+		return
+	}
+	ballot := t.raiseBallot()
+	source, target := &replication.Status{}, &replication.Status{}
+	if !t.isForeign(t.source, t.source.latest) {
+		source = t.probeCluster(t.source, ballot)
+	}
+	if !t.isForeign(t.target, t.target.latest) {
+		target = t.probeCluster(t.target, ballot)
+	}
+	switch {
+	case t.isSolePrimary(t.source, source):
+		t.adoptConfiguration(source.Control.Configuration, source, target)
+	case t.isSolePrimary(t.target, target):
+		t.adoptConfiguration(target.Control.Configuration, source, target)
+	case source != nil && target != nil:
+		t.adoptConfiguration(t.getNewestConfiguration(source, target), source, target)
+	}
+}
+
+// adoptConfiguration keeps the log's own decision if it is at least as new as newest.
+func (t *tick) adoptConfiguration(newest replication.Configuration, source, target *replication.Status) {
+	decided := t.record.Transition.To
+	if newest.Epoch == 0 && decided.Epoch == 0 {
+		return
+	}
+	if newest.Epoch >= decided.Epoch && newest != decided {
+		// A handover is still in the change stream if only its sender has reached it.
+		t.next.Transition, t.next.Applied = replication.Transition{To: newest}, true
+		switch {
+		case newest.Primary == t.target.Name && newest.Mode == replication.ModeSync && target.Control.Configuration != newest:
+			t.next.Transition.From, t.next.Transition.Kind, t.next.Applied = newest.Epoch-1, replication.Promote, false
+		case newest.Primary == t.source.Name && newest.Mode == replication.ModeAsync && source.Control.Configuration.Mode == replication.ModeSync:
+			t.next.Transition.From, t.next.Transition.Kind, t.next.Applied = source.Control.Configuration.Epoch, replication.Rollback, false
+		}
+	}
+	t.endAdoption()
+	t.decide(DecisionAdopt, "the clusters are at epoch %d (%s, %s)", newest.Epoch, newest.Primary, newest.Mode)
+}
+
+func (t *tick) endAdoption() {
+	t.next.IsUnproven, t.next.Ballot, t.next.Keyspace, t.next.AdoptedEpoch = false, t.ballot, t.getKeyspace(), t.next.Transition.To.Epoch
+}

@@ -1,0 +1,90 @@
+package core
+
+import (
+	"fmt"
+
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// overrideEpochStep exceeds the epochs that a log may have forgotten, so that an override outranks an unreachable cluster.
+const overrideEpochStep = 100
+
+// checkProof fails while writes wait for evidence that only a missing party or the operator can give.
+// Its next command is the override.
+func (f *siteFacts) checkProof() *refusal {
+	isNewSite := f.record.Transition.To.Epoch == 0 && !f.record.IsUnproven
+	for _, cluster := range []*clusterFacts{f.primary, f.standby} {
+		other := f.getOtherCluster(cluster)
+		if !cluster.isHealthy() || !f.holdsCopy(cluster, cluster.latest) || isNewSite && !cluster.latest.Control.IsUnproven() {
+			continue
+		}
+		next := fmt.Sprintf("bring back cluster %s; or cutover recover --primary %s, which continues without the writes that only %s holds, after you have stopped its nodes",
+			other.Name, cluster.Name, other.Name)
+		switch {
+		case other.isHealthy():
+			if !f.needsAdoption() && !f.dependsOnBothClusters() && other == f.primary && !f.holdsCopy(other, other.latest) {
+				return refuseTemporarily(fmt.Sprintf("restore the disks of cluster %s; or cutover recover --primary %s, which continues without any write after revision %d",
+					other.Name, cluster.Name, cluster.latest.GetCopy().History.Position.Revision),
+					"the primary %s has lost the keyspace, and the copy on cluster %s may be incomplete", other.Name, cluster.Name)
+			}
+		case f.needsAdoption() && !f.isSolePrimary(cluster, cluster.latest):
+			return refuseTemporarily(next, "the orchestrator's log may be old, and it decides nothing until it has heard from cluster %s", other.Name)
+		case f.dependsOnBothClusters() && !cluster.latest.Control.IsUsable():
+			return refuseTemporarily(next, "cluster %s has restarted, and serves nothing until its disks have been compared with cluster %s", cluster.Name, other.Name)
+		}
+	}
+	return nil
+}
+
+// checkVouching is checkProof, and also fails while a restarted cluster waits for an orchestrator that cannot answer it.
+func (f *statusFacts) checkVouching() *refusal {
+	for _, cluster := range []*clusterFacts{f.primary, f.standby} {
+		control := &cluster.latest.Control
+		if !control.IsUnproven() || control.Phase != replication.PhaseReady || control.CanResumeAlone(cluster.Name) {
+			continue
+		}
+		const reason = "cluster %s has restarted, and serves nothing until the orchestrator vouches for its disks"
+		if !f.orchestrator.HasLeader {
+			return refuseTemporarily(fmt.Sprintf("start the orchestrator; or cutover recover --primary %s --without-orchestrator, which ends the migration "+
+				"and continues without the writes that only %s holds, after you have stopped its nodes", cluster.Name, f.getOtherCluster(cluster).Name), reason, cluster.Name)
+		}
+		if f.orchestrator.Orchestration == nil {
+			return refuseTemporarily("cutover resume, which gives the orchestrator the plan", reason, cluster.Name)
+		}
+	}
+	return f.checkProof()
+}
+
+// runTakeover is the operator's override: the cluster named name becomes the sole primary, whatever it lacks.
+func (t *tick) runTakeover(name kv.ClusterName) {
+	cluster := t.source
+	if name == t.target.Name {
+		cluster = t.target
+	}
+	_, isQuarantined := t.findLoss()
+	isServing := !t.needsAdoption() && t.checkPrimary() == nil
+	switch {
+	case name != cluster.Name:
+		t.blockTask(refusePermanently("cutover status", "the site's clusters are %s and %s, not %q", t.source.Name, t.target.Name, name))
+	case isServing && cluster == t.primary:
+		t.finishTask("cluster %s is the primary at epoch %d", name, t.configuration.Epoch)
+	case t.record.Operation.TaskStarted:
+		t.blockTask(refuseTemporarily(commandStatus, "cluster %s has not taken over yet%s", name, t.transitionSender.describeError()))
+	case isServing && !isQuarantined:
+		t.blockTask(refusePermanently("cutover promote, or cutover rollback all", "cluster %s is a working primary, and %s holds nothing that it lacks", t.primary.Name, name))
+	case !cluster.isHealthy():
+		t.blockTask(cluster.checkHealth())
+	case !t.holdsCopy(cluster, cluster.latest):
+		t.blockTask(refusePermanently("cutover status", "cluster %s is %s, and holds no copy of the site's keyspace", name, cluster.getPhase()))
+	default:
+		t.startTask()
+		t.decideTakeover(cluster, operatorReason)
+		if t.needsAdoption() {
+			t.raiseBallot()
+			t.next.Transition.To.Epoch += replication.Epoch(overrideEpochStep)
+			t.endAdoption()
+			t.next.LastRecovery = fmt.Sprintf("takeover at epoch %d: %s", t.next.Transition.To.Epoch, operatorReason)
+		}
+	}
+}

@@ -1,0 +1,45 @@
+package core
+
+import (
+	"time"
+
+	"github.com/zorvanne/cutover/internal/replication"
+)
+
+// probe gets a cluster's status through its log. Unlike a polled status, that follows every
+// command committed before it was requested, whichever nodes the orchestrator can reach.
+type probe struct {
+	sender
+	cause probeCause
+	// requestedAt is the latest tick that asked for status.
+	requestedAt time.Time
+	status      *replication.Status
+}
+
+// probeCause is what a probed status must be newer than.
+type probeCause struct {
+	version  uint64
+	ballot   replication.Ballot
+	restarts [2]replication.RestartID
+}
+
+func (p *probe) receiveResult(result Result, now time.Time) {
+	if p.inFlight && result.ID == p.id {
+		p.status = result.Status
+	}
+	p.sender.receiveResult(result, now)
+}
+
+// probeCluster returns a status of cluster that is newer than the site's record and than
+// each restart seen so far, or nil until there is one. The cluster has then accepted ballot.
+func (t *tick) probeCluster(cluster *clusterFacts, ballot replication.Ballot) *replication.Status {
+	p := &t.probes[cluster.role]
+	cause := probeCause{t.durable.Version, ballot, [2]replication.RestartID{t.source.latest.Control.Restart.ID, t.target.latest.Control.Restart.ID}}
+	if cause != p.cause || t.now.Sub(p.requestedAt) > t.elapsed || !cluster.isHealthy() {
+		*p = probe{cause: cause}
+	}
+	if p.requestedAt = t.now; cluster.isHealthy() {
+		t.executeCommand(&p.sender, 0, repeatInterval, cluster, replication.Command{Ballot: ballot})
+	}
+	return p.status
+}

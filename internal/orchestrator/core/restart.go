@@ -1,0 +1,189 @@
+package core
+
+import (
+	"fmt"
+
+	"github.com/zorvanne/cutover/internal/replication"
+)
+
+// reconcileClusters decides about each cluster that has restarted, from disks of unknown age, or has lost its copy.
+func (t *tick) reconcileClusters() {
+	if t.needsAdoption() {
+		return
+	}
+	t.fenceStalePrimaries()
+	if t.dependsOnBothClusters() {
+		t.chooseCopy()
+		return
+	}
+	if t.record.Applied {
+		// Until then a source that lacks writes could answer reads as a sync standby.
+		t.resumeStandby()
+	}
+	t.resumePrimary()
+}
+
+// dependsOnBothClusters reports whether sync mode may have been in force most recently.
+// Either cluster may then be the only one that still holds an acknowledged write.
+func (f *siteFacts) dependsOnBothClusters() bool {
+	transition, target := f.record.Transition, f.target.latest
+	if f.isPending(replication.Detach) {
+		// The target may have lost writes after the status on which the detach was decided.
+		return f.target.isHealthy() && !target.Control.IsUsable() && target.GetCopy().History.Position != transition.Compared
+	}
+	return transition.To.Mode == replication.ModeSync || f.isPending(replication.Rollback) || f.isPending(replication.ForcedRollback)
+}
+
+// isExpectedPrimary reports whether status claims authority in the decided epoch, or in the one that a pending transition ends.
+func (f *siteFacts) isExpectedPrimary(cluster *clusterFacts, status *replication.Status) bool {
+	transition, own := f.record.Transition, status.Control.Configuration
+	firstEpoch := transition.From
+	if transition.Kind == replication.ForcedRollback {
+		firstEpoch-- // It may cancel a promote that was never executed.
+	}
+	isEnding := !f.record.Applied && cluster == f.getExecutor() && own.Epoch >= firstEpoch && own.Epoch < transition.To.Epoch
+	return status.Control.ClaimsAuthority(cluster.Name) && !f.isForeign(cluster, status) && (own == transition.To || isEnding)
+}
+
+// isStalePrimary reports whether cluster could accept writes by itself, although the log gives it no authority.
+func (f *siteFacts) isStalePrimary(cluster *clusterFacts) bool {
+	control := &cluster.latest.Control
+	return control.ClaimsAuthority(cluster.Name) && control.Configuration.Mode != replication.ModeSync && !f.isForeign(cluster, cluster.latest) &&
+		!f.isExpectedPrimary(cluster, cluster.latest) && (cluster != f.primary || f.dependsOnBothClusters())
+}
+
+func (t *tick) fenceStalePrimaries() {
+	for _, cluster := range []*clusterFacts{t.source, t.target} {
+		if t.isStalePrimary(cluster) {
+			t.sendFence(cluster)
+		}
+	}
+}
+
+func (t *tick) sendFence(cluster *clusterFacts) {
+	control := &cluster.latest.Control
+	fence := &replication.FenceCommand{Configuration: control.Configuration, SeedID: control.Link.SeedID, Keyspace: control.Link.Keyspace}
+	t.executeCommand(&t.restartSenders[cluster.role], 0, repeatInterval, cluster, replication.Command{Fence: fence})
+}
+
+func (t *tick) sendResume(cluster *clusterFacts) {
+	id := cluster.latest.Control.Restart.ID
+	t.executeCommand(&t.restartSenders[cluster.role], uint64(id), repeatInterval, cluster, replication.Command{Resume: id})
+}
+
+// resumeStandby lets a restarted async standby follow again. One from an earlier epoch could apply a stale handover, so it needs a seed.
+func (t *tick) resumeStandby() {
+	control, transition := &t.standby.latest.Control, t.record.Transition
+	if control.Phase != replication.PhaseReady || !control.IsUnproven() || t.isForeign(t.standby, t.standby.latest) {
+		return
+	}
+	isCurrent := control.Configuration == t.configuration || transition.Kind == replication.Detach && control.Configuration.Epoch == transition.From
+	if isCurrent && control.Configuration.Primary == t.primary.Name {
+		t.sendResume(t.standby)
+	} else {
+		t.sendFence(t.standby)
+	}
+}
+
+// resumePrimary lets an async or standalone primary continue from whatever its disks hold. No other copy is certain to be complete.
+func (t *tick) resumePrimary() {
+	// After a restart, a pending seed may have been opened already, with another image.
+	canContinue := func(status *replication.Status) bool {
+		return t.isExpectedPrimary(t.primary, status) && !(status.Control.IsUnproven() && t.isSeedPending())
+	}
+	latest := t.primary.latest
+	switch {
+	case !t.primary.isHealthy() || t.isPending(replication.Takeover) || !t.holdsCopy(t.primary, latest) || t.isRetired() && t.primary.getEpoch() > t.configuration.Epoch:
+	case !canContinue(latest):
+		if status := t.probeCluster(t.primary, t.record.Ballot); status != nil && t.holdsCopy(t.primary, status) && !canContinue(status) {
+			t.decideTakeover(t.primary, fmt.Sprintf("cluster %s is %s at epoch %d, expected the primary of epoch %d",
+				t.primary.Name, describePhase(status), status.Control.Configuration.Epoch, t.configuration.Epoch))
+		}
+	case latest.Control.IsUnproven():
+		t.sendResume(t.primary)
+	}
+}
+
+// chooseCopy compares the clusters if neither is certain to hold every acknowledged write, and continues on the more complete one.
+func (t *tick) chooseCopy() {
+	isUnusable := func(cluster *clusterFacts, status *replication.Status) bool {
+		return !status.Control.IsUsable() || t.isForeign(cluster, status)
+	}
+	if !t.source.isHealthy() || !t.target.isHealthy() || t.isSourceSufficient() || !isUnusable(t.source, t.source.latest) && !isUnusable(t.target, t.target.latest) {
+		return
+	}
+	source, target := t.probeCluster(t.source, t.record.Ballot), t.probeCluster(t.target, t.record.Ballot)
+	if source == nil || target == nil {
+		return
+	}
+	decided := t.record.Transition.To
+	isConfirmable := !t.record.Applied && (source.Control.Configuration == decided && decided.Primary == t.source.Name || target.Control.Configuration == decided && decided.Primary == t.target.Name)
+	reason := fmt.Sprintf("cluster %s is %s at revision %d, and cluster %s is %s at revision %d", t.source.Name, describePhase(source),
+		source.GetCopy().History.Position.Revision, t.target.Name, describePhase(target), target.GetCopy().History.Position.Revision)
+	switch chosen := t.compareCopies(source, target); {
+	case isConfirmable || chosen == nil || !isUnusable(t.source, source) && (!isUnusable(t.target, target) || source.Control.ClaimsAuthority(t.source.Name)):
+		// The polled statuses are about to show what applies instead.
+	case t.isPending(replication.Reattach) && t.isExpectedPrimary(t.target, target) && !target.Control.IsUnproven():
+		t.resumeStandby()
+	case chosen == t.target && t.record.Applied && t.isExpectedPrimary(t.target, target):
+		t.detachSource(reason)
+		t.next.Transition.Compared = target.GetCopy().History.Position
+	default:
+		t.decideTakeover(chosen, reason)
+		if chosen == t.source && source.GetCopy().History.Contains(target.GetCopy().History) {
+			t.next.Transition.Compared = source.GetCopy().History.Position
+		}
+	}
+}
+
+// isSourceSufficient reports whether the source is certain to hold every acknowledged write, so that a forced rollback can use it.
+func (f *siteFacts) isSourceSufficient() bool {
+	transition := f.record.Transition
+	if f.isPending(replication.Detach) {
+		return false
+	}
+	syncEpoch := transition.From
+	if transition.To.Mode == replication.ModeSync {
+		syncEpoch = transition.To.Epoch
+	}
+	return f.canForceRollback(syncEpoch) || f.isExpectedPrimary(f.source, f.source.latest) && !f.source.latest.Control.IsUnproven()
+}
+
+// compareCopies returns the cluster whose history contains the other's, or else the one at the later epoch. It returns nil if neither has a copy.
+func (f *siteFacts) compareCopies(source, target *replication.Status) *clusterFacts {
+	hasSourceCopy, hasTargetCopy := f.holdsCopy(f.source, source), f.holdsCopy(f.target, target)
+	sourceHistory, targetHistory := source.GetCopy().History, target.GetCopy().History
+	isSourceComplete, isTargetComplete := sourceHistory.Contains(targetHistory), targetHistory.Contains(sourceHistory)
+	sourceEpoch, targetEpoch := source.Control.Configuration.Epoch, target.Control.Configuration.Epoch
+	prefersTarget := targetEpoch > sourceEpoch || targetEpoch == sourceEpoch && target.Control.Configuration.Primary == f.target.Name
+	switch {
+	case !hasSourceCopy && !hasTargetCopy:
+		return nil
+	case !hasTargetCopy:
+		return f.source
+	case !hasSourceCopy || target.Control.IsPrimary(f.target.Name):
+		return f.target
+	case isTargetComplete && !isSourceComplete, isTargetComplete == isSourceComplete && prefersTarget:
+		return f.target
+	}
+	return f.source
+}
+
+// decideTakeover makes cluster the sole primary, with whatever it holds.
+func (t *tick) decideTakeover(cluster *clusterFacts, reason string) {
+	mode := replication.ModeAsync
+	if t.isStandalone() {
+		mode = replication.ModeStandalone
+	}
+	t.decideTransition(replication.Takeover, cluster.getEpoch(), cluster, mode, reason)
+	epoch := &t.next.Transition.To.Epoch
+	*epoch = max(*epoch, t.source.getEpoch()+1, t.target.getEpoch()+1)
+	t.recordRecovery(cluster, reason)
+}
+
+func describePhase(status *replication.Status) string {
+	if status.Control.Phase == replication.PhaseReady && status.Control.IsUnproven() {
+		return "unproven"
+	}
+	return status.Control.Phase.String()
+}

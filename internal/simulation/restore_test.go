@@ -1,0 +1,131 @@
+package simulation
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/orchestrator/core"
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
+)
+
+const backupInterval = 700 * time.Millisecond
+
+// backup is a copy of all disks of a cluster. The zero value is empty disks.
+type backup struct {
+	log    []logEntry
+	image  *storedImage
+	staged [nodeCount]stagedSeed
+}
+
+func (c *cluster) takeBackup() {
+	if n := drawElement(c.scheduler, c.nodes); !n.down && !n.recovering {
+		taken := backup{log: slices.Clip(c.log[:n.appliedCount]), image: n.saveCheckpoint(n.machine, n.appliedCount)}
+		for index, member := range c.nodes {
+			if member.staged.progress.Complete {
+				taken.staged[index] = member.staged
+			}
+		}
+		c.backups = append(c.backups, taken)
+	}
+}
+
+// drawBackup returns one of any age, and the latest more often.
+func drawBackup[T any](s *scheduler, backups []T) T {
+	if s.drawChance(0.3) {
+		return backups[len(backups)-1]
+	}
+	return drawElement(s, backups)
+}
+
+// replaceDisks stops c and gives it the disks of restored, if the seed allows what that may lose.
+func (s *site) replaceDisks(c *cluster, restored backup) {
+	isCovered := s.canLose(c)
+	hasCopy := restored.image != nil && restored.image.header.Control.HoldsCopy()
+	if !isCovered && (!s.allowsLoss || !hasCopy && !c.peer.committed.Control.HoldsCopy()) {
+		return
+	}
+	c.crashAll()
+	c.log, c.startsAsPrimary, c.isRestored, c.releasedRevision, c.erasedIndex = restored.log, false, true, 0, 0
+	action := "wiped"
+	if c.reference = c.newMachine(); restored.image != nil {
+		action, c.reference = "restored", restored.image.load(c)
+	}
+	c.refreshCommitted()
+	for index, n := range c.nodes {
+		n.checkpoint, n.staged = restored.image, restored.staged[index]
+	}
+	s.tracef("%s is %s to %+v; covered: %t", c.Name, action, getOutcome(c.committed), isCovered)
+	s.coverage[fmt.Sprint(action, " ", c.Name)]++
+	if !isCovered {
+		s.coverage["uncovered loss"]++
+		s.checker.allowRewind()
+	}
+	if s.drawChance(0.5) {
+		s.closeConnections(c)
+	}
+}
+
+// canLose reports whether the promises cover the loss of all of c's disks now. They do
+// not if c is the only cluster with some acknowledged write, or has been chosen to become that.
+func (s *site) canLose(c *cluster) bool {
+	record := s.orchestrator.getRecord()
+	transition, peer := record.Transition, c.peer.committed
+	switch {
+	case s.orchestrator.uncommittedCount > 0 || transition.To.Epoch == 0 || record.IsUnproven || !peer.IsReady() || c.peer.isRestored || s.checker.mayRewind:
+		return false
+	case c == s.source:
+		return transition.To.Primary == s.target.Name && record.Applied && peer.IsPrimary() && peer.Control.Configuration == transition.To
+	case transition.To.Primary != c.Name:
+		return true
+	}
+	return transition.To.Mode == replication.ModeSync && (transition.Kind == replication.Promote || peer.Control.Configuration == transition.To)
+}
+
+// replaceLog stops the orchestrator and gives it restored as its log.
+func (o *orchestrator) replaceLog(action string, restored core.State) {
+	o.kill()
+	o.tracef("the orchestrator is %s to %+v", action, restored.Sites[siteName].Record.Transition)
+	o.coverage[action+" orchestrator"]++
+	restored.Term, o.logSerial = o.state.Term, o.logSerial+1
+	o.state = restored
+	o.stopQuorum()
+}
+
+// stopQuorum stops the orchestrator as a whole, so that no replica vouches for its log.
+func (o *orchestrator) stopQuorum() {
+	o.kill()
+	o.state, _ = o.state.Apply(core.Entry{Restart: true}) // A restart cannot fail.
+}
+
+var overridePattern = regexp.MustCompile(`cutover recover --(?:primary (\w+)|discard (\S+),)`)
+
+// followAlerts acts as an operator who runs an override that the status names.
+func (s *site) followAlerts() {
+	o := s.orchestrator
+	durable := o.state.Sites[siteName]
+	if operation := durable.Record.Operation; operation != nil && operation.Step.Action == core.ActionRecover {
+		return
+	}
+	view := core.OrchestratorView{HasLeader: true, Orchestration: durable.DescribeOrchestration(o.progress)}
+	for _, alert := range core.DescribeSite(s.plan.Sites[0], s.plan.Settings, o.observe(), view).Alerts {
+		matches := overridePattern.FindAllStringSubmatch(alert.Next, -1)
+		if len(matches) == 0 {
+			continue
+		}
+		match := matches[0]
+		if s.drawChance(0.2) {
+			match = matches[len(matches)-1]
+		}
+		step := core.Step{Action: core.ActionRecover, Primary: kv.ClusterName(match[1])}
+		if step.Primary == "" {
+			_, err := fmt.Sscanf(match[2], "%d-%d", &step.Discard.First, &step.Discard.Last)
+			requireNoError(err, "parse an alert's revisions")
+		}
+		s.coverage[string(alert.Kind)]++
+		o.submit(step)
+		return
+	}
+}

@@ -1,0 +1,97 @@
+package state
+
+import (
+	"cmp"
+
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// RestartCommand records that the cluster's quorum has restarted, with too few running members to vouch for its disks.
+type RestartCommand struct {
+	// Keyspace is a random id, for a keyspace that release v0.1.0 created without one.
+	Keyspace kv.KeyspaceID `field:"1"`
+}
+
+// applyRestart makes a cluster that could serve unproven. A primary jumps at once,
+// so that no change that it makes can be mistaken for one that it has lost.
+func (m *Machine) applyRestart(command *RestartCommand, unixMicroseconds int64) {
+	if m.control.Phase != replication.PhaseReady {
+		return
+	}
+	m.control.Link.Keyspace = cmp.Or(m.control.Link.Keyspace, command.Keyspace)
+	m.control.Restart = replication.Restart{
+		ID:       max(m.control.Restart.ID+1, replication.RestartID(unixMicroseconds)),
+		Position: getProvenPosition(&m.control, m.position),
+	}
+	if m.control.ClaimsAuthority(m.name) {
+		m.jumpRevision(unixMicroseconds, false)
+	}
+}
+
+// getProvenPosition returns position, without the jumps that an unproven cluster has made.
+func getProvenPosition(control *replication.Control, position replication.Position) replication.Position {
+	if control.IsUnproven() {
+		return control.Restart.Position
+	}
+	return position
+}
+
+func (m *Machine) resume(id replication.RestartID) {
+	if m.control.Phase == replication.PhaseReady && m.control.Restart.ID == id {
+		m.control.Restart = replication.Restart{}
+	}
+}
+
+// resumeIfFollowed proves a primary whose standby has applied its jump. That standby
+// holds nothing that the primary lacks, and can apply no change of a lost history any more.
+func (m *Machine) resumeIfFollowed(acknowledged replication.Position) {
+	if m.control.ClaimsAuthority(m.name) && acknowledged == m.position {
+		m.resume(m.control.Restart.ID)
+	}
+}
+
+// checkStandby returns nil if the cluster may apply and acknowledge the changes of seedID.
+func checkStandby(name kv.ClusterName, control *replication.Control, seedID replication.SeedID) *kv.Error {
+	if control.IsUnproven() {
+		return kv.NewError(kv.CodeRefused, "cluster %s has restarted, and confirms nothing until the orchestrator has vouched for its disks", name)
+	}
+	return checkLink(name, control, seedID)
+}
+
+func (m *Machine) fence(command *replication.FenceCommand) {
+	link := &m.control.Link
+	if m.control.Phase == replication.PhaseReady && m.control.Configuration == command.Configuration &&
+		link.SeedID == command.SeedID && link.Keyspace == command.Keyspace {
+		m.control.Phase = replication.PhaseFenced
+		m.breakLink()
+	}
+}
+
+func (m *Machine) getCopy() replication.Copy {
+	released := m.position
+	if m.local.Gated {
+		released = maxPosition(m.local.GateFloor, m.local.Acknowledged)
+	}
+	return m.control.GetCopy(m.position, released)
+}
+
+// discard erases a copy that cannot serve, if it still ends at the position that the operator was shown.
+func (m *Machine) discard(expected replication.Position) *kv.Error {
+	if m.control.Phase == replication.PhaseEmpty {
+		return nil
+	}
+	if actual := m.getCopy().History.Position; m.control.Phase == replication.PhaseReady || actual != expected {
+		return kv.NewError(kv.CodeRefused, "cluster %s is %s at revision %d, expected fenced at revision %d", m.name, m.control.Phase, actual.Revision, expected.Revision)
+	}
+	m.erase()
+	return nil
+}
+
+// erase makes the cluster empty. It keeps the ballot, which is not part of the keyspace.
+func (m *Machine) erase() {
+	m.releasePinnedSeed()
+	ballot := m.control.Ballot
+	*m = *NewStandby(m.name)
+	m.control.Ballot = ballot
+}
