@@ -21,6 +21,9 @@ type WriterID uint64
 // RequestSequence numbers one writer's writes, from 1.
 type RequestSequence uint64
 
+// ChangeSequence numbers the changes of a keyspace, with or without a revision.
+type ChangeSequence uint64
+
 // RequestID makes a write idempotent: the store executes each ID at most once,
 // on either cluster, and answers a repeat with the recorded reply.
 type RequestID struct {
@@ -47,6 +50,9 @@ type Request struct {
 	// Floor is the highest revision that the client had seen when it first sent
 	// the request; a retry of a write must carry the same value. No reply is older.
 	Floor Revision `field:"11"`
+	// FloorSequence is the highest Update.Sequence that had come with a Progress equal to Floor, or 0. A retry must carry
+	// the same value. It proves that a write is new where many writes in a row have taken no revision.
+	FloorSequence ChangeSequence `field:"20"`
 	// Group and GroupEpoch are the client's assignment. A write with an older
 	// epoch than the group's fence gets CodeFenced. Epoch 0 is never fenced.
 	Group      string     `field:"12"`

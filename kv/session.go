@@ -140,4 +140,6 @@ type Update struct {
 	// Progress promises that every watch ever listed in CaughtUp, and not ended,
 	// has been sent all its events up to this revision. 0 promises nothing.
 	Progress Revision `field:"5"`
+	// Sequence, unless 0, is a change at which the store had revision Progress. See Request.FloorSequence.
+	Sequence ChangeSequence `field:"20"`
 }

@@ -14,13 +14,13 @@ import (
 // BenchmarkRecord records puts of 40,000 writers, and reports the time of one collection of the table on one core.
 func BenchmarkRecord(b *testing.B) {
 	const writerCount = 40_000
-	table := NewTable(0)
+	table := NewTable(replication.Position{})
 	var position replication.Position
 	for b.Loop() {
 		position = replication.Position{Sequence: position.Sequence + 1, Revision: position.Revision + 1}
 		id := kv.RequestID{Writer: kv.WriterID(1+rand.IntN(writerCount)) << 40, Sequence: kv.RequestSequence(position.Sequence)}
 		response := &kv.Response{Revision: position.Revision, Result: kv.OpResult{Put: &kv.PutResponse{}, Revision: position.Revision}}
-		table.Record(&replication.Reply{ID: id, OldestPending: id.Sequence, Response: response}, position)
+		table.Record(&replication.Reply{ID: id, OldestPending: id.Sequence, Response: response, Sequence: position.Sequence}, position)
 	}
 	runtime.GC()
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
@@ -38,7 +38,7 @@ func BenchmarkRecord(b *testing.B) {
 func BenchmarkCapture(b *testing.B) {
 	for _, writerCount := range []int{40_000, maxWriterCount} {
 		b.Run(fmt.Sprint(writerCount), func(b *testing.B) {
-			table := NewTable(0)
+			table := NewTable(replication.Position{})
 			for index := 1; index <= writerCount; index++ {
 				table.Record(&replication.Reply{ID: kv.RequestID{Writer: kv.WriterID(index), Sequence: 1}}, replication.Position{Sequence: replication.Sequence(index)})
 			}

@@ -9,45 +9,73 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-const replyOverheadBytes = 128
+const (
+	replyOverheadBytes = 128
+	// resultOverheadBytes is what each op of a transaction adds to a reply, even without a key.
+	resultOverheadBytes = 32
+)
 
-// GetReplySize returns the approximate memory that reply holds.
+// GetReplySize returns the size of reply as release v0.1.0 counted it, on which the replay of its log depends.
 func GetReplySize(reply *replication.Reply) int {
-	size := replyOverheadBytes
+	size := replyOverheadBytes + int(reply.OmittedBytes)
 	if reply.Response != nil {
-		size += getResultSize(&reply.Response.Result)
+		size += reply.Response.Result.GetSize()
 	}
 	return size
 }
 
-func getResultSize(result *kv.OpResult) int {
-	size := 0
-	var pairs []kv.KeyValue
-	switch {
-	case result.Range != nil:
-		pairs = result.Range.KVs
-	case result.Delete != nil:
-		pairs = result.Delete.Previous
-	case result.Put != nil && result.Put.Previous != nil:
-		pairs = []kv.KeyValue{*result.Put.Previous}
-	case result.Txn != nil:
-		for i := range result.Txn.Results {
-			size += getResultSize(&result.Txn.Results[i])
+// GetResultCost returns the approximate memory that a record of result takes.
+func GetResultCost(result *kv.OpResult) int {
+	if result.Txn == nil {
+		return result.GetSize()
+	}
+	cost := 0
+	for i := range result.Txn.Results {
+		cost += resultOverheadBytes + GetResultCost(&result.Txn.Results[i])
+	}
+	return cost
+}
+
+// getReplyCost returns 0 for a reply that is exempt from the budgets.
+func getReplyCost(reply *replication.Reply) int {
+	cost := replyOverheadBytes + int(reply.OmittedBytes)
+	if reply.Response != nil {
+		cost += GetResultCost(&reply.Response.Result)
+	}
+	if reply.Error != nil {
+		cost += len(reply.Error.Message)
+	}
+	if cost <= maxExemptReplyBytes && reply.ID.Sequence == reply.OldestPending {
+		return 0
+	}
+	return cost
+}
+
+// BoundReply returns reply, or OmitResponse's if it exceeds kv.MaxWriteReplyBytes, as one from release v0.1.0 can.
+func BoundReply(reply *replication.Reply) *replication.Reply {
+	if reply.Response != nil {
+		if size := reply.Response.Result.GetSize(); size > kv.MaxWriteReplyBytes {
+			return OmitResponse(reply, size)
 		}
 	}
-	for i := range pairs {
-		size += replyOverheadBytes + len(pairs[i].Key) + len(pairs[i].Value)
-	}
-	return size
+	return reply
+}
+
+// OmitResponse returns a copy of reply with an unknown-outcome error instead of a response of byteCount bytes.
+func OmitResponse(reply *replication.Reply, byteCount int) *replication.Reply {
+	omitted := *reply
+	omitted.Response, omitted.Error, omitted.OmittedBytes = nil, newDiscardedError(reply.ID), int64(byteCount)
+	return &omitted
 }
 
 // storedReply holds a reply in one pointer-free allocation. The original is several objects for the
 // collector to mark, and its keys and values alias a whole batch, chunk or slab.
 type storedReply struct {
-	id kv.RequestID
-	// size is the original's GetReplySize.
-	size    int
-	encoded []byte
+	id       kv.RequestID
+	sequence replication.Sequence
+	// size is the original's GetReplySize, and cost its share of a replyBudget.
+	size, cost int
+	encoded    []byte
 }
 
 func compareReplies(a, b storedReply) int {
@@ -55,8 +83,12 @@ func compareReplies(a, b storedReply) int {
 }
 
 func encodeReply(reply *replication.Reply) storedReply {
-	const putReplyBytes = 48
-	return storedReply{id: reply.ID, size: GetReplySize(reply), encoded: codec.V2.Append(make([]byte, 0, putReplyBytes), reply)}
+	const putReplyBytes = 64
+	reply = BoundReply(reply)
+	return storedReply{
+		id: reply.ID, sequence: reply.Sequence, size: GetReplySize(reply), cost: getReplyCost(reply),
+		encoded: codec.V2.Append(make([]byte, 0, putReplyBytes), reply),
+	}
 }
 
 func (s storedReply) decodeInto(reply *replication.Reply) {

@@ -44,7 +44,7 @@ func (s Snapshot) GetReplyPage(offset, maxBytes int) []replication.Reply {
 	for ; offset < len(replies) && maxBytes > 0; offset++ {
 		page = append(page, replication.Reply{})
 		replies[offset].decodeInto(&page[len(page)-1])
-		maxBytes -= replies[offset].size
+		maxBytes -= max(replies[offset].size, replies[offset].cost)
 	}
 	return page
 }

@@ -1,8 +1,8 @@
 // Package dedup records the reply to each write, so that a retry is answered and not executed.
 //
-// A writer needs no registration. When a writer's record is evicted, the horizon
-// rises to the revision of its last write. A request that was executed carries a
-// floor at or below that revision, so one whose floor is above the horizon is new.
+// A writer needs no registration. When a writer's record is evicted, the horizon rises to the position of
+// its last write. A request that was executed carries a floor before that position, so any other is new.
+// The floor has a sequence as well as a revision, because a write whose compare fails takes no revision.
 package dedup
 
 import (
@@ -14,10 +14,11 @@ import (
 )
 
 const (
-	// maxWriterCount and maxReplyBytes start the eviction of the least recently active writers.
+	// maxWriterCount starts the eviction of the least recently active writers.
 	maxWriterCount = 200_000
-	maxReplyBytes  = 256 << 20
-	// minEvictionAge keeps the horizon far below the floor of any connected client.
+	// maxReplyBytes bounds all replies.
+	maxReplyBytes = 256 << 20
+	// minEvictionAge is the age below which release v0.1.0 evicted no writer.
 	minEvictionAge kv.Revision = 100_000
 	// maxPendingSpan bounds the replies that one writer can keep.
 	maxPendingSpan kv.RequestSequence = 1 << 20
@@ -30,8 +31,11 @@ type Table struct {
 	byActivity *btree.Map[replication.Sequence, kv.WriterID]
 	// earlierReplies holds the replies that are not their writer's latest. A writer with one write at a time has none.
 	earlierReplies *btree.BTreeG[storedReply]
-	replyBytes     int
-	horizon        kv.Revision
+	// replyBytes sums GetReplySize.
+	replyBytes   int
+	small, large replyBudget
+	// horizon has Sequence 0 if that is unknown.
+	horizon replication.Position
 }
 
 type writerRecord struct {
@@ -41,17 +45,19 @@ type writerRecord struct {
 }
 
 // NewTable returns an empty table with the given eviction horizon.
-func NewTable(horizon kv.Revision) *Table {
+func NewTable(horizon replication.Position) *Table {
 	precedes := func(a, b storedReply) bool { return compareReplies(a, b) < 0 }
 	return &Table{
 		byActivity:     new(btree.Map[replication.Sequence, kv.WriterID]),
 		earlierReplies: btree.NewBTreeGOptions(precedes, btree.Options{NoLocks: true}),
+		small:          newReplyBudget(smallBudgetBytes),
+		large:          newReplyBudget(largeBudgetBytes),
 		horizon:        horizon,
 	}
 }
 
-// GetHorizon returns the highest revision at which an evicted writer wrote.
-func (t *Table) GetHorizon() kv.Revision { return t.horizon }
+// GetHorizon returns the last position at which an evicted writer wrote.
+func (t *Table) GetHorizon() replication.Position { return t.horizon }
 
 // Lookup returns the recorded reply to request, or nil if request is certainly
 // new, or an error if it must not be executed.
@@ -71,7 +77,9 @@ func (t *Table) Lookup(request *kv.Request) (*replication.Reply, *kv.Error) {
 	case id.Sequence < writer.OldestPending:
 		return nil, kv.NewError(kv.CodeUnknownOutcome,
 			"the reply to write %d of writer %d was discarded; its oldest pending write is %d", id.Sequence, id.Writer, writer.OldestPending)
-	case writer.Horizon > 0 && request.Floor <= writer.Horizon:
+	case id.Sequence <= writer.DiscardedThrough && writer.DiscardedThrough > 0:
+		return nil, newDiscardedError(id)
+	case writer.mayHaveForgotten(request):
 		return nil, kv.NewError(kv.CodeUnknownOutcome,
 			"write %d of writer %d dates from revision %d, and replies up to revision %d were evicted", id.Sequence, id.Writer, request.Floor, writer.Horizon)
 	case id.Sequence < request.OldestPending || id.Sequence-request.OldestPending > maxPendingSpan:
@@ -81,16 +89,25 @@ func (t *Table) Lookup(request *kv.Request) (*replication.Reply, *kv.Error) {
 	return nil, nil
 }
 
+// mayHaveForgotten reports whether request may have been executed under an earlier record of w, which was evicted.
+func (w *writerRecord) mayHaveForgotten(request *kv.Request) bool {
+	if w.Horizon == 0 || request.Floor != w.Horizon {
+		return request.Floor < w.Horizon
+	}
+	return w.HorizonSequence == 0 || replication.Sequence(request.FloorSequence) < w.HorizonSequence
+}
+
 // getWriter returns the record of id, or the one that its first write starts from.
 func (t *Table) getWriter(id kv.WriterID) writerRecord {
 	writer, found := t.writers.Get(id)
 	if !found {
-		writer.ID, writer.Horizon = id, t.horizon
+		writer.ID, writer.Horizon, writer.HorizonSequence = id, t.horizon.Revision, t.horizon.Sequence
 	}
 	return writer
 }
 
 // Record stores the reply of the write at position and discards the replies that it acknowledges.
+// Unless release v0.1.0 made reply, it also discards the oldest of those beyond the budget.
 func (t *Table) Record(reply *replication.Reply, position replication.Position) {
 	writer := t.getWriter(reply.ID.Writer)
 	if writer.LastWrite.Sequence == 0 {
@@ -102,6 +119,9 @@ func (t *Table) Record(reply *replication.Reply, position replication.Position) 
 	}
 	writer.LastWrite = position
 	t.addReply(writer, reply)
+	if reply.Sequence != 0 {
+		t.enforceBudgets()
+	}
 }
 
 // PutWriter adds the record of a writer that the table does not have.
@@ -120,13 +140,13 @@ func (t *Table) addReply(writer writerRecord, reply *replication.Reply) {
 		writer.earlierReplyCount++
 	}
 	writer.latestReply = encodeReply(reply)
-	t.replyBytes += writer.latestReply.size
+	t.chargeReply(writer.latestReply)
 	t.writers.Set(writer.ID, writer)
 }
 
 func (t *Table) deleteReplies(writer *writerRecord, through kv.RequestSequence) {
-	if writer.latestReply.id.Sequence <= through {
-		t.replyBytes -= writer.latestReply.size
+	if writer.latestReply.encoded != nil && writer.latestReply.id.Sequence <= through {
+		t.refundReply(writer.latestReply)
 		writer.latestReply = storedReply{}
 	}
 	for ; writer.earlierReplyCount > 0; writer.earlierReplyCount-- {
@@ -139,7 +159,7 @@ func (t *Table) deleteReplies(writer *writerRecord, through kv.RequestSequence) 
 			return
 		}
 		t.earlierReplies.Delete(first)
-		t.replyBytes -= first.size
+		t.refundReply(first)
 	}
 }
 
@@ -156,8 +176,18 @@ func (t *Table) findLeastActive() (writerRecord, bool) {
 	}
 }
 
-// GetEvictionCutoff returns the argument for Evict at revision, or 0 if the table is within its limits.
-func (t *Table) GetEvictionCutoff(revision kv.Revision) replication.Sequence {
+// GetEvictionCutoff returns the argument for Evict, or 0 if the table is within its limit of writers.
+// The writer that it selects has been idle for at least maxWriterCount changes.
+func (t *Table) GetEvictionCutoff() replication.Sequence {
+	if t.writers.GetCount() <= maxWriterCount {
+		return 0
+	}
+	oldest, _ := t.findLeastActive()
+	return oldest.LastWrite.Sequence + 1
+}
+
+// GetUnversionedEvictionCutoff is GetEvictionCutoff by the rule of release v0.1.0, at revision.
+func (t *Table) GetUnversionedEvictionCutoff(revision kv.Revision) replication.Sequence {
 	if t.writers.GetCount() <= maxWriterCount && t.replyBytes <= maxReplyBytes {
 		return 0
 	}
@@ -168,8 +198,9 @@ func (t *Table) GetEvictionCutoff(revision kv.Revision) replication.Sequence {
 	return oldest.LastWrite.Sequence + 1
 }
 
-// Evict discards the writers whose last write precedes before.
-func (t *Table) Evict(before replication.Sequence) {
+// Evict discards the writers whose last write precedes before. An eviction that release v0.1.0 decided
+// leaves the horizon's sequence unknown, as it is in a checkpoint of that release.
+func (t *Table) Evict(before replication.Sequence, isUnversioned bool) {
 	for {
 		writer, found := t.findLeastActive()
 		if !found || writer.LastWrite.Sequence >= before {
@@ -178,6 +209,11 @@ func (t *Table) Evict(before replication.Sequence) {
 		t.byActivity.PopMin()
 		t.writers.Delete(writer.ID)
 		t.deleteReplies(&writer, ^kv.RequestSequence(0))
-		t.horizon = max(t.horizon, writer.LastWrite.Revision)
+		if writer.LastWrite.Revision >= t.horizon.Revision {
+			t.horizon = writer.LastWrite
+		}
+		if isUnversioned {
+			t.horizon.Sequence = 0
+		}
 	}
 }

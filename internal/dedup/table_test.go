@@ -14,10 +14,12 @@ import (
 // Requests are repeated in any order while writers are evicted at any time.
 func TestRequestIsExecutedAtMostOnce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		table, position := NewTable(0), replication.Position{Revision: 1}
+		table, position := NewTable(replication.Position{}), replication.Position{Revision: 1}
+		smallLimit, largeLimit := rapid.IntRange(1000, 3000).Draw(t, "small_budget"), rapid.IntRange(2000, 8000).Draw(t, "large_budget")
+		table.small.limitBytes, table.large.limitBytes = smallLimit, largeLimit
 		var sent []*kv.Request
 		lastSequence, oldestPending := map[kv.WriterID]kv.RequestSequence{}, map[kv.WriterID]kv.RequestSequence{}
-		executedAt := map[kv.RequestID]kv.Revision{}
+		executedAt := map[kv.RequestID]replication.Sequence{}
 		t.Repeat(map[string]func(*rapid.T){
 			"send": func(t *rapid.T) {
 				writer := kv.WriterID(rapid.IntRange(1, 3).Draw(t, "writer"))
@@ -25,13 +27,14 @@ func TestRequestIsExecutedAtMostOnce(t *testing.T) {
 					oldestPending[writer] = lastSequence[writer]
 				}
 				sent = append(sent, &kv.Request{
-					ID: kv.RequestID{Writer: writer, Sequence: lastSequence[writer]}, OldestPending: oldestPending[writer], Floor: position.Revision,
+					ID: kv.RequestID{Writer: writer, Sequence: lastSequence[writer]}, OldestPending: oldestPending[writer],
+					Floor: position.Revision, FloorSequence: kv.ChangeSequence(position.Sequence),
 				})
 			},
 			"evict": func(t *rapid.T) {
 				before := replication.Sequence(rapid.Uint64Range(0, uint64(position.Sequence)+1).Draw(t, "before"))
 				expected := slices.DeleteFunc(table.Capture().ListWriters(), func(w replication.Writer) bool { return w.LastWrite.Sequence < before })
-				table.Evict(before)
+				table.Evict(before, rapid.Bool().Draw(t, "is_unversioned"))
 				if actual := table.Capture().ListWriters(); !slices.Equal(actual, expected) {
 					t.Fatalf("eviction before %d left %+v, expected %+v", before, actual, expected)
 				}
@@ -39,7 +42,7 @@ func TestRequestIsExecutedAtMostOnce(t *testing.T) {
 			"restore": func(t *rapid.T) {
 				snapshot, restored := table.Capture(), NewTable(table.GetHorizon())
 				replyBytes := table.replyBytes
-				table.Evict(position.Sequence + 1) // The snapshot must not notice.
+				table.Evict(position.Sequence+1, false) // The snapshot must not notice.
 				for _, writer := range snapshot.ListWriters() {
 					restored.PutWriter(writer)
 				}
@@ -50,6 +53,7 @@ func TestRequestIsExecutedAtMostOnce(t *testing.T) {
 					t.Fatalf("of %d reply bytes, %d survive an eviction and %d a restore", replyBytes, table.replyBytes, restored.replyBytes)
 				}
 				table = restored
+				table.small.limitBytes, table.large.limitBytes = smallLimit, largeLimit
 			},
 			"deliver": func(t *rapid.T) {
 				if len(sent) == 0 {
@@ -57,21 +61,28 @@ func TestRequestIsExecutedAtMostOnce(t *testing.T) {
 				}
 				request := rapid.SampledFrom(sent).Draw(t, "request")
 				reply, err := table.Lookup(request)
-				switch revision := executedAt[request.ID]; {
+				switch sequence, horizon := executedAt[request.ID], table.GetHorizon(); {
 				case err != nil:
-					if request.ID.Sequence >= oldestPending[request.ID.Writer] && request.Floor > table.GetHorizon() {
+					isAfterHorizon := request.Floor > horizon.Revision || horizon.Sequence != 0 && replication.Sequence(request.FloorSequence) >= horizon.Sequence
+					if request.ID.Sequence >= oldestPending[request.ID.Writer] && request.ID.Sequence > table.getWriter(request.ID.Writer).DiscardedThrough && isAfterHorizon {
 						t.Fatalf("pending request %+v above the horizon was refused: %v", request.ID, err)
 					}
 				case reply != nil:
-					if reply.Response.Revision != revision {
-						t.Fatalf("request %+v got the reply of revision %d, expected %d", request.ID, reply.Response.Revision, revision)
+					if reply.Sequence != sequence || reply.Response == nil && reply.Error.Code != kv.CodeUnknownOutcome {
+						t.Fatalf("request %+v got reply %+v, expected that of change %d", request.ID, reply, sequence)
 					}
-				case revision != 0:
+				case sequence != 0:
 					t.Fatalf("request %+v would be executed twice", request.ID)
 				default:
-					position = replication.Position{Sequence: position.Sequence + 1, Revision: position.Revision + 1}
-					executedAt[request.ID] = position.Revision
-					table.Record(&replication.Reply{ID: request.ID, OldestPending: request.OldestPending, Response: &kv.Response{Revision: position.Revision}}, position)
+					position.Sequence++
+					position.Revision += kv.Revision(rapid.IntRange(0, 1).Draw(t, "revision_step"))
+					executedAt[request.ID] = position.Sequence
+					previous := &kv.KeyValue{Value: make([]byte, rapid.SampledFrom([]int{0, 500, 1500}).Draw(t, "value_bytes"))}
+					response := &kv.Response{Result: kv.OpResult{Put: &kv.PutResponse{Previous: previous}}}
+					table.Record(&replication.Reply{ID: request.ID, OldestPending: request.OldestPending, Response: response, Sequence: position.Sequence}, position)
+					if table.replyBytes > smallLimit+largeLimit+3*maxExemptReplyBytes {
+						t.Fatalf("replies take %d bytes; the budgets are %d and %d", table.replyBytes, smallLimit, largeLimit)
+					}
 				}
 			},
 		})
@@ -79,15 +90,15 @@ func TestRequestIsExecutedAtMostOnce(t *testing.T) {
 }
 
 func TestWriterCountStaysBounded(t *testing.T) {
-	table := NewTable(0)
+	table := NewTable(replication.Position{})
 	for index := 1; index <= maxWriterCount+1000; index++ {
 		position := replication.Position{Sequence: replication.Sequence(index), Revision: kv.Revision(index)}
-		table.Evict(table.GetEvictionCutoff(position.Revision))
+		table.Evict(table.GetEvictionCutoff(), false)
 		table.Record(&replication.Reply{ID: kv.RequestID{Writer: kv.WriterID(index), Sequence: 1}}, position)
 	}
 	replyCount := len(table.Capture().GetReplyPage(0, maxReplyBytes))
-	if table.writers.GetCount() != maxWriterCount+1 || replyCount != maxWriterCount+1 || table.GetHorizon() != 999 {
-		t.Fatalf("table has %d writers, %d replies and horizon %d", table.writers.GetCount(), replyCount, table.GetHorizon())
+	if table.writers.GetCount() != maxWriterCount+1 || replyCount != maxWriterCount+1 || table.GetHorizon().Revision != 999 {
+		t.Fatalf("table has %d writers, %d replies and horizon %v", table.writers.GetCount(), replyCount, table.GetHorizon())
 	}
 }
 
@@ -106,7 +117,7 @@ func TestReplyIsCopiedExactly(t *testing.T) {
 			}}}}},
 		}
 	}
-	table, buffer, expected := NewTable(0), []byte("key"), makeReplies([]byte("key"))
+	table, buffer, expected := NewTable(replication.Position{}), []byte("key"), makeReplies([]byte("key"))
 	for _, reply := range makeReplies(buffer) {
 		table.PutReply(&reply)
 	}

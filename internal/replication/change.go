@@ -36,6 +36,14 @@ type Change struct {
 	// Events are the key events of Position.Revision, in order, if the change took a revision.
 	Events []kv.Event `field:"4"`
 
+	// OmitsEvents is true if Events would be much larger than their cause. The standby then
+	// executes Operation, or else deletes the keys of Revoked.
+	OmitsEvents bool `field:"20"`
+	// Operation also yields the Response of a Reply that has no Response and no Error.
+	Operation *kv.Op `field:"21"`
+	// OmittedBytes is the size of the events that release v0.1.0 retained with this change.
+	OmittedBytes int64 `field:"22"`
+
 	Reply      *Reply       `field:"5"`
 	Granted    *Lease       `field:"6"`
 	Revoked    kv.LeaseID   `field:"7"`
@@ -78,6 +86,10 @@ type Reply struct {
 	OldestPending kv.RequestSequence `field:"2"`
 	Response      *kv.Response       `field:"3"`
 	Error         *kv.Error          `field:"4"`
+	// Sequence is that of the change that recorded the reply, or 0 if release v0.1.0 made that change.
+	Sequence Sequence `field:"5"`
+	// OmittedBytes is the size of a Response of release v0.1.0 that Error replaces.
+	OmittedBytes int64 `field:"6"`
 }
 
 // Writer is the stored form of a deduplicated source of writes.
@@ -85,8 +97,11 @@ type Writer struct {
 	ID            kv.WriterID        `field:"1"`
 	OldestPending kv.RequestSequence `field:"2"`
 	LastWrite     Position           `field:"3"`
-	// Horizon is the eviction horizon at the time that the record was created.
-	Horizon kv.Revision `field:"4"`
+	// Horizon and HorizonSequence are the eviction horizon at the time that the record was created.
+	Horizon         kv.Revision `field:"4"`
+	HorizonSequence Sequence    `field:"5"`
+	// DiscardedThrough is the highest write whose reply was discarded before the writer acknowledged it.
+	DiscardedThrough kv.RequestSequence `field:"6"`
 }
 
 // Chunk is one piece of a seed or checkpoint. A complete image is the base
@@ -94,11 +109,12 @@ type Writer struct {
 type Chunk struct {
 	// Base holds keys as they were at the image's history floor.
 	Base []kv.KeyValue `field:"1"`
-	// History holds whole revisions after the floor.
-	History []kv.Event `field:"2"`
-	Leases  []Lease    `field:"3"`
-	Writers []Writer   `field:"4"`
-	Replies []Reply    `field:"5"`
+	// History holds the events after the floor. If ContinuesRevision is set, it starts inside the previous chunk's last revision.
+	History           []kv.Event `field:"2"`
+	ContinuesRevision bool       `field:"8"`
+	Leases            []Lease    `field:"3"`
+	Writers           []Writer   `field:"4"`
+	Replies           []Reply    `field:"5"`
 	// Changes holds retained changes without their events. A seed has none.
 	Changes []Change `field:"6"`
 	// Header is set in the first chunk of a seed.
@@ -107,13 +123,14 @@ type Chunk struct {
 
 // Header is the part of an image that is not paged.
 type Header struct {
-	Control       Control     `field:"1"`
-	Position      Position    `field:"2"`
-	Digest        Digest      `field:"3"`
-	HistoryFloor  kv.Revision `field:"4"`
-	Compaction    kv.Revision `field:"5"`
-	LeaseClock    LeaseTime   `field:"6"`
-	WriterHorizon kv.Revision `field:"7"`
+	Control               Control     `field:"1"`
+	Position              Position    `field:"2"`
+	Digest                Digest      `field:"3"`
+	HistoryFloor          kv.Revision `field:"4"`
+	Compaction            kv.Revision `field:"5"`
+	LeaseClock            LeaseTime   `field:"6"`
+	WriterHorizon         kv.Revision `field:"7"`
+	WriterHorizonSequence Sequence    `field:"20"`
 	// Gaps holds, in order, the gaps that end after HistoryFloor.
 	Gaps []Gap `field:"8"`
 }

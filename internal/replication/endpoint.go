@@ -160,6 +160,8 @@ type SeedCursor struct {
 	Section    uint8  `field:"2"`
 	Key        []byte `field:"3"`
 	Offset     int64  `field:"4"`
+	// EventCount counts the events that were read after revision Offset, in the history section.
+	EventCount int64 `field:"5"`
 }
 
 // ReadSeedRequest asks for the chunk at Cursor.

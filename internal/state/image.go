@@ -22,7 +22,7 @@ const (
 )
 
 const (
-	chunkBytes       = 1 << 20
+	chunkBytes       = replication.PageBytes
 	chunkRecordCount = 32 << 10
 )
 
@@ -75,7 +75,8 @@ func (m *Machine) captureAt(floor kv.Revision) (*Image, error) {
 	return &Image{
 		Header: replication.Header{
 			Control: m.control, Position: m.position, Digest: m.getDigest(), HistoryFloor: floor,
-			Compaction: m.compaction, LeaseClock: m.leases.GetClock(), WriterHorizon: m.replies.GetHorizon(),
+			Compaction: m.compaction, LeaseClock: m.leases.GetClock(),
+			WriterHorizon: m.replies.GetHorizon().Revision, WriterHorizonSequence: m.replies.GetHorizon().Sequence,
 			Gaps: m.keys.GetGaps(floor),
 		},
 		Local: m.local, Release: release,
@@ -84,7 +85,7 @@ func (m *Machine) captureAt(floor kv.Revision) (*Image, error) {
 }
 
 // ReadChunk returns the chunk at cursor, which holds records of cursor.Section only
-// and may be empty. In the history section, cursor.Offset is the last revision already read.
+// and may be empty. In the history section, cursor.Offset is the last revision already read whole.
 func (i *Image) ReadChunk(cursor replication.SeedCursor) (*replication.SeedChunk, error) {
 	result := &replication.SeedChunk{Next: cursor}
 	chunk, next := &result.Chunk, &result.Next
@@ -92,8 +93,8 @@ func (i *Image) ReadChunk(cursor replication.SeedCursor) (*replication.SeedChunk
 	if cursor.ChunkIndex == 0 {
 		chunk.Header = &i.Header
 	}
-	if cursor.Offset < 0 || cursor.Section >= sectionEnd {
-		return nil, kv.NewError(kv.CodeInvalidRequest, "seed cursor has invalid section %d or offset %d", cursor.Section, cursor.Offset)
+	if cursor.Offset < 0 || cursor.EventCount < 0 || cursor.Section >= sectionEnd {
+		return nil, kv.NewError(kv.CodeInvalidRequest, "seed cursor has invalid section %d, offset %d or event count %d", cursor.Section, cursor.Offset, cursor.EventCount)
 	}
 	var err error
 	offset, recordCount, sectionDone := int(cursor.Offset), 0, false
@@ -102,11 +103,10 @@ func (i *Image) ReadChunk(cursor replication.SeedCursor) (*replication.SeedChunk
 		chunk.Base, next.Key, err = i.keys.ScanKeys(i.Header.HistoryFloor, cursor.Key, chunkBytes)
 		sectionDone = next.Key == nil
 	case SectionHistory:
-		last := max(kv.Revision(cursor.Offset), i.Header.HistoryFloor)
-		if last < i.Header.Position.Revision {
-			chunk.History, last, err = i.keys.ScanHistory(last, i.Header.Position.Revision, chunkBytes)
-		}
-		next.Offset, sectionDone = int64(last), last >= i.Header.Position.Revision
+		history := mvcc.HistoryCursor{Revision: max(kv.Revision(cursor.Offset), i.Header.HistoryFloor), EventCount: cursor.EventCount}
+		chunk.History, history, err = i.keys.ScanEvents(history, i.Header.Position.Revision, chunkBytes)
+		chunk.ContinuesRevision = cursor.EventCount > 0
+		next.Offset, next.EventCount, sectionDone = int64(history.Revision), history.EventCount, history.Revision >= i.Header.Position.Revision
 	case SectionLeases:
 		chunk.Leases = getRecordPage(i.listLeases(), offset)
 		recordCount, sectionDone = len(chunk.Leases), len(chunk.Leases) < chunkRecordCount
@@ -114,11 +114,11 @@ func (i *Image) ReadChunk(cursor replication.SeedCursor) (*replication.SeedChunk
 		chunk.Writers = getRecordPage(i.replies.ListWriters(), offset)
 		recordCount, sectionDone = len(chunk.Writers), len(chunk.Writers) < chunkRecordCount
 	case SectionReplies:
-		chunk.Replies = i.replies.GetReplyPage(offset, 4*chunkBytes)
+		chunk.Replies = i.replies.GetReplyPage(offset, replication.ReplyPageBytes)
 		recordCount, sectionDone = len(chunk.Replies), len(chunk.Replies) == 0
 	case SectionChanges:
-		// The events are in the history section, so a page of this size encodes to about a chunk.
-		chunk.Changes = i.retained.getPage(i.Local.Acknowledged.Sequence+replication.Sequence(offset), 8*chunkBytes)
+		// The events are in the history section, so a page of this size usually encodes to less than a chunk.
+		chunk.Changes = i.retained.getPage(i.Local.Acknowledged.Sequence+replication.Sequence(offset), replication.ReplyPageBytes)
 		for index := range chunk.Changes {
 			chunk.Changes[index].Events = nil
 		}
@@ -155,7 +155,8 @@ func NewLoader(name kv.ClusterName, header *replication.Header, local Local) *Lo
 	return &Loader{
 		machine: &Machine{
 			name: name, control: header.Control, position: header.Position, compaction: header.Compaction, local: local,
-			leases: lease.NewTable(header.LeaseClock), replies: dedup.NewTable(header.WriterHorizon),
+			leases:  lease.NewTable(header.LeaseClock),
+			replies: dedup.NewTable(replication.Position{Sequence: header.WriterHorizonSequence, Revision: header.WriterHorizon}),
 		},
 		keys:   mvcc.NewLoader(header.HistoryFloor, header.Gaps...),
 		digest: header.Digest,
@@ -170,7 +171,11 @@ func (l *Loader) Add(chunk *replication.Chunk) error {
 		}
 	}
 	if len(chunk.History) > 0 {
-		if err := l.keys.AddHistory(chunk.History); err != nil {
+		addHistory := l.keys.AddHistory
+		if chunk.ContinuesRevision {
+			addHistory = l.keys.ContinueHistory
+		}
+		if err := addHistory(chunk.History); err != nil {
 			return err
 		}
 	}
@@ -198,13 +203,14 @@ func (l *Loader) Finish() (*Machine, error) {
 	revision := m.local.Acknowledged.Revision
 	for index := range l.changes {
 		change := &l.changes[index]
-		if change.Position.Revision > revision {
+		if change.Position.Revision > revision && !change.OmitsEvents {
 			var err error
-			if change.Events, revision, err = m.keys.ScanHistory(revision, change.Position.Revision, chunkBytes); err != nil {
+			if change.Events, _, err = m.keys.ScanHistory(revision, change.Position.Revision, chunkBytes); err != nil {
 				return nil, fmt.Errorf("restore the events of change %d: %w", change.Position.Sequence, err)
 			}
 		}
-		m.retained.add(change)
+		revision = change.Position.Revision
+		m.retained.add(m.condenseChange(change))
 	}
 	return m, nil
 }

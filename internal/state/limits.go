@@ -3,11 +3,12 @@ package state
 import (
 	"cmp"
 
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
 
 const (
-	// DefaultMaxDatabaseBytes bounds the keys and their history since the compaction revision.
+	// DefaultMaxDatabaseBytes bounds the keys and their history since the compaction revision, if a command names no limit.
 	DefaultMaxDatabaseBytes = 32 << 30
 	// MaxLeaseCount bounds the leases of a keyspace.
 	MaxLeaseCount = 1_000_000
@@ -28,4 +29,12 @@ func (m *Machine) checkLeaseCount() error {
 		return nil
 	}
 	return kv.NewError(kv.CodeNoSpace, "the database has reached its limit of %d leases", limit)
+}
+
+// limitRetention breaks the link if the retained changes exceed limitBytes, unless that is 0.
+// A sync primary never breaks it, because nothing is acknowledged meanwhile.
+func (m *Machine) limitRetention(limitBytes int64) {
+	if limitBytes > 0 && m.retained.byteCount > limitBytes && !m.local.Gated {
+		m.closeLink(replication.LinkBroken)
+	}
 }

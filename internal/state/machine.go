@@ -15,7 +15,7 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// Command is one command in a cluster's log. Exactly one pointer is set.
+// Command is one command in a cluster's log. Exactly one of its pointers and revisions is set.
 // Struct fields are append-only, as in package kv.
 type Command struct {
 	// Token lets the proposing node find the caller that waits for the Result.
@@ -28,6 +28,12 @@ type Command struct {
 	// MaxDatabaseBytes is the proposing node's limit for Request, or 0 for DefaultMaxDatabaseBytes.
 	// It is in the log so that replicas agree even if their flags differ.
 	MaxDatabaseBytes int64 `field:"7"`
+	// MaxRetainedBytes, unless 0, is the proposing node's limit on the retained changes, in addition to the link's.
+	MaxRetainedBytes int64 `field:"20"`
+	// Compact is an automatic compaction up to this revision.
+	Compact kv.Revision `field:"21"`
+	// HoldHistory changes no state. It tells every node that a verification is reading this revision.
+	HoldHistory kv.Revision `field:"22"`
 	// Version selects the rules that the command is applied by. EncodeCommand sets it.
 	Version uint32          `field:"8"`
 	Restart *RestartCommand `field:"9"`
@@ -96,7 +102,7 @@ func NewStandby(name kv.ClusterName) *Machine {
 		position: replication.Position{Revision: 1},
 		keys:     mvcc.New(),
 		leases:   lease.NewTable(0),
-		replies:  dedup.NewTable(0),
+		replies:  dedup.NewTable(replication.Position{}),
 	}
 }
 
@@ -113,11 +119,14 @@ func (m *Machine) Apply(command *Command) Result {
 	var result Result
 	switch {
 	case command.Request != nil:
-		result.Response, result.Error = m.applyRequest(command.Request, command.MaxDatabaseBytes)
+		result.Response, result.Error = m.applyRequest(command)
 	case command.Mirror != nil:
 		result.Error = m.applyMirror(command.Mirror)
 	case command.Tick != nil:
-		result.Error = m.applyTick(*command.Tick)
+		result.Error = m.applyTick(*command.Tick, command.isUnversioned)
+	case command.Compact != 0:
+		result.Error = m.applyCompaction(command.Compact)
+	case command.HoldHistory != 0:
 	case command.Acknowledge != nil:
 		m.applyAcknowledgement(command.Acknowledge)
 	case command.Control != nil && command.Control.Init != nil:
@@ -151,18 +160,17 @@ func (m *Machine) emit(change *replication.Change) {
 	if !m.control.Link.IsRetaining() {
 		return
 	}
-	m.retained.add(change)
-	// A sync primary never breaks the link: nothing is acknowledged meanwhile, and
-	// the epoch change of a handover must reach the other cluster.
-	if m.retained.byteCount > m.control.Link.RetentionBytes && !m.local.Gated && change.Configuration == nil {
-		m.closeLink(replication.LinkBroken)
+	m.retained.add(m.condenseChange(change))
+	// The epoch change of a handover must reach the other cluster.
+	if change.Configuration == nil {
+		m.limitRetention(m.control.Link.RetentionBytes)
 	}
 }
 
 // applyEffects applies everything in change but its key events.
 func (m *Machine) applyEffects(change *replication.Change) {
 	if change.EvictWritersBefore != 0 {
-		m.replies.Evict(change.EvictWritersBefore)
+		m.replies.Evict(change.EvictWritersBefore, change.Reply == nil || change.Reply.Sequence == 0)
 	}
 	if change.Reply != nil {
 		m.replies.Record(change.Reply, change.Position)

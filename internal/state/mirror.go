@@ -2,6 +2,7 @@ package state
 
 import (
 	"github.com/zorvanne/cutover/internal/dedup"
+	"github.com/zorvanne/cutover/internal/mvcc"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -46,6 +47,11 @@ func (m *Machine) applyMirroredChange(change *replication.Change) bool {
 			}
 		}
 		m.keys.Apply(change.Events)
+	}
+	if change.OmitsEvents {
+		if change = m.recomputeEffects(change); change == nil {
+			return false
+		}
 	}
 	if change.Jump != 0 {
 		m.keys.Jump(change.Jump)
@@ -153,7 +159,10 @@ func (l *changeLog) getPage(after replication.Sequence, maxBytes int) []replicat
 
 func getChangeSize(change *replication.Change) int {
 	const changeOverheadBytes, renewalBytes = 128, 32
-	size := changeOverheadBytes + renewalBytes*len(change.Renewed) + getEventsSize(change.Events)
+	size := changeOverheadBytes + renewalBytes*len(change.Renewed) + getEventsSize(change.Events) + int(change.OmittedBytes)
+	if change.Operation != nil && change.OmittedBytes == 0 {
+		size += (&kv.Request{Op: *change.Operation}).GetSize()
+	}
 	if change.Reply != nil {
 		size += dedup.GetReplySize(change.Reply)
 	}
@@ -161,10 +170,9 @@ func getChangeSize(change *replication.Change) int {
 }
 
 func getEventsSize(events []kv.Event) int {
-	const eventOverheadBytes = 64
 	size := 0
 	for i := range events {
-		size += eventOverheadBytes + len(events[i].KV.Key) + len(events[i].KV.Value)
+		size += mvcc.GetEventSize(&events[i])
 	}
 	return size
 }

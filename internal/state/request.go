@@ -8,7 +8,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/zorvanne/cutover/internal/lease"
-	"github.com/zorvanne/cutover/internal/mvcc"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -17,10 +16,12 @@ import (
 const maxExpiriesPerTick = 500
 
 // applyRequest checks role, deduplication and fence, in that order, and then executes.
-func (m *Machine) applyRequest(request *kv.Request, maxDatabaseBytes int64) (*kv.Response, *kv.Error) {
+func (m *Machine) applyRequest(command *Command) (*kv.Response, *kv.Error) {
 	if err := m.checkPrimary(); err != nil {
 		return nil, err
 	}
+	defer m.limitRetention(command.MaxRetainedBytes)
+	request := command.Request
 	if request.Renew != nil {
 		return m.renewLeases(request.Renew), nil
 	}
@@ -41,12 +42,14 @@ func (m *Machine) applyRequest(request *kv.Request, maxDatabaseBytes int64) (*kv
 		return nil, NewFloorError(m.name, request.Floor, m.position.Revision)
 	}
 
-	change := &replication.Change{
-		Reply:              &replication.Reply{ID: request.ID, OldestPending: request.OldestPending},
-		EvictWritersBefore: m.replies.GetEvictionCutoff(m.position.Revision),
+	change := &replication.Change{Reply: &replication.Reply{ID: request.ID, OldestPending: request.OldestPending}}
+	if command.isUnversioned {
+		change.EvictWritersBefore = m.replies.GetUnversionedEvictionCutoff(m.position.Revision)
+	} else {
+		change.Reply.Sequence, change.EvictWritersBefore = m.position.Sequence+1, m.replies.GetEvictionCutoff()
 	}
 	response := &kv.Response{}
-	if err := m.executeWrite(request, m.checkSpace(maxDatabaseBytes), change, response); err != nil {
+	if err := m.executeWrite(command, change, response); err != nil {
 		change.Reply.Error = kv.ConvertError(err)
 	} else {
 		response.Revision = m.keys.GetRevision()
@@ -62,8 +65,8 @@ func NewFloorError(cluster kv.ClusterName, floor, revision kv.Revision) *kv.Erro
 		floor, cluster, revision)
 }
 
-// executeWrite fails with spaceErr, if that is set, instead of executing a put or a grant.
-func (m *Machine) executeWrite(request *kv.Request, spaceErr error, change *replication.Change, response *kv.Response) (err error) {
+func (m *Machine) executeWrite(command *Command, change *replication.Change, response *kv.Response) (err error) {
+	request, spaceErr := command.Request, m.checkSpace(command.MaxDatabaseBytes)
 	switch {
 	case request.Grant != nil:
 		if err := cmp.Or(spaceErr, m.checkLeaseCount()); err != nil {
@@ -77,7 +80,7 @@ func (m *Machine) executeWrite(request *kv.Request, spaceErr error, change *repl
 		if !m.leases.Contains(request.Revoke.ID) {
 			return kv.NewError(kv.CodeLeaseNotFound, "lease %d not found", request.Revoke.ID)
 		}
-		change.Revoked, change.Events = request.Revoke.ID, m.keys.DeleteLeaseKeys(request.Revoke.ID, 0)
+		m.revokeLease(request.Revoke.ID, command.isUnversioned, change)
 	case request.Compact != nil:
 		revision := request.Compact.Revision
 		if revision > m.position.Revision {
@@ -88,8 +91,7 @@ func (m *Machine) executeWrite(request *kv.Request, spaceErr error, change *repl
 		}
 		change.Compaction = revision
 	default:
-		environment := mvcc.Environment{Compaction: m.compaction, HasLease: m.leases.Contains, PutRefusal: spaceErr}
-		response.Result, change.Events, err = m.keys.Execute(&request.Op, environment)
+		response.Result, err = m.executeOp(command, spaceErr, change)
 	}
 	return err
 }
@@ -122,7 +124,7 @@ func (m *Machine) renewLeases(request *kv.RenewRequest) *kv.Response {
 	return response
 }
 
-func (m *Machine) applyTick(tick lease.Tick) *kv.Error {
+func (m *Machine) applyTick(tick lease.Tick, isUnversioned bool) *kv.Error {
 	if err := m.checkPrimary(); err != nil {
 		return err
 	}
@@ -135,7 +137,9 @@ func (m *Machine) applyTick(tick lease.Tick) *kv.Error {
 		if !expired {
 			break
 		}
-		m.emit(&replication.Change{Revoked: id, Events: m.keys.DeleteLeaseKeys(id, 0)})
+		change := &replication.Change{}
+		m.revokeLease(id, isUnversioned, change)
+		m.emit(change)
 		m.expiredLeaseCount++
 	}
 	return nil

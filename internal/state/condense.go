@@ -1,0 +1,105 @@
+package state
+
+import (
+	"fmt"
+
+	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/dedup"
+	"github.com/zorvanne/cutover/internal/mvcc"
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// A Change holds effects, unless they are much larger than their cause. It then holds the operation or the lease,
+// the standby computes the effects, and the digest checks them. See journal/large-revisions.md.
+
+// noEvents is a limit on event bytes that every event exceeds.
+const noEvents = 1
+
+// executeOp runs the operation of request, and stores its effects or the operation itself in change.
+func (m *Machine) executeOp(command *Command, spaceErr error, change *replication.Change) (result kv.OpResult, err error) {
+	op := &command.Request.Op
+	environment := mvcc.Environment{Compaction: m.compaction, HasLease: m.leases.Contains, PutRefusal: spaceErr, MaxReplyBytes: kv.MaxWriteReplyBytes}
+	if command.isUnversioned {
+		// Release v0.1.0 refused no write for its size.
+		var omittedBytes int
+		if result, change.Events, omittedBytes, err = m.keys.ExecuteUnrefused(op, environment); omittedBytes > 0 {
+			change.Reply = dedup.OmitResponse(change.Reply, omittedBytes)
+			err = change.Reply.Error
+		}
+		return result, err
+	}
+	maxEffectBytes := command.Request.GetSize() + replication.MaxAmplificationBytes
+	environment.MaxScanCount, environment.MaxEventBytes = kv.MaxWriteScanCount, maxEffectBytes
+	if result, change.Events, err = m.keys.Execute(op, environment); err != nil {
+		return result, err
+	}
+	if m.hasOmittedEvents(change) || getEventsSize(change.Events)+dedup.GetResultCost(&result) > maxEffectBytes {
+		change.Operation, change.Events, change.OmitsEvents = op, nil, true
+	}
+	return result, nil
+}
+
+// revokeLease deletes the keys of lease id, and stores that in change.
+func (m *Machine) revokeLease(id kv.LeaseID, isUnversioned bool, change *replication.Change) {
+	maxEventBytes := replication.MaxAmplificationBytes
+	if isUnversioned {
+		maxEventBytes = 0 // condenseChange needs their size.
+	}
+	change.Revoked, change.Events = id, m.keys.DeleteLeaseKeys(id, maxEventBytes)
+	change.OmitsEvents = m.hasOmittedEvents(change)
+}
+
+func (m *Machine) hasOmittedEvents(change *replication.Change) bool {
+	return len(change.Events) == 0 && m.keys.GetRevision() != m.position.Revision
+}
+
+// recomputeEffects applies the key events that change omits. It returns change with its whole reply, or nil if the operation fails.
+func (m *Machine) recomputeEffects(change *replication.Change) *replication.Change {
+	if change.Operation == nil {
+		m.keys.DeleteLeaseKeys(change.Revoked, noEvents)
+		return change
+	}
+	result, _, err := m.keys.Execute(change.Operation, mvcc.Environment{Compaction: m.compaction, HasLease: m.leases.Contains, MaxEventBytes: noEvents})
+	if err != nil {
+		return nil
+	}
+	if change.Reply != nil && change.Reply.Response == nil && change.Reply.Error == nil {
+		change = new(*change)
+		change.Reply = new(*change.Reply)
+		change.Reply.Response = &kv.Response{Revision: m.keys.GetRevision(), Result: result}
+	}
+	return change
+}
+
+// condenseChange returns the form in which the applied change is retained and mirrored.
+func (m *Machine) condenseChange(change *replication.Change) *replication.Change {
+	if change.Reply != nil && change.Reply.Sequence != 0 {
+		if change.Operation != nil && change.Reply.Response != nil {
+			change = new(*change)
+			change.Operation, change.Reply = cloneOp(change.Operation), new(*change.Reply)
+			change.Reply.Response = nil
+		}
+		return change
+	}
+	// Only a change that release v0.1.0 made can be too large. It keeps its size, so that replay breaks the link where it broke then.
+	if change.Reply != nil {
+		change.Reply = dedup.BoundReply(change.Reply)
+	}
+	if eventBytes := getEventsSize(change.Events); eventBytes > kv.MaxRequestBytes+replication.MaxAmplificationBytes {
+		if change.Revoked == 0 {
+			change.Operation = m.keys.InferOperation(change.Events)
+		}
+		change.Events, change.OmitsEvents, change.OmittedBytes = nil, true, int64(eventBytes)
+	}
+	return change
+}
+
+// cloneOp returns a copy of op that does not keep a whole log entry or chunk in memory.
+func cloneOp(op *kv.Op) *kv.Op {
+	clone := &kv.Op{}
+	if err := codec.V2.Unmarshal(codec.V2.Append(nil, op), clone); err != nil {
+		panic(fmt.Sprintf("state: copy an operation: %v", err))
+	}
+	return clone
+}
