@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/zorvanne/cutover/kv"
@@ -141,6 +142,9 @@ func (a *attachment) clearLagging() {
 // that needs OnReady. An error means that the session cannot carry watches.
 func (c *Client) applyUpdate(s *session, update *kv.Update, ready []*Watch) ([]*Watch, error) {
 	s.revision = max(s.revision, update.Progress)
+	if update.Sequence != 0 && cmp.Or(cmp.Compare(update.Progress, c.floorSequenceRevision), cmp.Compare(update.Sequence, c.floorSequence)) > 0 {
+		c.floorSequence, c.floorSequenceRevision = update.Sequence, update.Progress
+	}
 	if s.attachments == nil {
 		return ready, nil
 	}

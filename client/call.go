@@ -71,7 +71,7 @@ type call struct {
 }
 
 // Do executes request, retrying until ctx ends. It ignores the request's ID,
-// OldestPending, Floor, Group and GroupEpoch, and does not modify it.
+// OldestPending, Floor, FloorSequence, Group and GroupEpoch, and does not modify it.
 //
 // A write takes effect at most once. If it fails and may have taken effect, the
 // error matches kv.ErrUnknownOutcome, and also ctx's error or ErrClosed if that
@@ -219,6 +219,9 @@ func (k *call) sendCopy(id route.SessionID) (refused bool) {
 	}
 	if !k.isSent {
 		k.isSent, k.request.Floor, k.request.GroupEpoch = true, c.floor, c.router.GetAssignment().Epoch
+		if k.request.FloorSequence = 0; k.isWrite && c.floorSequenceRevision == c.floor {
+			k.request.FloorSequence = c.floorSequence
+		}
 	}
 	request := &k.request
 	if epoch := c.router.GetAssignment().Epoch; epoch != request.GroupEpoch {

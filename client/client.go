@@ -35,6 +35,9 @@ type Client struct {
 	mutex  sync.Mutex
 	closed bool
 	floor  kv.Revision
+	// floorSequence is the latest Update.Sequence, which came with Progress floorSequenceRevision.
+	floorSequence         kv.ChangeSequence
+	floorSequenceRevision kv.Revision
 
 	router    *route.Router
 	stepTimer *time.Timer

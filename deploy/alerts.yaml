@@ -56,6 +56,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Cluster {{ $labels.cluster }} uses {{ $value | humanizePercentage }} of retention_bytes. At the limit the link breaks."
+      - alert: CutoverDatabaseFull
+        expr: max by (site, cluster) (cutover_node_database_is_full) == 1
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "The database of cluster {{ $labels.cluster }} is full, and refuses puts, lease grants and locks. Delete keys and compact, or add memory."
+      - alert: CutoverDatabaseNearlyFull
+        expr: max by (site, cluster) (cutover_node_database_bytes / cutover_node_database_limit_bytes) > 0.85
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The database of cluster {{ $labels.cluster }} is at {{ $value | humanizePercentage }} of its limit despite automatic compaction."
       - alert: CutoverDiskNearlyFull
         expr: cutover_node_free_disk_bytes < 2 * cutover_node_data_bytes
         for: 5m

@@ -19,6 +19,9 @@ import (
 
 const manifestVersion = 1
 
+// The largest chunk must fit on disk.
+const _ = uint(disk.MaxChunkBytes - replication.MaxPageBytes)
+
 // manifest is the Data of a disk.Root.
 type manifest struct {
 	Version uint32 `field:"1"`
@@ -170,11 +173,22 @@ func findPredecessor(store *disk.Store, header *replication.Header, local state.
 			return nil, disk.Root{}, err
 		}
 		bothReady := previous.Header.Control.Phase == replication.PhaseReady && header.Control.Phase == replication.PhaseReady
-		if bothReady && previous.Local.Origin == local.Origin && previous.Header.Position.Sequence <= header.Position.Sequence {
+		if bothReady && previous.Local.Origin == local.Origin && previous.Header.Position.Sequence <= header.Position.Sequence && !previous.hasOversizedChunk() {
 			return previous, root, nil
 		}
 	}
 	return &manifest{}, disk.Root{}, nil
+}
+
+func (m *manifest) hasOversizedChunk() bool {
+	return slices.ContainsFunc(m.Chunks, func(info chunkInfo) bool { return info.ByteCount > replication.MaxPageBytes })
+}
+
+// NeedsRewrite reports whether the image at root has a chunk that a peer may refuse, as one that
+// release v0.1.0 wrote can. Save builds on no such image.
+func NeedsRewrite(store *disk.Store, root disk.Root) bool {
+	decoded, err := decodeManifest(store, root)
+	return err == nil && decoded.hasOversizedChunk()
 }
 
 // ReadHeader returns the header of the image at root.

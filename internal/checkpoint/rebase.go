@@ -17,7 +17,7 @@ const (
 	nextBaseRootName = "next-base"
 	// minRebaseBytes keeps a small store from rewriting its base at each compaction.
 	minRebaseBytes = 32 << 20
-	baseChunkBytes = 1 << 20
+	baseChunkBytes = replication.PageBytes
 
 	// The parameters of getRebaseBudget; journal/checkpoints.md has the measurements.
 	minRebaseBytesPerSecond = 4 << 20

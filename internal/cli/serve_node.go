@@ -20,7 +20,6 @@ import (
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/security"
 	"github.com/zorvanne/cutover/internal/security/certs"
-	"github.com/zorvanne/cutover/internal/state"
 	"github.com/zorvanne/cutover/internal/store"
 	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/internal/wire/drain"
@@ -39,7 +38,7 @@ type nodeOptions struct {
 	peers                                map[string]string
 	etcdEndpoints                        []string
 	policy                               security.Policy
-	maxDatabaseBytes                     int64
+	space                                store.Space
 }
 
 func newServeNodeCommand() *cobra.Command {
@@ -67,7 +66,7 @@ func newServeNodeCommand() *cobra.Command {
 	flags.StringToStringVar(&options.peers, "peers", nil, "name=host:port of every node's Raft listener, this one included")
 	flags.StringSliceVar(&options.etcdEndpoints, "etcd-endpoints", nil, "host:port of every v1 node and every gateway of the site; etcd's MemberList fails without it")
 	flags.StringVar(&options.dataDirectory, "data-dir", "", "directory for the log and checkpoints")
-	flags.Int64Var(&options.maxDatabaseBytes, "max-database-bytes", state.DefaultMaxDatabaseBytes, "size of the keys and their history at which puts are refused; give both clusters the same")
+	addSpaceFlags(flags, &options.space)
 	for _, name := range []string{"version", "cluster", "name", "peers", "data-dir"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
@@ -87,8 +86,8 @@ func listPeers(addresses map[string]string, self string) ([]consensus.Peer, erro
 }
 
 func serveNode(ctx context.Context, options nodeOptions) error {
-	if options.maxDatabaseBytes <= 0 {
-		return fmt.Errorf("--max-database-bytes is %d; it must be positive", options.maxDatabaseBytes)
+	if err := completeSpace(&options.space); err != nil {
+		return err
 	}
 	for _, endpoint := range options.etcdEndpoints {
 		if _, _, err := net.SplitHostPort(endpoint); err != nil {
@@ -130,7 +129,7 @@ func serveNode(ctx context.Context, options nodeOptions) error {
 		DialRelay: func(address string) store.RelayClient {
 			return wire.NewEndpointClient(options.version, address, credentials.WrapDialer(network.NewDialer(network.ClassLink), siteBridges))
 		},
-		Disk: diskStore, Logger: logger, MaxDatabaseBytes: options.maxDatabaseBytes,
+		Disk: diskStore, Logger: logger, Space: options.space,
 	})
 	if err != nil {
 		return err

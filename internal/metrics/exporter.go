@@ -21,6 +21,7 @@ const (
 	MetricsPath = "/metrics"
 	LivePath    = "/livez"
 	ReadyPath   = "/readyz"
+	SpacePath   = "/spacez"
 )
 
 // Snapshot is the state of a process at one moment.
@@ -45,7 +46,7 @@ func (e *Exporter) takeSnapshot() Snapshot {
 	return starting{}
 }
 
-// AddRoutes adds the three paths to routes.
+// AddRoutes adds those paths to routes.
 func (e *Exporter) AddRoutes(routes *http.ServeMux) {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collector{e}, collectors.NewGoCollector(), collectors.NewBuildInfoCollector(),
@@ -61,6 +62,15 @@ func (e *Exporter) AddRoutes(routes *http.ServeMux) {
 			return
 		}
 		fmt.Fprintln(writer, "ready")
+	})
+	routes.HandleFunc("GET "+SpacePath, func(writer http.ResponseWriter, _ *http.Request) {
+		if node, isNode := e.takeSnapshot().(Node); isNode {
+			if err := node.checkSpace(); err != nil {
+				http.Error(writer, "full: "+err.Error(), http.StatusServiceUnavailable)
+				return
+			}
+		}
+		fmt.Fprintln(writer, "not full")
 	})
 }
 

@@ -1,12 +1,24 @@
 package metrics
 
-import "github.com/zorvanne/cutover/internal/replication"
+import (
+	"fmt"
+
+	"github.com/zorvanne/cutover/internal/replication"
+)
 
 // Node is the Snapshot of a cluster's node.
 type Node struct{ *replication.Status }
 
 // checkReady does not require Serving: an empty standby serves no client, and is ready to be seeded.
 func (n Node) checkReady() error { return checkRaftMember(n.Leader, n.Recovering) }
+
+// checkSpace is apart from checkReady, because a full database still serves reads, watches and the deletes that free it.
+func (n Node) checkSpace() error {
+	if n.IsDatabaseFull() {
+		return fmt.Errorf("the database has %d bytes, and refuses puts and lease grants from %d; delete keys and compact", n.DatabaseBytes, n.MaxDatabaseBytes)
+	}
+	return nil
+}
 
 func (n Node) writeMetrics(output sampleWriter) {
 	w, control := output.addLabel("cluster", string(n.Cluster)), &n.Control
@@ -23,9 +35,12 @@ func (n Node) writeMetrics(output sampleWriter) {
 	w.writeGauge("node_keys", "Current keys.", float64(n.KeyCount))
 	w.writeGauge("node_leases", "Live leases.", float64(n.LeaseCount))
 	w.writeGauge("node_data_bytes", "Size of the keys and their history.", float64(n.DataBytes))
+	w.writeGauge("node_database_bytes", "Size of the keys and their history since the compaction.", float64(n.DatabaseBytes))
+	w.writeGauge("node_database_limit_bytes", "Database size at which puts and lease grants are refused.", float64(n.MaxDatabaseBytes))
+	w.writeFlag("node_database_is_full", "Whether the database has reached that limit.", n.IsDatabaseFull())
 	w.writeGauge("node_free_disk_bytes", "Free space in the data directory.", float64(n.FreeDiskBytes))
 	w.writeGauge("node_retained_bytes", "Changes kept for the standby.", float64(n.RetainedBytes))
-	w.writeGauge("node_retention_limit_bytes", "Retained bytes past which the link breaks; 0 without a link.", float64(control.Link.RetentionBytes))
+	w.writeGauge("node_retention_limit_bytes", "Retained bytes past which the link breaks; 0 without a link.", float64(n.MaxRetainedBytes))
 	w.writeGauge("node_seed_staged_bytes", "Bytes of the current seed that this node has received.", float64(n.Staged.StagedBytes))
 	w.writeGauge("node_mirror_lag_seconds", "Age of the oldest change that the standby lacks.", n.Lag.Seconds())
 	w.writeGauge("node_peer_contact_age_seconds", "Time since the other cluster last answered through a bridge.", n.PeerContactAge.Seconds())

@@ -60,6 +60,10 @@ type Confirmation struct {
 	Branch Branch `field:"8"`
 	// IsUnproven is true if the cluster vouches for nothing; see Restart.
 	IsUnproven bool `field:"9"`
+	// MaxDatabaseBytes is the size of the largest database that the answering node can hold.
+	MaxDatabaseBytes int64 `field:"20"`
+	// IsBusy means that the node is advancing within a bulk write, and confirms nothing. Only Keyspace is then set.
+	IsBusy bool `field:"21"`
 }
 
 // ForwardRequest carries a client's request to the other cluster, once.
@@ -283,6 +287,9 @@ type Status struct {
 	// WriteLatency is the longest that a write took, or has been waiting, on this
 	// node in about the last second.
 	WriteLatency time.Duration `field:"17" json:"write_latency_ns"`
+	// BulkProgressAge is the time since this node or the other cluster was last seen to advance within one
+	// long write, such as a large delete, or 0 if that never happened. No stall is older than that.
+	BulkProgressAge time.Duration `field:"53" json:"bulk_progress_age_ns,omitempty"`
 
 	KeyCount   int64 `field:"18" json:"key_count"`
 	LeaseCount int64 `field:"19" json:"lease_count"`
@@ -290,6 +297,11 @@ type Status struct {
 	DataBytes     int64 `field:"20" json:"data_bytes"`
 	RetainedBytes int64 `field:"21" json:"retained_bytes"`
 	FreeDiskBytes int64 `field:"22" json:"free_disk_bytes"`
+	// DatabaseBytes is the size of the keys and their history since the compaction. From MaxDatabaseBytes on, puts and grants are refused.
+	DatabaseBytes    int64 `field:"50" json:"database_bytes"`
+	MaxDatabaseBytes int64 `field:"51" json:"max_database_bytes"`
+	// MaxRetainedBytes is the lower of the link's limit on RetainedBytes and this node's, or 0 without a link.
+	MaxRetainedBytes int64 `field:"52" json:"max_retained_bytes"`
 	// ExpiredLeaseCount and FailedRequestCount are counters since this process
 	// started. The second counts requests that ended with kv.CodeUnavailable.
 	ExpiredLeaseCount  int64 `field:"23" json:"expired_lease_count"`

@@ -24,3 +24,8 @@ const (
 	// A page of replies is the last of its message, and a SeedChunk has a key in its cursor.
 	MaxMessageBytes = MaxExtraPageCount*(PageBytes+maxRecordBytes+kv.MaxRequestBytes) + MaxPageBytes
 )
+
+// IsDatabaseFull reports whether the node's database has reached its size limit.
+func (s *Status) IsDatabaseFull() bool {
+	return s.MaxDatabaseBytes > 0 && s.DatabaseBytes >= s.MaxDatabaseBytes
+}

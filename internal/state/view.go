@@ -20,6 +20,8 @@ type View struct {
 	ExpiredLeaseCount int64
 	RenewalCounts     lease.RenewalCounts
 	RetainedBytes     int64
+	// DatabaseBytes is the size that Command.MaxDatabaseBytes limits.
+	DatabaseBytes int64
 	// Keys may be ahead of Position: read it only at GetReleased's revision.
 	Keys *mvcc.Store
 	// PinnedSeed is the image that OpenLink pinned, or nil.
@@ -87,6 +89,7 @@ func (m *Machine) GetView(peer PeerState) *View {
 		LeaseClock: m.leases.GetClock(), LeaseCount: m.leases.GetCount(), ExpiredLeaseCount: m.expiredLeaseCount,
 		RetainedBytes: m.retained.byteCount, Keys: m.keys, PinnedSeed: m.pinnedSeed, Peer: peer,
 		RenewalCounts: m.leases.GetRenewalCounts(), compaction: m.compaction, retained: m.retained,
+		DatabaseBytes: m.keys.GetSize(m.compaction),
 	}
 }
 

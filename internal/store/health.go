@@ -101,11 +101,14 @@ func (n *Node) checkHealth(v *view, now time.Time) {
 		stallLimit = maxSyncServingLag
 	}
 	lag, lagLimit := h.lag.getLag(now), resumeServingLag
+	stall, contactAge := lag, now.Sub(h.contactAt)
+	n.bulk.recordSample(now, v.Keys.GetBulkProgress())
 	if h.serving.Load() {
-		lagLimit = stallLimit
+		_, bulkAge := n.bulk.getAges(now)
+		lagLimit, stall, contactAge = stallLimit, min(stall, bulkAge), min(contactAge, bulkAge)
 	}
 	isCurrent := v.IsAuthoritative() ||
-		v.SharesStream(&v.Peer.Confirmation) && lag < lagLimit && now.Sub(h.contactAt) < stallLimit
+		v.SharesStream(&v.Peer.Confirmation) && stall < lagLimit && contactAge < stallLimit
 	h.serving.Store(v.IsReady() && isCurrent && !raft.Recovering && !raft.IsDiskStalled && now.Sub(h.leaderSeenAt) < maxLeaderlessTime)
 	h.disconnected.Store(!isCurrent && h.noContactCheckCount >= disconnectedCheckCount)
 	h.canStandbyRead.Store(raft.Leader != "" && !raft.Recovering && lag < getMaxStandbyReadWait())

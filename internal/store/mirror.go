@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/consensus"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state"
 	"github.com/zorvanne/cutover/internal/wakeup"
@@ -12,7 +13,9 @@ import (
 )
 
 const (
-	maxBatchBytes = 1 << 20
+	maxBatchBytes = replication.PageBytes
+	// The largest batch must fit in the log and in a message between peers, as must the largest chunk.
+	_ = uint(consensus.MaxCommandBytes - replication.MaxPageBytes)
 	// readChangesWait is below the hedging delay, so an idle stream is not taken for a slow node.
 	readChangesWait = 100 * time.Millisecond
 	// maxGapWait is how long a batch waits for the one before it.

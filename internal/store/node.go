@@ -33,8 +33,7 @@ type Config struct {
 	DialRelay func(address string) RelayClient
 	Disk      *disk.Store
 	Logger    *slog.Logger
-	// MaxDatabaseBytes is the size at which puts and grants are refused, or 0 for state.DefaultMaxDatabaseBytes.
-	MaxDatabaseBytes int64
+	Space     Space
 }
 
 // RelayClient is a connection to a bridge.
@@ -74,6 +73,8 @@ type Node struct {
 	seed          seedStage
 	sessions      sessionTable
 	health        healthState
+	bulk          bulkTracker
+	compactor     compactor
 
 	// checkpointRevision holds back trimming, so that the next checkpoint can be incremental.
 	checkpointRevision atomic.Int64
@@ -131,7 +132,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.raft.Run(ctx) })
 	for _, task := range []func(context.Context){
 		n.hub.Run, n.renewals.run, n.confirmations.run,
-		n.runStandaloneResume, n.runLeaseClock, n.runAcknowledgements, n.runProbes, n.runTrimming, n.runHealthChecks, n.sessions.runSweeps,
+		n.runStandaloneResume, n.runLeaseClock, n.runAcknowledgements, n.runProbes, n.runCompaction, n.runTrimming, n.runHealthChecks, n.sessions.runSweeps,
 	} {
 		group.Go(func() error {
 			task(ctx)

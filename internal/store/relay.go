@@ -106,6 +106,10 @@ func (n *Node) confirmWithPeer(ctx context.Context, _ []struct{}) (*replication.
 	if err != nil {
 		return nil, err
 	}
+	if confirmation.IsBusy {
+		n.bulk.recordPeerProgress(time.Now())
+		return nil, errBusy
+	}
 	n.updatePeer(func(peer *state.PeerState) {
 		if n.health.recordContact(startedAt) {
 			peer.RecordConfirmation(*confirmation)
@@ -125,10 +129,17 @@ func (n *Node) runProbes(ctx context.Context) {
 
 // Confirm implements replication.Relay.
 func (n *Node) Confirm(ctx context.Context, _ *replication.Empty) (*replication.Confirmation, error) {
-	if err := n.raft.ReadBarrier(ctx); err != nil {
+	isBusy, err := n.waitForBarrierOrBulkWrite(ctx)
+	if err != nil {
 		return nil, err
 	}
-	return n.current.Load().GetConfirmation(), nil
+	v := n.current.Load()
+	if isBusy {
+		return &replication.Confirmation{IsBusy: true, Keyspace: v.Control.Link.Keyspace}, nil
+	}
+	confirmation := v.GetConfirmation()
+	confirmation.MaxDatabaseBytes = n.config.Space.getOwnLimit()
+	return confirmation, nil
 }
 
 // withRole returns a context that also ends when the role of v does.

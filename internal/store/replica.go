@@ -28,7 +28,10 @@ func (r *replica) Apply(index uint64, encodedCommands [][]byte) error {
 		}
 	}
 	before := n.current.Load().Control
+	n.compactor.recordHolds(commands)
+	n.bulk.applyStartedAt.Store(new(time.Now()))
 	results, err := n.applyCommands(index, commands)
+	n.bulk.applyStartedAt.Store(nil)
 	if err != nil {
 		return err
 	}

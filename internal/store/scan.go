@@ -36,6 +36,7 @@ func (n *Node) Scan(ctx context.Context, request *replication.ScanRequest) (*rep
 		return nil, err
 	}
 	defer release()
+	defer n.holdHistory(ctx, request.Revision)()
 
 	result := &replication.ScanResult{BucketHashes: make([]uint64, replication.ScanBucketCount)}
 	sliceStart := time.Now()

@@ -90,7 +90,9 @@ func (n *Node) ReadSeed(_ context.Context, request *replication.ReadSeedRequest)
 	if err != nil {
 		return nil, err
 	}
-	for len(first.Following) < int(min(request.ExtraPageCount, replication.MaxExtraPageCount)) && !first.GetFinal().Last {
+	// A page of replies ends the message, as replication.MaxMessageBytes assumes.
+	extraPageCount := int(min(request.ExtraPageCount, replication.MaxExtraPageCount))
+	for len(first.Following) < extraPageCount && !first.GetFinal().Last && len(first.GetFinal().Chunk.Replies) == 0 {
 		next, err := image.ReadChunk(first.GetFinal().Next)
 		if err != nil {
 			return nil, err

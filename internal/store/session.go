@@ -140,6 +140,10 @@ func (s *session) poll() (*kv.Update, error) {
 	if noticeChanged {
 		update.Notice = new(notice)
 	}
+	// While events flow, the revision alone keeps the client's floor current.
+	if released := s.node.current.Load().GetReleased(); len(update.Watches) == 0 && released.Revision == update.Progress {
+		update.Sequence = kv.ChangeSequence(released.Sequence)
+	}
 	if active {
 		s.heartbeat.Reset(kv.ProgressInterval)
 	} else {

@@ -26,6 +26,8 @@ func (n *Node) GetStatus(context.Context, *replication.Empty) (*replication.Stat
 		status.PinnedSeed = v.PinnedSeed.Header.Control.Link.SeedID
 	}
 	n.health.fillStatus(status)
+	n.bulk.fillStatus(status)
+	n.config.Space.fillStatus(v.View, status)
 	status.Groups = n.sessions.getCounts()
 	return status, nil
 }

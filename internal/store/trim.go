@@ -29,6 +29,9 @@ func (n *Node) runTrimming(ctx context.Context) {
 		v := n.current.Load()
 		if v.Keys != keys {
 			keys, limits = v.Keys, nil
+			if checkpoint.NeedsRewrite(n.config.Disk, n.raft.GetCheckpointRoot()) {
+				n.raft.RequestCheckpoint()
+			}
 		}
 		if limits = append(limits, v.GetTrimLimit()); len(limits) <= delayIntervals {
 			return

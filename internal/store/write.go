@@ -11,7 +11,6 @@ import (
 
 	"github.com/zorvanne/cutover/internal/fault"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/state"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -42,7 +41,10 @@ func (n *Node) write(ctx context.Context, request *kv.Request, senderEpoch repli
 		request = new(*request)
 		request.ID = kv.RequestID{Writer: n.ownWriter, Sequence: entry.Value.(pendingWrite).sequence}
 		request.OldestPending = n.ownWrites.getOldest().sequence
-		request.Floor = max(request.Floor, n.current.Load().GetReleased().Revision)
+		request.FloorSequence = 0
+		if released := n.current.Load().GetReleased(); released.Revision >= request.Floor {
+			request.Floor, request.FloorSequence = released.Revision, kv.ChangeSequence(released.Sequence)
+		}
 	}
 	for {
 		response, err := n.routeRequest(ctx, n.current.Load(), request, senderEpoch, n.writeLocally)
@@ -83,7 +85,7 @@ func (n *Node) routeRequest(ctx context.Context, v *view, request *kv.Request, s
 }
 
 func (n *Node) writeLocally(ctx context.Context, v *view, request *kv.Request) (*kv.Response, error) {
-	result, err := n.commit(ctx, state.Command{Request: request, MaxDatabaseBytes: n.config.MaxDatabaseBytes}, v.role.Done())
+	result, err := n.commit(ctx, n.config.Space.newWriteCommand(v.View, request), v.role.Done())
 	if err != nil {
 		return nil, err
 	}

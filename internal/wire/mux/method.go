@@ -73,7 +73,7 @@ var (
 	sessionLimits = methodLimits{maxRequestBytes: 2 << 20, maxSlots: 4 << 10}
 	forwardLimits = methodLimits{maxRequestBytes: 4 << 20, maxSlots: 64 << 10}
 	controlLimits = methodLimits{maxRequestBytes: 1 << 20, maxSlots: 4 << 10}
-	bulkLimits    = methodLimits{maxRequestBytes: 256 << 20, maxSlots: 32 << 10}
+	bulkLimits    = methodLimits{maxRequestBytes: replication.MaxMessageBytes, maxSlots: 32 << 10}
 )
 
 // handler decodes the request and calls the backend. It returns a pointer to the response.

@@ -1,0 +1,122 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/compaction"
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/state"
+	"github.com/zorvanne/cutover/internal/wakeup"
+	"github.com/zorvanne/cutover/kv"
+)
+
+const (
+	// A node's memory is at least this many times its database and its retained changes; see journal/database-limit.md.
+	memoryPerDatabaseByte = 4
+	memoryPerRetainedByte = 8
+
+	compactionInterval = time.Second
+	compactionTimeout  = 5 * time.Second
+)
+
+// Space describes how much a node may store, and for how long.
+type Space struct {
+	// MemoryBytes is the memory that the process may use, or 0 if that is unknown.
+	MemoryBytes int64
+	// MaxDatabaseBytes is the size at which puts and grants are refused. If it is 0,
+	// that size follows from MemoryBytes and from the other cluster's limit.
+	MaxDatabaseBytes int64
+	// MinHistory and MaxHistory are those of compaction.Policy. A MinHistory of 0 means the default.
+	MinHistory, MaxHistory time.Duration
+}
+
+// getOwnLimit returns the size of the largest database that this node can hold.
+func (s *Space) getOwnLimit() int64 {
+	return cmp.Or(s.MaxDatabaseBytes, min(s.MemoryBytes/memoryPerDatabaseByte, state.DefaultMaxDatabaseBytes), state.DefaultMaxDatabaseBytes)
+}
+
+// getDatabaseLimit returns the limit for the writes that this node proposes. The other cluster must hold them too.
+func (s *Space) getDatabaseLimit(v *state.View) int64 {
+	link, peer := &v.Control.Link, &v.Peer.Confirmation
+	if s.MaxDatabaseBytes == 0 && link.IsRetaining() && peer.SeedID == link.SeedID && peer.MaxDatabaseBytes > 0 {
+		return min(s.getOwnLimit(), peer.MaxDatabaseBytes)
+	}
+	return s.getOwnLimit()
+}
+
+// getRetentionLimit returns state.Command.MaxRetainedBytes.
+func (s *Space) getRetentionLimit() int64 { return s.MemoryBytes / memoryPerRetainedByte }
+
+func (s *Space) newWriteCommand(v *state.View, request *kv.Request) state.Command {
+	return state.Command{Request: request, MaxDatabaseBytes: s.getDatabaseLimit(v), MaxRetainedBytes: s.getRetentionLimit()}
+}
+
+func (s *Space) fillStatus(v *state.View, status *replication.Status) {
+	status.DatabaseBytes, status.MaxDatabaseBytes = v.DatabaseBytes, s.getDatabaseLimit(v)
+	status.MaxRetainedBytes = min(v.Control.Link.RetentionBytes, cmp.Or(s.getRetentionLimit(), v.Control.Link.RetentionBytes))
+}
+
+// compactor guards the node's compaction.Policy.
+type compactor struct {
+	mutex  sync.Mutex
+	policy compaction.Policy
+}
+
+// recordHolds notes the verifications that applied commands announce.
+func (c *compactor) recordHolds(commands []state.Command) {
+	for index := range commands {
+		if revision := commands[index].HoldHistory; revision != 0 {
+			c.mutex.Lock()
+			c.policy.Hold(time.Now(), revision)
+			c.mutex.Unlock()
+		}
+	}
+}
+
+// runCompaction follows the revision on every node, and compacts while this one leads the primary.
+func (n *Node) runCompaction(ctx context.Context) {
+	space, c := &n.config.Space, &n.compactor
+	c.mutex.Lock()
+	c.policy.MinHistory, c.policy.MaxHistory = cmp.Or(space.MinHistory, compaction.DefaultMinHistory), space.MaxHistory
+	c.mutex.Unlock()
+	wakeup.RunEvery(ctx, compactionInterval, func() {
+		v := n.current.Load()
+		c.mutex.Lock()
+		revision := c.policy.ChooseRevision(time.Now(), compaction.Usage{
+			Revision: v.GetReleased().Revision, Compaction: v.GetCompaction(), Limit: v.GetCompactionLimit(),
+			SizeBytes: v.DatabaseBytes, MaxBytes: space.getDatabaseLimit(v.View),
+		})
+		c.mutex.Unlock()
+		if revision == 0 || !v.IsPrimary() || !n.raft.GetState().IsLeader {
+			return
+		}
+		ctx, cancel := context.WithTimeout(ctx, compactionTimeout)
+		defer cancel()
+		if result, err := n.commit(ctx, state.Command{Compact: revision}, v.role.Done()); err == nil && result.Error == nil {
+			n.config.Logger.Info("compacted the history", "revision", revision,
+				"database_bytes", n.current.Load().DatabaseBytes, "max_database_bytes", space.getDatabaseLimit(v.View))
+		}
+	})
+}
+
+// holdHistory keeps the primary from compacting past revision by itself, until release is called and for a while after.
+func (n *Node) holdHistory(ctx context.Context, revision kv.Revision) (release func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var holder sync.WaitGroup
+	holder.Go(func() {
+		for n.current.Load().IsPrimary() {
+			// A lost proposal is replaced by the next one, and the minimum history covers the time between them.
+			_ = n.raft.Propose(ctx, state.EncodeCommand(n.format, state.Command{HoldHistory: revision}))
+			if !wakeup.Sleep(ctx, compaction.HoldDuration/6) {
+				return
+			}
+		}
+	})
+	return func() {
+		cancel()
+		holder.Wait()
+	}
+}
