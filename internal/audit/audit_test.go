@@ -121,7 +121,7 @@ func (r *auditRun) startTopology() {
 		r.requireSuccess(os.WriteFile(filepath.Join(directory, "record.json"), data, 0o600))
 	})
 	// The gates are wide, so that steps run during faults.
-	settings := plan.Settings{Gates: plan.Gates{MaxLag: time.Second, MaxErrorRate: 1e6, MaxLeaseExpiryRate: 1e6}}
+	settings := plan.Settings{Gates: plan.Gates{MaxLag: new(time.Second), MaxErrorRate: new(1e6), MaxLeaseExpiryRate: new(1e6)}}
 	r.testbed, err = testbed.Start(testbed.Config{Binary: r.binary, Directory: directory, SiteCount: 1, Groups: groups, Settings: settings, TLS: r.usesTLS()}, func(err error) { r.t.Error(err) })
 	r.requireSuccess(err)
 	var operator *security.Credentials

@@ -15,7 +15,7 @@ irreversible step. It is refused while responsive clients remain on the source.`
 		Example: "  cutover retire --plan plan.yaml --yes",
 		Args:    cobra.NoArgs,
 	}
-	options := addPlanFlags(command)
+	options := addStepFlags(command)
 	confirmed := command.Flags().Bool("yes", false, "do not ask for confirmation")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		migration, sites, err := options.loadSites(false)

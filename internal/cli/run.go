@@ -17,7 +17,7 @@ command to follow it again, or stop it with pause or rollback.`,
 		Example: "  cutover run --plan plan.yaml --dry-run\n  cutover run --plan plan.yaml --retire",
 		Args:    cobra.NoArgs,
 	}
-	options := addPlanFlags(command)
+	options := addStepFlags(command)
 	dryRun := command.Flags().Bool("dry-run", false, "run the checks and list the tasks, and change nothing")
 	retire := command.Flags().Bool("retire", false, "retire each site's source after its promote")
 	confirmed := command.Flags().Bool("yes", false, "do not ask for confirmation of --retire")

@@ -15,6 +15,8 @@ import (
 	"github.com/zorvanne/cutover/internal/orchestrator"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/internal/quote"
+	"github.com/zorvanne/cutover/kv"
 )
 
 const (
@@ -27,6 +29,8 @@ const (
 type planOptions struct {
 	path, site string
 	asJSON     bool
+	// replacePlan is a flag of the commands that submit a step.
+	replacePlan bool
 }
 
 func addPlanFlags(command *cobra.Command) *planOptions {
@@ -35,6 +39,13 @@ func addPlanFlags(command *cobra.Command) *planOptions {
 	command.Flags().StringVar(&options.site, "site", "", "act on the site with this `name` only")
 	command.Flags().BoolVar(&options.asJSON, "json", false, "print the result as JSON")
 	addIdentityFlag(command.Flags())
+	return options
+}
+
+// addStepFlags adds the flags of a command that calls submitStep.
+func addStepFlags(command *cobra.Command) *planOptions {
+	options := addPlanFlags(command)
+	command.Flags().BoolVar(&options.replacePlan, "replace-plan", false, "replace the site's running plan if this one differs from it")
 	return options
 }
 
@@ -62,7 +73,7 @@ func listSiteNames(sites []plan.Site) []string {
 
 // newStepCommand completes command, whose argument is a group if it takes one.
 func newStepCommand(action core.Action, command *cobra.Command) *cobra.Command {
-	options := addPlanFlags(command)
+	options := addStepFlags(command)
 	if command.Args == nil {
 		command.Args = cobra.NoArgs
 	}
@@ -74,6 +85,10 @@ func newStepCommand(action core.Action, command *cobra.Command) *cobra.Command {
 		step := core.Step{Action: action}
 		if len(arguments) > 0 {
 			step.Group = arguments[0]
+		}
+		// JSON would replace bytes that are not UTF-8, and so name another group.
+		if err := kv.ValidateGroupName(step.Group); err != nil && step.Group != plan.AllGroups {
+			return err
 		}
 		return options.submitStep(command, migration, sites, step)
 	}
@@ -88,6 +103,7 @@ func (o *planOptions) submitStep(command *cobra.Command, migration *plan.Plan, s
 	}
 	client := orchestrator.NewClient(migration, dial)
 	defer client.Close()
+	client.ReplacePlan = o.replacePlan
 	started := time.Now()
 	printed := started
 	results, err := client.RunSequence(command.Context(), listSiteNames(sites), step, func(progress core.Progress) {
@@ -135,7 +151,8 @@ func printIndentedJSON(writer io.Writer, value any) error {
 
 // confirmRetire returns nil if the operator types "yes".
 func confirmRetire(command *cobra.Command, sites []plan.Site) error {
-	fmt.Fprintf(command.ErrOrStderr(), "Retiring the source of %s is irreversible: rollback ends. Type yes to continue: ", strings.Join(listSiteNames(sites), ", "))
+	fmt.Fprintf(command.ErrOrStderr(), "Retiring the source of %s is irreversible: rollback ends. Type yes to continue: ",
+		quote.EscapeUnprintable(strings.Join(listSiteNames(sites), ", ")))
 	answers := make(chan string, 1)
 	go func() {
 		// A read of standard input cannot be cancelled; it ends with the process.

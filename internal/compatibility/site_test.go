@@ -46,7 +46,7 @@ func startSite(t *testing.T) *site {
 	t.Helper()
 	config := testbed.Config{
 		Binary: os.Args[0], Directory: t.TempDir(), SiteCount: 1, Groups: []string{groupName},
-		Settings: plan.Settings{BakeTime: time.Millisecond},
+		Settings: plan.Settings{BakeTime: new(time.Millisecond)},
 	}
 	bed, err := testbed.Start(config, func(err error) { t.Errorf("a process failed: %v", err) })
 	testsupport.RequireNoError(t, err)

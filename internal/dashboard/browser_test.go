@@ -108,7 +108,7 @@ func connectClient(t *testing.T, site plan.Site, group string) {
 func TestDashboardFollowsAMigration(t *testing.T) {
 	// At this pace a move lasts until the test raises it.
 	const clientCount = 100
-	settings := plan.Settings{Pace: plan.Pace{ClientsPerSecond: 1}}
+	settings := plan.Settings{Pace: plan.Pace{ClientsPerSecond: new(1)}}
 	config := testbed.Config{Binary: os.Args[0], Directory: t.TempDir(), SiteCount: 1, Groups: []string{plannedGroup}, Settings: settings}
 	bed, err := testbed.Start(config, func(err error) { t.Errorf("a process failed: %v", err) })
 	testsupport.RequireNoError(t, err)
@@ -160,7 +160,8 @@ func TestDashboardFollowsAMigration(t *testing.T) {
 	b.waitForText(".groups", "moving to target")
 	b.waitForText(".step", "Running", move.String())
 	b.saveScreenshot("moving")
-	bed.Plan.Pace.ClientsPerSecond = 1000
+	bed.Plan.Pace.ClientsPerSecond = new(1000)
+	monitor.Orchestrator.ReplacePlan = true
 	runStep(move, true)
 	b.waitForText(".groups td:nth-child(4)", fmt.Sprint(clientCount))
 

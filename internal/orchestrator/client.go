@@ -41,6 +41,9 @@ func (e *rejectedError) Error() string { return e.message }
 
 // Client calls the orchestrator replicas of a plan. It is safe for concurrent use.
 type Client struct {
+	// ReplacePlan lets a step replace a running plan that differs from the client's. Set it between calls.
+	ReplacePlan bool
+
 	plan *plan.Plan
 	http *http.Client
 
@@ -127,7 +130,7 @@ func (c *Client) RunStep(ctx context.Context, site string, step core.Step, repor
 // RunSequence is RunStep for several sites, one after another. The orchestrator
 // stores the whole sequence and halts it at the first site that fails.
 func (c *Client) RunSequence(ctx context.Context, sites []string, step core.Step, report func(core.Progress)) ([]core.Progress, error) {
-	submission := core.Submission{ID: core.OperationID(rand.Text()), Plan: c.plan, Sites: sites, Step: step}
+	submission := core.Submission{ID: core.OperationID(rand.Text()), Plan: c.plan, Sites: sites, Step: step, ReplacePlan: c.ReplacePlan}
 	if err := c.callLeader(ctx, operationsPath, submission, &struct{}{}); err != nil {
 		return nil, fmt.Errorf("submit %s: %w", step, err)
 	}

@@ -13,8 +13,12 @@ import (
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 )
 
-// logFormatVersion is the first byte of every log entry and checkpoint. JSON follows it.
-const logFormatVersion = 1
+const (
+	// logFormatVersion is the first byte of every log entry and checkpoint. JSON follows it.
+	logFormatVersion = 2
+	// releasedLogFormatVersion is that of v0.1.0, whose submissions have another meaning.
+	releasedLogFormatVersion = 1
+)
 
 // snapshot is one version of the replicated state.
 type snapshot struct {
@@ -49,8 +53,8 @@ func encodeRecord(value any) ([]byte, error) {
 }
 
 func decodeRecord(data []byte, value any) error {
-	if len(data) == 0 || data[0] != logFormatVersion {
-		return fmt.Errorf("not an orchestrator record of format %d; is this the data directory of a node?", logFormatVersion)
+	if len(data) == 0 || data[0] < releasedLogFormatVersion || data[0] > logFormatVersion {
+		return fmt.Errorf("not an orchestrator record of format %d or earlier; is this the data directory of a node, or of a newer release?", logFormatVersion)
 	}
 	return json.Unmarshal(data[1:], value)
 }
@@ -60,6 +64,9 @@ func (l *decisionLog) Apply(index uint64, commands [][]byte) error {
 		var entry core.Entry
 		if err := decodeRecord(command, &entry); err != nil {
 			return fmt.Errorf("decode entry %d: %w", index, err)
+		}
+		if command[0] == releasedLogFormatVersion && entry.Submission != nil {
+			core.ConvertReleasedSubmission(entry.Submission)
 		}
 		state, err := l.getSnapshot().Apply(entry)
 		if errors.Is(err, core.ErrStaleDecision) {

@@ -2,7 +2,9 @@ package orchestrator
 
 import (
 	"log/slog"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 
@@ -47,8 +49,26 @@ func TestCheckpointKeepsARunningOperation(t *testing.T) {
 
 func TestUnknownFormatStopsTheReplica(t *testing.T) {
 	log := newDecisionLog(slog.New(slog.DiscardHandler))
-	if log.Apply(1, [][]byte{[]byte("\x02{}")}) == nil || log.Restore(disk.Root{Data: []byte("\x02{}")}) == nil {
-		t.Fatal("format 2 was accepted")
+	if log.Apply(1, [][]byte{[]byte("\x03{}")}) == nil || log.Restore(disk.Root{Data: []byte("\x03{}")}) == nil {
+		t.Fatal("format 3 was accepted")
+	}
+}
+
+func TestReleasedSubmissionsKeepTheirMeaning(t *testing.T) {
+	for format, expected := range map[string]struct {
+		expiryRate float64
+		bakeTime   time.Duration
+	}{"\x01": {100, time.Minute}, "\x02": {0, 5 * time.Second}} {
+		first := format + strings.Replace(submissionEntry[1:], `"plan": {`, `"plan": {"settings": {"gates": {"max_lease_expiry_rate": 0}}, `, 1)
+		second := strings.NewReplacer(`"id": "a"`, `"id": "b"`, `"settings": {`, `"settings": {"bake_time_ns": 60000000000, `).Replace(first)
+		log := newDecisionLog(slog.New(slog.DiscardHandler))
+		if err := log.Apply(1, [][]byte{[]byte(first), []byte(second)}); err != nil {
+			t.Fatal(err)
+		}
+		if settings := log.getSnapshot().Sites["s"].Settings; *settings.Gates.MaxLeaseExpiryRate != expected.expiryRate || *settings.BakeTime != expected.bakeTime {
+			t.Errorf("format %q: got %v and %v, expected %+v", format, *settings.Gates.MaxLeaseExpiryRate, *settings.BakeTime, expected)
+		}
+		checkRestoreEqualsState(t, log)
 	}
 }
 

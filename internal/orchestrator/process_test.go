@@ -13,6 +13,7 @@ import (
 	"github.com/zorvanne/cutover/internal/orchestrator"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/testbed"
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 func TestCommandLine(t *testing.T) {
@@ -25,6 +26,11 @@ func TestCommandLine(t *testing.T) {
 	p.expectCommand("run", 1, "cutover resume")
 	p.expectCommand("resume", 0, "resumed")
 	p.runSteps("seed", "move billing", "cancel", "run")
+	p.Plan.BakeTime = new(time.Hour)
+	testsupport.RequireNoError(t, p.Plan.Save(p.planPath))
+	p.expectCommand("run", 1, "bake_time: 1ms -> 1h0m0s", "--replace-plan")
+	p.expectCommand("status", 0, "ALERT", "plan_differs")
+	p.expectCommand("resume --replace-plan", 0, "already running")
 	p.expectCommand("promote --json", 0, `"outcome": "done"`, "already done")
 	p.expectCommand("retire", 1, "not confirmed")
 	p.expectCommand("retire --yes", 0, "source is retired")
@@ -92,6 +98,7 @@ func TestRetireIsRefusedUntilAnUnobservedNodeStops(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer listener.Close()
+	p.api.ReplacePlan = true
 	source := &p.Plan.Sites[0].Source
 	source.Endpoints = append([]string{listener.Addr().String()}, source.Endpoints[1:]...)
 	p.waitUntil(func(ctx context.Context) error {

@@ -47,7 +47,7 @@ type topology struct {
 func startTopology(t *testing.T) *topology {
 	t.Helper()
 	directory := t.TempDir()
-	config := testbed.Config{Binary: os.Args[0], Directory: directory, SiteCount: 1, Groups: testGroups, Settings: plan.Settings{BakeTime: time.Millisecond}}
+	config := testbed.Config{Binary: os.Args[0], Directory: directory, SiteCount: 1, Groups: testGroups, Settings: plan.Settings{BakeTime: new(time.Millisecond)}}
 	bed, err := testbed.Start(config, func(err error) { t.Errorf("a process failed: %v", err) })
 	if err != nil {
 		t.Fatal(err)

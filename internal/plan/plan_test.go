@@ -36,7 +36,7 @@ func TestParseAcceptsFilesAsEditorsSaveThem(t *testing.T) {
 			t.Fatalf("parse %q: %v", text, err)
 		}
 		site := parsed.Sites[0]
-		if site.Target.Version != codec.V2 || site.Groups[1] != "routing" || parsed.Gates.MaxLag != 2*time.Second || parsed.Pace.ClientsPerSecond != 4000 {
+		if site.Target.Version != codec.V2 || site.Groups[1] != "routing" || *parsed.Gates.MaxLag != 2*time.Second || *parsed.Pace.ClientsPerSecond != 4000 {
 			t.Errorf("parse %q: got %+v", text, parsed)
 		}
 	}
@@ -58,6 +58,10 @@ func TestParseErrorsNameTheLineAndCause(t *testing.T) {
 		{"routing]", "billing]", "line 12: sites.0.groups.1: the name"},
 		{"[127.0.0.1:7000]", "[]", "line 1: orchestrators: at least one address"},
 		{"gates:", "pace: {unpaced: true, clients_per_second: 5}\ngates:", "line 13: pace.clients_per_second: it contradicts pace.unpaced"},
+		{"gates:", "pace: {clients_per_second: 0}\ngates:", "line 13: pace.clients_per_second: at 0 no client would move"},
+		{"gates:", "retention_bytes: 0\ngates:", "line 13: retention_bytes: at 0"},
+		{"routing]", "!!binary /w==]", `line 12: sites.0.groups.1: group name "\xff" is not UTF-8`},
+		{"routing]", strings.Repeat("g", 129) + "]", "line 12: sites.0.groups.1: group name has 129 bytes"},
 		{"gates:", "format: 2\ngates:", "line 13: format: format 2 is not supported"},
 		{"gates:", "orchestrators: []\ngates:", `line 13: mapping key "orchestrators" already defined`},
 		{"gates:", "---\ngates:", "line 13: a plan file holds one YAML document"},
@@ -68,6 +72,40 @@ func TestParseErrorsNameTheLineAndCause(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("got error %v, expected %q", err, test.expected)
 		}
+	}
+}
+
+func TestZeroMeansZeroAndAnEmptyFieldItsDefault(t *testing.T) {
+	const settings = "  max_error_rate: 0\n  max_lease_expiry_rate: 0\n  rollback_after: 0s\nbake_time: 0s\npace: {fence_timeout: 0s, clients_per_second: }\n"
+	parsed, err := Parse([]byte(strings.Replace(validPlan, "2s", "0s", 1) + settings))
+	if err != nil {
+		t.Fatal(err)
+	}
+	zero := new(time.Duration)
+	expected := Settings{
+		Gates: Gates{MaxLag: zero, MaxErrorRate: new(0.0), MaxLeaseExpiryRate: new(0.0), RollbackAfter: zero},
+		Pace:  Pace{ClientsPerSecond: new(4000), FenceTimeout: zero}, BakeTime: zero, RetentionBytes: new(int64(2 << 30)),
+	}
+	if difference := cmp.Diff(expected, parsed.Settings); difference != "" {
+		t.Error(difference)
+	}
+}
+
+func TestListDifferences(t *testing.T) {
+	parse := func(text string) SitePlan {
+		parsed, err := Parse([]byte(text))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return SitePlan{Site: parsed.Sites[0], Settings: parsed.Settings}
+	}
+	edited := strings.NewReplacer("billing, routing", "routing, billing", "7302}", "7302, gateway: h:1}", "2s", "2000ms").Replace(validPlan)
+	expected := []string{
+		"bake_time: 10m0s -> 5s", "bridges.0.gateway: unset -> h:1", `groups: ["billing" "routing"] -> ["routing" "billing"]`, "promote_first: unset -> true",
+	}
+	actual := parse(validPlan + "bake_time: 10m\n").ListDifferences(parse(edited + "promote_first: true\npace: {fence_timeout: 10s}\n"))
+	if difference := cmp.Diff(expected, actual); difference != "" {
+		t.Error(difference)
 	}
 }
 
@@ -89,6 +127,7 @@ func TestGetSite(t *testing.T) {
 func FuzzParseSaveLoad(f *testing.F) {
 	f.Add([]byte(validPlan))
 	f.Add([]byte(validPlan + "pace: {unpaced: true}\n"))
+	f.Add([]byte(validPlan + "bake_time: 0s\n"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		parsed, err := Parse(data)
 		if err != nil {

@@ -112,27 +112,40 @@ func (v *validator) checkSite(path fieldPath, site Site) {
 	for index, group := range site.Groups {
 		groupPath := path.appendKey("groups").appendIndex(index)
 		v.checkName(groupPath, group, groupNames)
-		v.require(group != AllGroups, groupPath, "the name %q is reserved for commands", AllGroups)
+		err := kv.ValidateGroupName(group)
+		v.require(err == nil, groupPath, "%v", err)
 		v.require(group != kv.GatewayGroup || len(site.ListGateways()) > 0, groupPath, "the name %q is reserved for gateways, and no bridge has one", group)
 	}
 }
 
-func (v *validator) checkSettings(s Settings) {
-	for _, field := range []struct {
-		path  fieldPath
-		value float64
-	}{
-		{fieldPath{"gates", "max_lag"}, float64(s.Gates.MaxLag)},
-		{fieldPath{"gates", "max_error_rate"}, s.Gates.MaxErrorRate},
-		{fieldPath{"gates", "max_lease_expiry_rate"}, s.Gates.MaxLeaseExpiryRate},
-		{fieldPath{"gates", "rollback_after"}, float64(s.Gates.RollbackAfter)},
-		{fieldPath{"pace", "clients_per_second"}, float64(s.Pace.ClientsPerSecond)},
-		{fieldPath{"pace", "fence_timeout"}, float64(s.Pace.FenceTimeout)},
-		{fieldPath{"bake_time"}, float64(s.BakeTime)},
-		{fieldPath{"retention_bytes"}, float64(s.RetentionBytes)},
-	} {
-		v.require(field.value >= 0 && field.value < 1<<62, field.path, "expected a finite value that is not negative")
+type number interface{ ~int | ~int64 | ~float64 }
+
+func checkNumber[T number](v *validator, value *T, path ...string) {
+	v.require(value == nil || *value >= 0 && float64(*value) < 1<<62, path, "expected a finite value that is not negative")
+}
+
+// Validate returns an error that names the first invalid field.
+func (s Settings) Validate() error {
+	var v validator
+	if v.checkSettings(s); v.first != nil {
+		return v.first
 	}
-	v.require(!s.Pace.Unpaced || s.Pace.ClientsPerSecond == 0, fieldPath{"pace", "clients_per_second"},
-		"it contradicts pace.unpaced; remove one of them")
+	return nil
+}
+
+func (v *validator) checkSettings(s Settings) {
+	checkNumber(v, s.Gates.MaxLag, "gates", "max_lag")
+	checkNumber(v, s.Gates.MaxErrorRate, "gates", "max_error_rate")
+	checkNumber(v, s.Gates.MaxLeaseExpiryRate, "gates", "max_lease_expiry_rate")
+	checkNumber(v, s.Gates.RollbackAfter, "gates", "rollback_after")
+	checkNumber(v, s.Pace.ClientsPerSecond, "pace", "clients_per_second")
+	checkNumber(v, s.Pace.FenceTimeout, "pace", "fence_timeout")
+	checkNumber(v, s.BakeTime, "bake_time")
+	checkNumber(v, s.RetentionBytes, "retention_bytes")
+	v.require(s.RetentionBytes == nil || *s.RetentionBytes > 0, fieldPath{"retention_bytes"},
+		"at 0 the first write would break the link; expected a positive size, or omit the field")
+	if rate, path := s.Pace.ClientsPerSecond, (fieldPath{"pace", "clients_per_second"}); rate != nil {
+		v.require(!s.Pace.Unpaced || *rate == 0, path, "it contradicts pace.unpaced; remove one of them")
+		v.require(s.Pace.Unpaced || *rate > 0, path, "at 0 no client would move; expected at least 1, or omit the field")
+	}
 }

@@ -151,7 +151,9 @@ func (s *Scenario) Scale(factor float64) (*Scenario, error) {
 		return nil, err
 	}
 	scaled := *s
-	scaled.Plan.RetentionBytes = int64(math.Ceil(float64(s.Plan.RetentionBytes) * factor))
+	if limit := s.Plan.RetentionBytes; limit != nil {
+		scaled.Plan.RetentionBytes = new(int64(math.Ceil(float64(*limit) * factor)))
+	}
 	scaled.Keyspaces = make(map[string]*Keyspace, len(s.Keyspaces))
 	for name, original := range s.Keyspaces {
 		keyspace := *original

@@ -43,6 +43,8 @@ func (s *Scenario) validate(root cursor) {
 		if at := groups.getField(name); at.check(s.Groups[name] != nil, "has no fields") {
 			checkName(at, name)
 			at.check(name != AllGroups && name != kv.GatewayGroup && name != TargetClusterLink && !slices.Contains(processTargets, name), "has a name that is reserved for a target")
+			err := kv.ValidateGroupName(name)
+			at.check(err == nil || name == AllGroups, "has an invalid name: %v", err)
 			s.validateGroup(at, s.Groups[name])
 		}
 	}
@@ -53,6 +55,8 @@ func (s *Scenario) validate(root cursor) {
 	}
 	s.checkBackups(steps)
 	root.getField("plan").getField("promote_first").checkUnused(!s.Plan.PromoteFirst, "a scenario, whose steps set the order")
+	err := s.Plan.Validate()
+	root.getField("plan").check(err == nil, "is invalid: %v", err)
 	s.Limits.validate(root.getField("limits"))
 }
 

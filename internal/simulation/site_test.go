@@ -54,9 +54,9 @@ func newPlan(s *scheduler) *plan.Plan {
 			Bridges: []plan.Bridge{{Name: "bridge", SourceRelay: "127.0.0.1:4000", TargetRelay: "127.0.0.1:4001"}},
 		}},
 		Settings: plan.Settings{
-			BakeTime: 100 * time.Millisecond, RetentionBytes: drawElement(s, []int64{12 << 10, 1 << 30}),
-			Gates: plan.Gates{RollbackAfter: 2 * time.Second},
-			Pace:  plan.Pace{ClientsPerSecond: drawElement(s, []int{10, 1000}), FenceTimeout: drawElement(s, []time.Duration{time.Millisecond, time.Second})},
+			BakeTime: new(100 * time.Millisecond), RetentionBytes: new(drawElement(s, []int64{12 << 10, 1 << 30})),
+			Gates: plan.Gates{RollbackAfter: new(2 * time.Second)},
+			Pace:  plan.Pace{ClientsPerSecond: new(drawElement(s, []int{10, 1000})), FenceTimeout: new(drawElement(s, []time.Duration{time.Millisecond, time.Second}))},
 		},
 	}
 }

@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 
+	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
@@ -14,6 +15,7 @@ const (
 	AlertUnproven       AlertKind = "unproven"
 	AlertQuarantined    AlertKind = "quarantined"
 	AlertMirrorUnknown  AlertKind = "mirror_unknown"
+	AlertPlanDiffers    AlertKind = "plan_differs"
 	AlertCopyMismatched AlertKind = "copy_mismatched"
 )
 
@@ -34,6 +36,7 @@ var alertChecks = []struct {
 	{AlertQuarantined, (*statusFacts).checkQuarantineIsFinal},
 	{AlertCopyMismatched, (*statusFacts).checkCopyMatches},
 	{AlertMirrorUnknown, (*statusFacts).checkMirrorReported},
+	{AlertPlanDiffers, (*statusFacts).checkPlan},
 }
 
 // ListAlertKinds returns every kind of alert.
@@ -53,6 +56,14 @@ func (f *statusFacts) listAlerts() []Alert {
 		}
 	}
 	return alerts
+}
+
+func (f *statusFacts) checkPlan() *refusal {
+	running := f.orchestrator.Orchestration
+	if running == nil || running.Running == nil && f.isStandalone() {
+		return nil
+	}
+	return checkPlanIsRunning(plan.SitePlan{Site: running.Site, Settings: running.Settings}, f.givenPlan)
 }
 
 func (f *statusFacts) checkCopyMatches() *refusal {

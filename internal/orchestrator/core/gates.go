@@ -104,8 +104,8 @@ func (f *siteFacts) checkVerified() *refusal {
 }
 
 func (f *siteFacts) checkLag() *refusal {
-	if lag := f.getLag(); lag > f.settings.Gates.MaxLag {
-		return refuseTemporarily(commandStatus, "mirror lag %s exceeds gates.max_lag %s", roundDuration(lag), f.settings.Gates.MaxLag)
+	if lag := f.getLag(); lag > *f.settings.Gates.MaxLag {
+		return refuseTemporarily(commandStatus, "mirror lag %s exceeds gates.max_lag %s", roundDuration(lag), *f.settings.Gates.MaxLag)
 	}
 	return nil
 }

@@ -98,13 +98,13 @@ func (t *tick) findHealthProblem() string {
 		t.task.baseline = current
 	}
 	recent, baseline, gates := t.rates.computeRates(recentSampleCount), t.task.baseline, t.settings.Gates
-	if recent.errorsPerSecond > baseline.errorsPerSecond+gates.MaxErrorRate {
+	if recent.errorsPerSecond > baseline.errorsPerSecond+*gates.MaxErrorRate {
 		return fmt.Sprintf("failed requests rose from %.0f/s to %.0f/s, by more than gates.max_error_rate %g",
-			baseline.errorsPerSecond, recent.errorsPerSecond, gates.MaxErrorRate)
+			baseline.errorsPerSecond, recent.errorsPerSecond, *gates.MaxErrorRate)
 	}
-	if recent.expiriesPerSecond > baseline.expiriesPerSecond+gates.MaxLeaseExpiryRate {
+	if recent.expiriesPerSecond > baseline.expiriesPerSecond+*gates.MaxLeaseExpiryRate {
 		return fmt.Sprintf("lease expiries rose from %.0f/s to %.0f/s, by more than gates.max_lease_expiry_rate %g",
-			baseline.expiriesPerSecond, recent.expiriesPerSecond, gates.MaxLeaseExpiryRate)
+			baseline.expiriesPerSecond, recent.expiriesPerSecond, *gates.MaxLeaseExpiryRate)
 	}
 	return ""
 }
@@ -117,11 +117,11 @@ func (t *tick) pauseIfUnhealthy(group string) bool {
 		return false
 	}
 	paused := t.measureCondition("unhealthy", t.task.serial)
-	t.reportActivity("paused for %s of %s because %s", paused.Round(time.Second), t.settings.Gates.RollbackAfter, problem)
-	if paused < t.settings.Gates.RollbackAfter {
+	t.reportActivity("paused for %s of %s because %s", paused.Round(time.Second), *t.settings.Gates.RollbackAfter, problem)
+	if paused < *t.settings.Gates.RollbackAfter {
 		return true
 	}
-	failure := fmt.Sprintf("%s, and that persisted for gates.rollback_after %s", problem, t.settings.Gates.RollbackAfter)
+	failure := fmt.Sprintf("%s, and that persisted for gates.rollback_after %s", problem, *t.settings.Gates.RollbackAfter)
 	if group == "" {
 		t.endOperation(OutcomeInterrupted, fmt.Sprintf("%s; cluster %s is still the primary; next: cutover rollback all, or cutover run", failure, t.primary.Name))
 		return true
@@ -141,13 +141,13 @@ func (t *tick) runBake(group string) {
 	if t.pauseIfUnhealthy(group) {
 		return
 	}
-	remaining := t.settings.BakeTime - t.measureCondition("bake", t.task.serial)
+	remaining := *t.settings.BakeTime - t.measureCondition("bake", t.task.serial)
 	if remaining > 0 {
 		change := "the promote"
 		if group != "" {
 			change = fmt.Sprintf("the move of group %q", group)
 		}
-		t.reportActivity("observing %s for bake_time %s", change, t.settings.BakeTime)
+		t.reportActivity("observing %s for bake_time %s", change, *t.settings.BakeTime)
 		t.output.Progress.Remaining = remaining
 		return
 	}

@@ -127,7 +127,7 @@ func (t *tick) advanceRoute(group string, origin, destination *clusterFacts) {
 		update.Fence = true // Its clients are falling back by themselves.
 	case route.Admitted < replication.FullAdmission:
 		update.Admitted, interval = t.computeAdmission(route, origin), admissionInterval
-	case hasDrained(origin, route) || t.measureCondition("fence", t.task.serial) >= t.settings.Pace.FenceTimeout:
+	case hasDrained(origin, route) || t.measureCondition("fence", t.task.serial) >= *t.settings.Pace.FenceTimeout:
 		update.Fence = true
 	default:
 		return
@@ -149,7 +149,7 @@ func (t *tick) computeAdmission(route replication.Route, origin *clusterFacts) u
 	if pace.Unpaced || t.task.clientCount == 0 {
 		return replication.FullAdmission
 	}
-	clientsPerSecond := float64(pace.ClientsPerSecond)
+	clientsPerSecond := float64(*pace.ClientsPerSecond)
 	if route.Group == kv.GatewayGroup && origin == t.source {
 		clientsPerSecond /= etcdConnectionCost
 	}
@@ -159,7 +159,7 @@ func (t *tick) computeAdmission(route replication.Route, origin *clusterFacts) u
 		clientsPerSecond /= 2
 		t.output.Progress.Message += fmt.Sprintf("; slowed because write latency %s exceeds %s", roundDuration(latency), roundDuration(latencyLimit))
 	}
-	if float64(backlog) > float64(pace.ClientsPerSecond)*maxAdmissionBacklog.Seconds() {
+	if float64(backlog) > float64(*pace.ClientsPerSecond)*maxAdmissionBacklog.Seconds() {
 		clientsPerSecond /= 4
 		t.output.Progress.Message += fmt.Sprintf("; slowed because %d admitted clients have not switched yet", backlog)
 	}

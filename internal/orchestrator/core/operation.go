@@ -295,7 +295,7 @@ func (t *tick) blockTask(failed *refusal) {
 		timeout = rollbackGateTimeout
 	}
 	if operation.HasEffect {
-		timeout = max(timeout, t.settings.Gates.RollbackAfter)
+		timeout = max(timeout, *t.settings.Gates.RollbackAfter)
 	}
 	task := operation.Tasks[operation.TaskIndex]
 	switch {

@@ -149,7 +149,7 @@ func (f *siteFacts) describeEffect(task Task) string {
 		clients := f.source.sumClients(task.Group)
 		return fmt.Sprintf("move %d clients with %d watches to cluster %s", clients.ActiveCount, clients.WatchCount, f.target.Name)
 	case task.Kind == taskBake:
-		return fmt.Sprintf("observe for %s if the previous task changed anything", f.settings.BakeTime)
+		return fmt.Sprintf("observe for %s if the previous task changed anything", *f.settings.BakeTime)
 	case task.Kind == taskPromote:
 		return fmt.Sprintf("make cluster %s the primary, with %d leases", f.target.Name, f.primary.latest.LeaseCount)
 	case task.Kind == taskRetire:

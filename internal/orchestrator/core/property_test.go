@@ -70,7 +70,7 @@ func runRandomSchedule(t failer, seed uint64, settings plan.Settings) *simulatio
 	s := newSimulation(t, 1)
 	s.tickInterval, s.groupSizes["billing"] = 50*time.Millisecond, 1000
 	s.plan.Settings = settings
-	s.plan.BakeTime = 100 * time.Millisecond
+	s.plan.BakeTime = new(100 * time.Millisecond)
 	s.runSteps("seed")
 	s.getDelays = func() []int {
 		return [][]int{{}, {1, 1 + random.IntN(300)}, {1 + random.IntN(20)}, {1}}[min(random.IntN(12), 3)]

@@ -95,7 +95,7 @@ func TestNoRecoveryWithoutAStall(t *testing.T) {
 
 func TestForcedRollbackReseedsButMovesNothing(t *testing.T) {
 	s := newSimulation(t, 1)
-	s.plan.BakeTime = 5 * time.Second
+	s.plan.BakeTime = new(5 * time.Second)
 	id := s.submitStep("run --retire")
 	s.runUntil("the promote", func() bool { return s.target.control.IsPrimary("new") })
 	s.target.down = true

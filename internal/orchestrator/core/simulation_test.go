@@ -34,6 +34,8 @@ type simulation struct {
 	*fakeSite
 	state    State
 	machines map[string]*Machine
+	// keepsPlan submits steps without ReplacePlan.
+	keepsPlan bool
 	// frozen stops the orchestrator's ticks and polls.
 	frozen bool
 	// getDelays returns one delay, in ticks, for each delivery of a message.
@@ -61,7 +63,7 @@ func newTestPlan(siteCount int) *plan.Plan {
 		}
 		return addresses
 	}
-	migration := &plan.Plan{Orchestrators: listAddresses(3), Settings: plan.Settings{BakeTime: time.Second}}
+	migration := &plan.Plan{Orchestrators: listAddresses(3), Settings: plan.Settings{BakeTime: new(time.Second)}}
 	for index := range siteCount {
 		relays := listAddresses(2)
 		migration.Sites = append(migration.Sites, plan.Site{
@@ -243,7 +245,7 @@ func (s *simulation) submitStep(text string) OperationID {
 		step.Group, step.Retire = "", true
 	}
 	s.submissionCount++
-	submission := Submission{ID: OperationID(fmt.Sprint("operation-", s.submissionCount)), Plan: s.plan, Step: step}
+	submission := Submission{ID: OperationID(fmt.Sprint("operation-", s.submissionCount)), Plan: s.plan, Step: step, ReplacePlan: !s.keepsPlan}
 	for _, site := range s.sites {
 		submission.Sites = append(submission.Sites, site.Name)
 	}

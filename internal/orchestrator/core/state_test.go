@@ -78,7 +78,7 @@ func TestSubmissionValidation(t *testing.T) {
 	} {
 		submission := Submission{ID: "id", Plan: newTestPlan(1), Sites: []string{"site-1"}, Step: Step{Action: ActionSeed}}
 		modify(&submission)
-		if _, err := (State{}).Apply(Entry{Submission: &submission}); err == nil || !strings.Contains(err.Error(), expected) {
+		if err := submission.Validate(); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("got error %v, expected %q", err, expected)
 		}
 	}

@@ -150,9 +150,12 @@ type statusFacts struct {
 	// applied ignores a transition that is decided and not yet applied.
 	applied      *siteFacts
 	orchestrator OrchestratorView
+	// givenPlan is the caller's plan, which may differ from the running one.
+	givenPlan plan.SitePlan
 }
 
 func newStatusFacts(site plan.Site, settings plan.Settings, observation Observation, orchestrator OrchestratorView) *statusFacts {
+	f := &statusFacts{orchestrator: orchestrator, givenPlan: plan.SitePlan{Site: site, Settings: settings}}
 	var record Record
 	if running := orchestrator.Orchestration; running != nil && running.Site.Source.Name == site.Source.Name && running.Site.Target.Name == site.Target.Name {
 		record, settings = running.Record, running.Settings
@@ -160,14 +163,13 @@ func newStatusFacts(site plan.Site, settings plan.Settings, observation Observat
 	settings = settings.ApplyDefaults()
 	undecided := record
 	undecided.Transition = replication.Transition{}
-	decided, observed := newSiteFacts(site, settings, record, observation), newSiteFacts(site, settings, undecided, observation)
-	switch {
-	case decided.needsAdoption():
-		return &statusFacts{observed, observed, orchestrator}
-	case record.Applied:
-		return &statusFacts{decided, decided, orchestrator}
+	f.siteFacts, f.applied = newSiteFacts(site, settings, record, observation), newSiteFacts(site, settings, undecided, observation)
+	if f.needsAdoption() {
+		f.siteFacts = f.applied
+	} else if record.Applied {
+		f.applied = f.siteFacts
 	}
-	return &statusFacts{decided, observed, orchestrator}
+	return f
 }
 
 // isConfigurationKnown reports whether f.configuration is certainly the newest. A primary

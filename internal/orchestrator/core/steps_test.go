@@ -49,7 +49,11 @@ func TestGatesRefuseBeforeAnyEffect(t *testing.T) {
 		{"lag", []string{"seed"}, stallMirror, []string{"move all", "promote", "verify"}, []string{"mirror lag", "gates.max_lag 500ms"}},
 		{"source unhealthy on the way back", []string{"run"}, func(s *simulation) { s.source.hidden = true; s.runFor(time.Second) },
 			[]string{"rollback routing", "rollback all"}, []string{"old has 0 of 5 nodes"}},
-		{"no way back", []string{"seed"}, func(s *simulation) { s.plan.Gates.MaxLag = time.Hour; s.linkDown = true; s.runFor(2 * time.Second) },
+		{"no way back", []string{"seed"}, func(s *simulation) {
+			s.plan.Gates.MaxLag = new(time.Hour)
+			s.linkDown = true
+			s.runFor(2 * time.Second)
+		},
 			[]string{"move all", "promote"}, []string{"the way back does not work", "limit is 1s"}},
 		{"no target quorum", []string{"seed"}, func(s *simulation) { s.target.deadNodeCount = 3; s.runFor(time.Second) },
 			[]string{"move all", "promote", "seed", "preflight"}, []string{"new has 2 of 5 nodes ready and needs 3"}},

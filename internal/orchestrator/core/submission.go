@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/zorvanne/cutover/internal/plan"
-	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
 )
 
 const (
@@ -22,18 +22,32 @@ type Submission struct {
 	// Sites names the sites to run Step on, one after another.
 	Sites []string `json:"sites"`
 	Step  Step     `json:"step"`
+	// ReplacePlan lets Plan replace a running plan that differs from it.
+	ReplacePlan bool `json:"replace_plan,omitempty"`
 }
 
-// Validate checks everything about s that does not depend on the state.
+// Validate checks everything about s that does not depend on the state, before s enters the log.
 func (s Submission) Validate() error {
+	if err := s.checkStructure(); err != nil {
+		return err
+	}
+	if err := s.Plan.Validate(); err != nil {
+		return fmt.Errorf("plan: %w", err)
+	}
+	if s.Step.Group == plan.AllGroups {
+		return nil
+	}
+	return kv.ValidateGroupName(s.Step.Group)
+}
+
+// checkStructure is the part of Validate that applies to a logged submission.
+// It must not become stricter, or a log would replay to another state.
+func (s Submission) checkStructure() error {
 	if s.ID == "" || len(s.ID) > maxOperationIDBytes {
 		return fmt.Errorf("id must have 1 to %d bytes", maxOperationIDBytes)
 	}
 	if s.Plan == nil || len(s.Sites) == 0 {
 		return errors.New("plan and sites are required")
-	}
-	if err := s.Plan.Validate(); err != nil {
-		return fmt.Errorf("plan: %w", err)
 	}
 	for index, name := range s.Sites {
 		if name == "" || slices.Contains(s.Sites[:index], name) {
@@ -87,15 +101,23 @@ func (s Step) getPriority() int {
 }
 
 func (s State) applySubmission(submission Submission, origin Origin) (State, error) {
-	if err := submission.Validate(); err != nil {
+	if err := submission.checkStructure(); err != nil {
 		return s, err
 	}
-	previousSite := ""
+	previousSite, conflict := "", s.findPlanConflict(submission)
 	for _, name := range submission.Sites {
 		site := s.Sites[name]
 		if _, found := site.FindProgress(submission.ID); !found {
 			planned, _ := submission.Plan.GetSite(name) // Validate found it.
-			site.submit(submission, planned, previousSite)
+			switch {
+			case conflict == "":
+				site.submit(submission, planned, previousSite)
+			case site.Site.Name == "":
+				site.replacePlan(submission, planned)
+				fallthrough
+			default:
+				site.appendHistory(submission.ID, submission.Step, OutcomeRefused, conflict)
+			}
 			progress, _ := site.FindProgress(submission.ID) // submit recorded it.
 			site.appendAudit(origin, submission.Step.String(), progress.Outcome, progress.Message)
 			s = s.replaceSite(site)
@@ -125,7 +147,7 @@ func (s *SiteState) submit(submission Submission, planned plan.Site, previousSit
 		s.appendHistory(id, step, OutcomeRefused, "the site is paused; next: cutover resume")
 	default:
 		s.endOperation(OutcomeInterrupted, fmt.Sprintf("%q took over; next: cutover status", step))
-		s.Record.Operation = &Operation{ID: id, Step: step, PreviousSite: previousSite, Tasks: listTasks(step, planned.ListGroups(), s.Settings)}
+		s.Record.Operation = &Operation{ID: id, Step: step, PreviousSite: previousSite, Tasks: listTasks(step, s.Site.ListGroups(), s.Settings)}
 	}
 }
 
@@ -143,24 +165,33 @@ func (s *SiteState) setPaused(paused bool) string {
 	return "already running: the site was not paused"
 }
 
-// replacePlan stores the submitted site and settings, or returns why it cannot.
+// getPrimaryCluster returns the one of site's clusters whose role the decided primary has.
+func (s SiteState) getPrimaryCluster(site plan.Site) plan.Cluster {
+	if s.Record.Transition.To.Primary == s.Site.Target.Name {
+		return site.Target
+	}
+	return site.Source
+}
+
+// namesOtherClusters reports whether planned describes another migration than the stored one.
+func (s SiteState) namesOtherClusters(planned plan.Site) bool {
+	stored := s.getPrimaryCluster(s.Site).Endpoints
+	return planned.Source.Name != s.Site.Source.Name || planned.Target.Name != s.Site.Target.Name ||
+		!slices.ContainsFunc(s.getPrimaryCluster(planned).Endpoints, func(address string) bool { return slices.Contains(stored, address) })
+}
+
+// replacePlan stores the submitted site and settings unless a running plan stays, or returns why it cannot.
 // A site with other clusters is a new migration, whose state is adopted afresh.
 func (s *SiteState) replacePlan(submission Submission, planned plan.Site) (conflict string) {
-	decided := s.Record.Transition.To
-	stored, submitted := s.Site.Source, planned.Source
-	if decided.Primary == s.Site.Target.Name {
-		stored, submitted = s.Site.Target, planned.Target
-	}
-	isSameMigration := planned.Source.Name == s.Site.Source.Name && planned.Target.Name == s.Site.Target.Name &&
-		slices.ContainsFunc(submitted.Endpoints, func(address string) bool { return slices.Contains(stored.Endpoints, address) })
-	if !isSameMigration {
-		isIdle := decided.Epoch == 0 || decided.Mode == replication.ModeStandalone && s.Record.Applied
-		if !isIdle || s.Record.Operation != nil {
+	if s.namesOtherClusters(planned) {
+		if !s.isIdle() {
 			return fmt.Sprintf("site %s is migrating from %s to %s with its primary at %v, and this plan names other clusters; "+
-				"next: cutover retire or cutover cancel, with the earlier plan", s.Site.Name, s.Site.Source.Name, s.Site.Target.Name, stored.Endpoints)
+				"next: cutover retire or cutover cancel, with the earlier plan", s.Site.Name, s.Site.Source.Name, s.Site.Target.Name, s.getPrimaryCluster(s.Site).Endpoints)
 		}
 		s.Record, s.Paused = Record{}, false
 	}
-	s.Site, s.Settings = planned, submission.Plan.ApplyDefaults()
+	if submission.ReplacePlan || s.isIdle() {
+		s.Site, s.Settings = planned, submission.Plan.ApplyDefaults()
+	}
 	return ""
 }
