@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"net"
+	"os"
+
 	"github.com/spf13/cobra"
 
 	"github.com/zorvanne/cutover/internal/network"
@@ -25,6 +28,7 @@ file: each step brings the plan with it.`,
 	command.Flags().StringVar(&config.DataDirectory, "data-dir", "", "`directory` of the decision log")
 	listen := command.Flags().String("listen", "127.0.0.1:7000", "`address` of the HTTP API and the dashboard, as in the plan's orchestrators")
 	peers := command.Flags().StringToString("peers", nil, "every replica as `name=address,...`; this replica listens on its own address")
+	command.Flags().StringSliceVar(&config.HostNames, "host", nil, "a further DNS `name` under which browsers and HTTP tools reach this replica; may be repeated")
 	for _, name := range []string{"name", "data-dir", "peers"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
@@ -45,8 +49,23 @@ file: each step brings the plan with it.`,
 			config.Listener.Close()
 			return err
 		}
+		config.HostNames = append(config.HostNames, listOwnHostNames(*listen, (*peers)[config.Name])...)
 		config.Logger = newServerLogger().With("orchestrator", config.Name)
 		return orchestrator.Run(command.Context(), config)
 	}
 	return command
+}
+
+// listOwnHostNames returns the machine's name and the hosts of addresses.
+func listOwnHostNames(addresses ...string) []string {
+	var names []string
+	if name, err := os.Hostname(); err == nil {
+		names = append(names, name)
+	}
+	for _, address := range addresses {
+		if host, _, _ := net.SplitHostPort(address); host != "" {
+			names = append(names, host)
+		}
+	}
+	return names
 }

@@ -5,6 +5,8 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"errors"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -51,13 +53,29 @@ type Client struct {
 // New returns a client. It connects on first use, and Run closes it.
 func New(address Address, dial network.DialFunc) *Client {
 	c := &Client{PollInterval: pollInterval, roundTrips: make([]time.Duration, len(address.Endpoints))}
-	for _, endpoint := range address.Endpoints {
-		c.nodes = append(c.nodes, wire.NewEndpointClient(address.Format, endpoint, dial))
-		c.views = append(c.views, NodeView{Address: endpoint})
+	for index, endpoint := range address.Endpoints {
+		c.nodes = append(c.nodes, wire.NewEndpointClient(address.Format, endpoint, c.recordDials(index, dial)))
+		c.views = append(c.views, NodeView{Address: endpoint, DialErr: errNotDialed})
 		c.receivedAt = append(c.receivedAt, time.Now())
 	}
 	c.updateOrder()
 	return c
+}
+
+var errNotDialed = errors.New("no dial has finished")
+
+// recordDials returns a dialer that stores each result in the view of the node at index. A nil dial means network.DialTCP.
+func (c *Client) recordDials(index int, dial network.DialFunc) network.DialFunc {
+	if dial == nil {
+		dial = network.DialTCP
+	}
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		connection, err := dial(ctx, address)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.views[index].DialErr = err
+		return connection, err
+	}
 }
 
 // Run polls every node's status until ctx ends, and then closes the connections.

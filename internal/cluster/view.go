@@ -23,6 +23,8 @@ type NodeView struct {
 	Age time.Duration
 	// Err is the error of the latest poll, or nil.
 	Err error
+	// DialErr is the error of the latest dial. Unlike Err it keeps its cause.
+	DialErr error
 }
 
 // IsFresh reports whether the node answered its latest poll, recently.

@@ -222,6 +222,7 @@ func (c *Client) callReplica(ctx context.Context, address, path string, request,
 		return err
 	}
 	httpRequest.Header.Set("Content-Type", "application/json")
+	httpRequest.Header.Set(clientHeader, "1")
 	httpResponse, err := c.http.Do(httpRequest)
 	if urlError, ok := errors.AsType[*url.Error](err); ok {
 		// The dialer adds TLS, so the URL's scheme does not describe the connection.

@@ -66,7 +66,7 @@ func (d *siteDriver) run(ctx context.Context) {
 		}
 		if output.Decision != nil {
 			origin := core.Origin{Time: time.Now().UTC(), Identity: certs.Orchestrator.String()}
-			d.server.proposeEntry(ctx, core.Entry{Origin: origin, Decision: output.Decision})
+			d.server.proposeEntry(ctx, logEntry{Entry: core.Entry{Origin: origin, Decision: output.Decision}})
 		}
 		for _, command := range output.Commands {
 			d.startCommand(ctx, command, current.Sites[d.site.Name].Version)

@@ -32,7 +32,7 @@ func (s *server) newHandler() http.Handler {
 	mux.HandleFunc("GET "+operationsPath, s.requireLeader(s.handleProgress))
 	mux.HandleFunc("POST "+operationsPath, s.requireLeader(s.handleSubmission))
 	mux.HandleFunc("GET "+auditPath, s.requireLeader(s.handleAudit))
-	return mux
+	return s.refuseForeignPages(mux)
 }
 
 func writeJSON(writer http.ResponseWriter, statusCode int, body any) {

@@ -20,6 +20,12 @@ const (
 	releasedLogFormatVersion = 1
 )
 
+// logEntry is a core.Entry, or else a Reach.
+type logEntry struct {
+	core.Entry
+	Reach *core.Reach `json:"reach,omitempty"`
+}
+
 // snapshot is one version of the replicated state.
 type snapshot struct {
 	core.State
@@ -33,11 +39,15 @@ type decisionLog struct {
 	current atomic.Pointer[snapshot]
 	// leadingTerm is the term in which this replica leads, or 0.
 	leadingTerm atomic.Uint64
+	// reachQuery and reachOffer are the latest of each kind. They expire within a second, so no checkpoint holds them.
+	reachQuery, reachOffer atomic.Pointer[core.Reach]
 }
 
 func newDecisionLog(logger *slog.Logger) *decisionLog {
 	l := &decisionLog{logger: logger}
 	l.current.Store(&snapshot{replaced: make(chan struct{})})
+	l.reachQuery.Store(&core.Reach{})
+	l.reachOffer.Store(&core.Reach{})
 	return l
 }
 
@@ -61,14 +71,18 @@ func decodeRecord(data []byte, value any) error {
 
 func (l *decisionLog) Apply(index uint64, commands [][]byte) error {
 	for _, command := range commands {
-		var entry core.Entry
+		var entry logEntry
 		if err := decodeRecord(command, &entry); err != nil {
 			return fmt.Errorf("decode entry %d: %w", index, err)
+		}
+		if entry.Reach != nil {
+			l.storeReach(entry.Reach)
+			continue
 		}
 		if command[0] == releasedLogFormatVersion && entry.Submission != nil {
 			core.ConvertReleasedSubmission(entry.Submission)
 		}
-		state, err := l.getSnapshot().Apply(entry)
+		state, err := l.getSnapshot().Apply(entry.Entry)
 		if errors.Is(err, core.ErrStaleDecision) {
 			continue
 		} else if err != nil {
@@ -83,6 +97,14 @@ func (l *decisionLog) Apply(index uint64, commands [][]byte) error {
 		l.publishState(state)
 	}
 	return nil
+}
+
+func (l *decisionLog) storeReach(reach *core.Reach) {
+	if reach.IsOffer {
+		l.reachOffer.Store(reach)
+	} else {
+		l.reachQuery.Store(reach)
+	}
 }
 
 func (l *decisionLog) logDecision(decision *core.Decision) {

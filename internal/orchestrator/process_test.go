@@ -89,6 +89,17 @@ func TestLostClustersAreRecovered(t *testing.T) {
 	p.checkWrites()
 }
 
+func TestLeaderThatReachesNoNodeHandsOver(t *testing.T) {
+	p := startTopology(t)
+	p.runSteps("run")
+	index, _, err := p.api.FindLeader(t.Context())
+	testsupport.RequireNoError(t, err)
+	defer p.Select(0, testbed.RoleOrchestrator)[index : index+1].Partition(fault.ClassControl)()
+	p.Select(0, testbed.RoleTarget).Terminate()
+	p.waitForStatus("a forced rollback", func(status core.SiteStatus) bool { return status.Primary == "source" })
+	p.checkWrites()
+}
+
 func TestRetireIsRefusedUntilAnUnobservedNodeStops(t *testing.T) {
 	p := startTopology(t)
 	p.runSteps("run")

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/dashboard"
@@ -18,11 +19,13 @@ import (
 )
 
 // recordInterval separates two polls of a node by a recorder. It keeps a status fresh at a quarter of the driver's cost.
-const recordInterval = 200 * time.Millisecond
+const recordInterval = core.ReplicaPollInterval
 
 // siteRecorder keeps one site's timeline. Every replica has one for each site, so the
 // dashboard and the metrics survive a change of leader and the loss of the quorum.
 type siteRecorder struct {
+	observer atomic.Pointer[Observer]
+
 	mutex    sync.Mutex
 	timeline dashboard.Timeline
 	// status is nil until the nodes have answered once.
@@ -49,6 +52,7 @@ func (s *server) recordClusters(ctx context.Context, site plan.Site, recorder *s
 	defer cancel()
 	observer := NewObserver(site, certs.NewSiteDialer(s.config.Credentials, s.config.ControlDial, site))
 	observer.SetPollInterval(recordInterval)
+	recorder.observer.Store(observer)
 	group.Go(func() { observer.Run(ctx) })
 	observer.WaitForAnswers(ctx)
 	for ctx.Err() == nil {
@@ -100,6 +104,17 @@ func (s *server) recordSteps(ctx context.Context, name string, recorder *siteRec
 		case <-time.After(recordInterval):
 		}
 	}
+}
+
+// getRecordedObservations returns this replica's observation of each site, by name.
+func (s *server) getRecordedObservations() map[string]core.Observation {
+	observations := map[string]core.Observation{}
+	for name, recorder := range s.recorders.Range {
+		if observer := recorder.(*siteRecorder).observer.Load(); observer != nil {
+			observations[name.(string)] = observer.GetObservation()
+		}
+	}
+	return observations
 }
 
 // listRecordedSites returns the sites by name, with their timelines since start.

@@ -40,7 +40,9 @@ type Config struct {
 	PeerDial, ControlDial network.DialFunc
 	// Credentials, if set, adds TLS to ControlDial, for the clusters that each submitted plan names.
 	Credentials *security.Credentials
-	Logger      *slog.Logger
+	// HostNames are the DNS names under which a browser may reach the API, in addition to localhost.
+	HostNames []string
+	Logger    *slog.Logger
 	// Exporter receives this replica as its source.
 	Exporter *metrics.Exporter
 }
@@ -82,6 +84,10 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return s.node.Run(ctx) })
 	group.Go(func() error {
 		s.runForEachSite(ctx, func(name string) { s.recordSite(ctx, name) })
+		return nil
+	})
+	group.Go(func() error {
+		s.runSuccession(ctx)
 		return nil
 	})
 	group.Go(func() error {
@@ -163,7 +169,7 @@ func (s *server) getDriver(site string) (*siteDriver, bool) {
 }
 
 // proposeEntry proposes entry once. It may be lost, so callers repeat it until they see its effect.
-func (s *server) proposeEntry(ctx context.Context, entry core.Entry) {
+func (s *server) proposeEntry(ctx context.Context, entry logEntry) {
 	data, err := encodeRecord(entry)
 	if err == nil {
 		err = s.node.Propose(ctx, data)
@@ -176,7 +182,7 @@ func (s *server) proposeEntry(ctx context.Context, entry core.Entry) {
 // commitEntry proposes the idempotent entry until isApplied holds or ctx ends.
 func (s *server) commitEntry(ctx context.Context, entry core.Entry, isApplied func(core.State) bool) error {
 	for ctx.Err() == nil {
-		s.proposeEntry(ctx, entry)
+		s.proposeEntry(ctx, logEntry{Entry: entry})
 		if s.waitForState(ctx, reproposeInterval, isApplied) {
 			return nil
 		}

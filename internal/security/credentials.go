@@ -103,6 +103,11 @@ func (c *Credentials) GetIdentity() Identity {
 	return c.identity
 }
 
+// HasHost reports whether the process's own certificate is valid for host. It is false for nil.
+func (c *Credentials) HasHost(host string) bool {
+	return c != nil && c.certificate.Leaf.VerifyHostname(host) == nil
+}
+
 // verifyCertificate returns the identity in a current certificate that the authority has signed itself.
 func (c *Credentials) verifyCertificate(certificate *x509.Certificate, usage x509.ExtKeyUsage) (Identity, error) {
 	key := verification{string(certificate.Raw), usage}

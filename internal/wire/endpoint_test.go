@@ -4,20 +4,17 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	gocmp "github.com/google/go-cmp/cmp"
-	"golang.org/x/sys/unix"
 
 	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/fault"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/security/securitytest"
 	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/kv"
@@ -192,27 +189,6 @@ func TestEndpointClientReconnectsAfterRestart(t *testing.T) {
 		waitUntilConfirmed(t, client)
 		client.Close()
 		requireCode(t, <-startCall(newContext(t), client.Confirm, nil), kv.CodeUnavailable)
-	}
-}
-
-// The orchestrator recognizes a process that has exited by the end of this text.
-func TestRefusedDialEndsWithItsCause(t *testing.T) {
-	// A socket that is bound and does not listen refuses connections, and no other test can get its port.
-	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
-	testsupport.RequireNoError(t, err)
-	defer unix.Close(descriptor)
-	testsupport.RequireNoError(t, unix.Bind(descriptor, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
-	bound, err := unix.Getsockname(descriptor)
-	testsupport.RequireNoError(t, err)
-	address := fmt.Sprintf("127.0.0.1:%d", bound.(*unix.SockaddrInet4).Port)
-	dialTLS := securitytest.Issue(t, t.TempDir(), "orchestrator").WrapDialer(network.DialTCP, anyNode)
-	for _, format := range []codec.Format{codec.V1, codec.V2} {
-		for _, dial := range []network.DialFunc{network.DialTCP, dialTLS} {
-			_, err := callWithRetries(t, newEndpointClient(t, format, address, dial).GetStatus, nil)
-			if err == nil || !strings.HasSuffix(err.Error(), "connection refused") {
-				t.Errorf("GetStatus of %v returned %v; expected an error that ends with \"connection refused\"", format, err)
-			}
-		}
 	}
 }
 

@@ -1,13 +1,17 @@
 package route
 
-import "time"
+import (
+	"time"
+
+	"github.com/zorvanne/cutover/kv"
+)
 
 const (
 	// normalLatency is the response time that the base timeouts allow for.
 	normalLatency = 50 * time.Millisecond
 	// A response time adds allowanceFactor times its excess to the timeouts, up to maxAllowance.
 	allowanceFactor = 2
-	maxAllowance    = 10 * time.Second
+	maxAllowance    = kv.MaxSilenceTimeout - SilenceTimeout
 	// A normal response, or latencyMemory without any, ends that: the delay was an outage, and the next fault is as urgent as ever.
 	latencyMemory = 2500 * time.Millisecond
 )

@@ -42,7 +42,7 @@ type fakeCluster struct {
 	unmanagedClients                               []string
 	freeDiskBytes, expiredLeaseCount, failedCount  int64
 	writeLatency                                   time.Duration
-	// pollErr is the error of each poll.
+	// pollErr is the error of each poll and dial.
 	pollErr error
 	// The last hiddenNodeCount nodes answer no poll. They run unless they are among the last deadNodeCount.
 	hiddenNodeCount int
@@ -252,7 +252,7 @@ func (s *fakeSite) pollNodes(now time.Time, elapsed time.Duration, refresh bool)
 		for index, address := range cluster.Endpoints {
 			views[index].Address = address
 			views[index].Age += elapsed
-			views[index].Err = cluster.pollErr
+			views[index].Err, views[index].DialErr = cluster.pollErr, cluster.pollErr
 			if refresh && !cluster.down && !cluster.hidden && index < len(views)-max(cluster.deadNodeCount, cluster.hiddenNodeCount) {
 				views[index].Status, views[index].Age = s.getStatus(cluster, index, now), 0
 			}

@@ -2,9 +2,10 @@ package core
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
-	"strings"
+	"syscall"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/plan"
@@ -33,6 +34,8 @@ type NodeView struct {
 	Age    time.Duration
 	// Err is the error of the latest poll.
 	Err error
+	// DialErr is the error of the latest dial. Unlike Err it keeps its cause.
+	DialErr error
 }
 
 // Observation holds a view of every node, by Role and in the plan's order.
@@ -103,9 +106,9 @@ func (c *clusterFacts) isFresh(view NodeView) bool {
 	return view.Status != nil && view.Age <= maxStatusAge && !view.isRefusing() && c.describeMismatch(view) == ""
 }
 
-// isRefusing reports whether no process listens at the node's address. kv.Error keeps only the cause's text.
+// isRefusing reports whether no process listens at the node's address.
 func (v NodeView) isRefusing() bool {
-	return v.Err != nil && strings.HasSuffix(v.Err.Error(), "connection refused")
+	return v.Err != nil && errors.Is(v.DialErr, syscall.ECONNREFUSED)
 }
 
 // isRefusing reports whether too many nodes refuse connections for the others to form a quorum.
@@ -131,8 +134,8 @@ func (c *clusterFacts) describeNodeProblem(view NodeView) string {
 		return view.Address + " is recovering"
 	case c.isFresh(view):
 		return ""
-	case view.Err != nil && strings.HasSuffix(view.Err.Error(), ": EOF"):
-		// A node closes a connection of another protocol without a reply. kv.Error keeps only the cause's text.
+	case view.Err != nil && view.DialErr == nil && view.Status == nil:
+		// A node closes a connection of another protocol without a reply.
 		return fmt.Sprintf("%s does not answer: %v; if that persists, check the plan's certs and version %s", view.Address, view.Err, c.Version)
 	case view.Err != nil:
 		return fmt.Sprintf("%s does not answer: %v", view.Address, view.Err)

@@ -6,12 +6,14 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
 )
 
 const (
-	// clientFailoverDuration is how long the clients of a stopped node get to appear on another one. It covers
-	// the client library's silence timeout with all its increments (3.1 s), and dials of other silent nodes.
-	clientFailoverDuration = 5 * time.Second
+	// clientFailoverDuration is how long the clients of a stopped node get to appear on another one.
+	clientFailoverDuration = kv.MaxSilenceTimeout + clientRedialDuration
+	// clientRedialDuration is the part of it for dials, including those of other silent nodes.
+	clientRedialDuration = 2 * time.Second
 	// peerDisconnectDuration exceeds the time for which Status.ConnectedPeers lists a node that has stopped.
 	peerDisconnectDuration = 2 * time.Second
 )

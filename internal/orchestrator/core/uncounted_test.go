@@ -1,10 +1,14 @@
 package core
 
 import (
+	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/zorvanne/cutover/kv"
 )
 
 // startWithClientsOnLastNode runs steps on a site whose source has all its sessions on node n4.
@@ -145,5 +149,22 @@ func TestPreflightWarnsOfUncountedClients(t *testing.T) {
 		if hasWarning != expected || report.HasFailed() {
 			t.Errorf("checks with deadNodeCount %d are %+v, expected no failure and hasWarning %v", deadNodeCount, report.Checks, expected)
 		}
+	}
+}
+
+func TestRetireWaitsForAClientWithTheLongestTimeout(t *testing.T) {
+	s := startWithClientsOnLastNode(t, "run")
+	s.source.deadNodeCount = 1
+	id := s.submitStep("retire")
+	s.runFor(kv.MaxSilenceTimeout)
+	s.source.clientNodeIndex = 0
+	s.connectSourceClient()
+	s.expectOutcome(id, OutcomeRefused, "responsive clients remain")
+}
+
+func TestOnlyATypedRefusalShowsThatANodeHasExited(t *testing.T) {
+	forwarded := kv.NewError(kv.CodeUnavailable, "dial of a peer: connection refused")
+	if (NodeView{Err: forwarded}).isRefusing() || !(NodeView{Err: kv.ErrUnavailable, DialErr: fmt.Errorf("%w: translated", syscall.ECONNREFUSED)}).isRefusing() {
+		t.Error("isRefusing follows the text of the error, expected its type")
 	}
 }
