@@ -25,7 +25,7 @@ standby, and must name exactly the revisions that only it holds.`,
 		Example: "  cutover recover --primary old\n  cutover recover --discard 1201-1530",
 		Args:    cobra.NoArgs,
 	}
-	options := addPlanFlags(command)
+	options := addStepFlags(command)
 	primary := command.Flags().String("primary", "", "make the cluster with this `name` the sole primary")
 	discard := command.Flags().String("discard", "", "erase the quarantined standby, which alone holds the revisions `FIRST-LAST`")
 	command.MarkFlagsOneRequired("primary", "discard")

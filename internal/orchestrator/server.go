@@ -66,10 +66,15 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("open the decision log: %w", err)
 	}
 	defer store.Close()
+	restart, err := encodeRecord(core.Entry{Restart: true})
+	if err != nil {
+		return fmt.Errorf("encode the restart entry: %w", err)
+	}
 	s := &server{config: config, log: newDecisionLog(config.Logger)}
 	s.node, err = consensus.Open(consensus.Config{
 		Cluster: raftGroupName, Node: config.Name, Peers: config.Peers, Listener: config.PeerListener,
 		Dial: config.PeerDial, Disk: store, Machine: s.log, Logger: config.Logger,
+		NewRestartCommand: func() []byte { return restart },
 	})
 	if err != nil {
 		return fmt.Errorf("open the decision log: %w", err)
