@@ -31,6 +31,8 @@ const (
 	kindCount
 )
 
+func (k Kind) String() string { return [...]string{"requests", "replies", "updates"}[k] }
+
 // Limits holds the size of each pool in bytes.
 type Limits [kindCount]int64
 
@@ -58,7 +60,8 @@ type Budget struct {
 	holders map[*Account]struct{}
 	waiting [kindCount]map[*Account]struct{}
 	// lastTicket numbers the waiters.
-	lastTicket uint64
+	lastTicket   uint64
+	evictedCount int64
 	// isCheckScheduled is true while a timer will call checkProgress.
 	isCheckScheduled bool
 	// callbacks run when the mutex is released.
@@ -77,11 +80,28 @@ func New(limits Limits) *Budget {
 	return b
 }
 
-// GetUsage returns what the accounts hold beyond their allowances.
-func (b *Budget) GetUsage() Limits {
+// Set is the budgets of a process. Forwarded requests have their own: in the clients',
+// two clusters that forward to each other could deadlock.
+type Set struct{ Clients, Forwarded *Budget }
+
+// NewSet returns two budgets, each with the given pools.
+func NewSet(limits Limits) *Set { return &Set{Clients: New(limits), Forwarded: New(limits)} }
+
+// ProcessSet is shared by the listeners of this process.
+var ProcessSet = NewSet(DefaultLimits)
+
+// Usage describes a Budget at one moment.
+type Usage struct {
+	// Used is what the accounts hold beyond their allowances.
+	Used, Limits Limits
+	EvictedCount int64
+}
+
+// GetUsage returns the current usage.
+func (b *Budget) GetUsage() Usage {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.used
+	return Usage{Used: b.used, Limits: b.limits, EvictedCount: b.evictedCount}
 }
 
 // unlock releases the mutex, and runs the callbacks that became due under it.

@@ -87,7 +87,8 @@ func (b *Budget) evictLargest() {
 }
 
 func (b *Budget) evictAccount(a *Account) {
-	// The connection is closed before another uses its bytes.
+	b.evictedCount++
+	// The connection is closed before a waiter uses its bytes.
 	b.callbacks = append(b.callbacks, a.evict)
 	b.closeAccount(a)
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/zorvanne/cutover/internal/budget"
 )
 
 // The paths that an Exporter serves.
@@ -100,6 +102,17 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	snapshot, writer := c.exporter.takeSnapshot(), sampleWriter{output: output}
 	writer.writeFlag("ready", "Whether "+ReadyPath+" succeeds.", snapshot.checkReady() == nil)
 	snapshot.writeMetrics(writer)
+	writeBudget(writer.addLabel("budget", "clients"), budget.ProcessSet.Clients.GetUsage())
+	writeBudget(writer.addLabel("budget", "forwarded"), budget.ProcessSet.Forwarded.GetUsage())
+}
+
+func writeBudget(writer sampleWriter, usage budget.Usage) {
+	writer.writeCounter("budget_evictions_total", "Connections closed because they read too slowly for the memory budget.", usage.EvictedCount)
+	for kind, usedBytes := range usage.Used {
+		pool := writer.addLabel("pool", budget.Kind(kind).String())
+		pool.writeGauge("budget_used_bytes", "Memory held for connections, beyond their allowances.", float64(usedBytes))
+		pool.writeGauge("budget_limit_bytes", "Size of the pool.", float64(usage.Limits[kind]))
+	}
 }
 
 // sampleWriter sends samples that share labels. Names get the prefix "cutover_".
