@@ -141,7 +141,7 @@ func serveNode(ctx context.Context, options nodeOptions) error {
 		return status
 	}
 	exporter.SetSource(func() metrics.Snapshot { return metrics.Node{Status: getStatus()} })
-	backend := wire.Backend{Service: node, Endpoint: node, Status: getStatus, EtcdClients: &etcdClients, Logger: logger}
+	backend := wire.Backend{Service: node, Endpoint: node, Status: getStatus, GetRequiredVersion: diskStore.GetRequiredVersion, EtcdClients: &etcdClients, Logger: logger}
 	if options.version == codec.V1 {
 		member := etcdapi.Member{
 			Cluster: options.cluster, Name: options.name, ClientURLs: []string{security.GetURL(listener, options.listen)},

@@ -29,15 +29,19 @@ type link struct {
 	queue       *mailbox[envelope]
 	queuedBytes atomic.Int64
 	isConnected atomic.Bool
+	// peerVersion is the version.Number of the peer's build, or 0 while it is not connected.
+	peerVersion atomic.Uint32
 }
 
 func (l *link) run(ctx context.Context) error {
 	node := l.transport.node
 	for interval := minRedialInterval; ; interval = min(2*interval, maxRedialInterval) {
-		if c, _, err := l.transport.connect(ctx, l.key.peer, hello{Purpose: l.key.purpose}); err == nil {
+		if c, answer, err := l.transport.connect(ctx, l.key.peer, hello{Purpose: l.key.purpose}); err == nil {
 			l.isConnected.Store(true)
+			l.peerVersion.Store(uint32(answer.Version))
 			err := runDuplex(ctx, c, func(ctx context.Context) error { return l.writeEnvelopes(ctx, c) }, func(context.Context) error { return readKeepalives(c) })
 			l.isConnected.Store(false)
+			l.peerVersion.Store(0)
 			l.subtractSizes(l.queue.take(nil))
 			if ctx.Err() == nil && l.key.purpose == purposeControl {
 				node.logger.Info("lost the connection to a peer", "peer", node.members.getPeer(l.key.peer).Name, "error", err)

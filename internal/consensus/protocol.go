@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/zorvanne/cutover/internal/version"
 )
 
 // purpose is what a peer connection is for.
@@ -31,6 +33,8 @@ type hello struct {
 	Instance instanceID `field:"7"`
 	// MinimumIndex is the oldest checkpoint that purposeCheckpoint accepts.
 	MinimumIndex uint64 `field:"8"`
+	// Version is that of the dialer's build.
+	Version version.Number `field:"9"`
 }
 
 // welcome is the acceptor's first frame.
@@ -40,6 +44,8 @@ type welcome struct {
 	// IsJoining means that the acceptor answers only polls so far.
 	IsJoining bool   `field:"2"`
 	Report    report `field:"3"`
+	// Version is that of the acceptor's build.
+	Version version.Number `field:"4"`
 }
 
 // envelope is a frame of a control or data connection.

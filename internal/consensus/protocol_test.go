@@ -11,7 +11,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/disk"
 	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/internal/version"
 )
 
 var sampleEnvelopes = []envelope{
@@ -92,11 +94,11 @@ func FuzzEnvelope(f *testing.F) {
 func FuzzHandshake(f *testing.F) {
 	members, err := newMembership("n1", []Peer{{"n1", "a"}, {"n2", "b"}})
 	testsupport.RequireNoError(f, err)
-	node := &Node{members: members, logger: slog.Default()}
+	node := &Node{members: members, logger: slog.Default(), disk: &disk.Store{}}
 	node.reporter = newReporter(1, identity{}, newLogStorage(2, nil))
 	acceptor := newTransport(node, Config{Cluster: "test"})
 	for _, isV1 := range []bool{true, false} {
-		greeting := hello{Cluster: "test", Members: members.getNames(), From: 2, To: 1, Purpose: purposePoll, Boot: 5}
+		greeting := hello{Cluster: "test", Members: members.getNames(), From: 2, To: 1, Purpose: purposePoll, Boot: 5, Version: version.Current}
 		f.Add(isV1, append([]byte(getPreamble(selectFormat(isV1))), encodeFrame(selectFormat(isV1), &greeting)...))
 	}
 	f.Fuzz(func(t *testing.T, isV1 bool, data []byte) {
@@ -105,7 +107,7 @@ func FuzzHandshake(f *testing.F) {
 		if c.readPreamble() != nil || c.readFrame(&greeting, maxHandshakeBytes) != nil {
 			return
 		}
-		if answer := acceptor.decideWelcome(greeting); answer.Refusal == "" && (greeting.Cluster != "test" || greeting.From != 2 || greeting.To != 1) {
+		if answer := acceptor.decideWelcome(greeting); answer.Refusal == "" && (greeting.Cluster != "test" || greeting.From != 2 || greeting.To != 1 || greeting.Version < version.Oldest) {
 			t.Fatalf("%+v was welcomed", greeting)
 		}
 	})

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/internal/wakeup"
 )
 
@@ -118,7 +119,13 @@ func (t *transport) connect(ctx context.Context, peer nodeID, greeting hello) (*
 	greeting.Cluster, greeting.Members, greeting.From, greeting.To = t.cluster, members.getNames(), members.self, peer
 	greeting.Boot, greeting.Instance = t.node.reporter.boot, t.node.reporter.getReport().Identity.Instance
 	c := newConnection(ctx, socket, t.node.format)
+	greeting.Version = version.Current
 	answer, err := sendHello(c, greeting, deadline)
+	if err == nil {
+		if err = t.node.checkPeerVersion(peer, answer.Version); err != nil {
+			err = fmt.Errorf("%w: %w", errRefused, err)
+		}
+	}
 	if err != nil {
 		c.close()
 		t.logRefusal(members.getPeer(peer).Address, err)
@@ -214,6 +221,7 @@ func (t *transport) answerHello(c *connection) (greeting hello, err error) {
 		return greeting, err
 	}
 	answer := t.decideWelcome(greeting)
+	answer.Version = version.Current
 	if err := c.writeFrame(&answer); err != nil {
 		return greeting, err
 	}
@@ -239,6 +247,11 @@ func (t *transport) decideWelcome(greeting hello) welcome {
 		return refuse("node %s is member %d, but the connection is from member %d to member %d", name, members.self, greeting.From, greeting.To)
 	case greeting.Purpose > purposeCheckpoint:
 		return refuse("unknown connection purpose %d", greeting.Purpose)
+	}
+	if err := t.node.checkPeerVersion(greeting.From, greeting.Version); err != nil {
+		return refuse("%v", err)
+	}
+	switch {
 	case greeting.Purpose == purposePoll:
 		return welcome{Report: t.node.reporter.answerPoll(greeting.From, greeting.Boot)}
 	case !t.isJoined.Load():

@@ -15,6 +15,7 @@ import (
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/internal/wire/drain"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 	"github.com/zorvanne/cutover/internal/wire/wirev1"
@@ -34,6 +35,8 @@ type Backend struct {
 	EtcdClients *drain.Table
 	// Status replaces Endpoint for GetStatus.
 	Status mux.StatusFunc
+	// GetRequiredVersion returns the lowest version of a build that may carry the cluster's changes and requests.
+	GetRequiredVersion func() version.Number
 	// Logger gets the refusals at the limit of client connections, and the evictions.
 	Logger *slog.Logger
 	// Limits sizes the listener's memory budgets. The zero value means budget.DefaultLimits.
@@ -44,7 +47,7 @@ type Backend struct {
 // closed the listener and the connections, and every call to backend has returned.
 func Serve(ctx context.Context, format codec.Format, listener net.Listener, backend Backend) error {
 	server := mux.NewServer(format, mux.Backend{
-		Service: backend.Service, Endpoint: backend.Endpoint, Relay: backend.Relay, Status: backend.Status, Logger: backend.Logger, Limits: backend.Limits,
+		Service: backend.Service, Endpoint: backend.Endpoint, Relay: backend.Relay, Status: backend.Status, GetRequiredVersion: backend.GetRequiredVersion, Logger: backend.Logger, Limits: backend.Limits,
 	})
 	defer server.Close()
 	switch format {

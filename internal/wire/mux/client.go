@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -67,7 +68,7 @@ func Open(ctx context.Context, format codec.Format, transport Transport, address
 	c.updateArrived.Initialize()
 	c.window.initialize(messageWindowBytes)
 	c.updates = inbox{format: format, outbox: &c.outbox, windowBytes: updateWindowBytes}
-	c.outbox.sendMessage(encodeMessage(format, Header{Type: FrameOpen}, &opening{Hello: hello}))
+	c.outbox.sendMessage(encodeMessage(format, Header{Type: FrameOpen}, &opening{Hello: hello, Version: version.Current}))
 	c.scheduleLivenessCheck()
 	c.incoming.getLimit = func(header Header) (uint64, error) { return getServerMessageLimit(header, c.opened) }
 	c.resumeReading = func() {
@@ -158,9 +159,9 @@ func (c *Client) readMessages() error {
 
 func getServerMessageLimit(header Header, opened bool) (uint64, error) {
 	switch {
-	case header.Type == FrameClose, opened && header.Type == FrameCredit:
+	case header.Type == FrameClose, !opened && header.Type == FrameAccept, opened && header.Type == FrameCredit:
 		return maxControlBytes, nil
-	case !opened && header.Type == FrameAccept, opened && header.Type == FramePong:
+	case opened && header.Type == FramePong:
 		return 0, nil
 	case opened && (header.Type == FrameReply || header.Type == FrameError || header.Type == FrameSession):
 		return maxReplyBytes, nil
@@ -172,7 +173,7 @@ func getServerMessageLimit(header Header, opened bool) (uint64, error) {
 func (c *Client) handleMessage(header Header, body payload) error {
 	switch header.Type {
 	case FrameAccept:
-		close(c.accepted)
+		return c.handleAcceptance(body)
 	case FrameClose:
 		return c.decodeError(body)
 	case FrameReply, FrameError:

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -21,7 +22,7 @@ type FrameType uint8
 const (
 	// FrameOpen is the client's first message: opening.
 	FrameOpen FrameType = iota + 1
-	// FrameAccept answers FrameOpen: none.
+	// FrameAccept answers FrameOpen: acceptance.
 	FrameAccept
 	// FrameClose is the server's last message: kv.Error.
 	FrameClose
@@ -72,7 +73,7 @@ const HandshakeTimeout = 90 * time.Second
 const (
 	// maxOpenTransfers is the number of fragmented messages that may interleave.
 	maxOpenTransfers = 8
-	// maxControlBytes limits FrameOpen, FrameClose and FrameCredit.
+	// maxControlBytes limits FrameOpen, FrameAccept, FrameClose and FrameCredit.
 	maxControlBytes = 4 << 10
 	// maxSessionMessageBytes limits a kv.SessionMessage.
 	maxSessionMessageBytes = 16 << 20
@@ -100,6 +101,14 @@ type Transport interface {
 type opening struct {
 	// Hello is nil on a connection for replication calls.
 	Hello *kv.Hello `field:"1"`
+	// Version is that of the client's build.
+	Version version.Number `field:"2"`
+}
+
+// acceptance is the payload of FrameAccept.
+type acceptance struct {
+	// Version is that of the server's build.
+	Version version.Number `field:"1"`
 }
 
 // credit is the payload of FrameCredit.

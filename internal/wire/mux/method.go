@@ -6,6 +6,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/budget"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -39,6 +40,8 @@ type Backend struct {
 	Relay    replication.Relay
 	// Status replaces Endpoint for GetStatus.
 	Status StatusFunc
+	// GetRequiredVersion returns the lowest version of a build that may carry the cluster's changes and requests.
+	GetRequiredVersion func() version.Number
 	// Logger gets the refusals at the limit of client connections, and the evictions.
 	Logger *slog.Logger
 	// Limits sizes each of the server's two budgets. The zero value means budget.DefaultLimits.

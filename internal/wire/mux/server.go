@@ -15,6 +15,7 @@ import (
 	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/network/socket"
+	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -139,10 +140,11 @@ type serverConnection struct {
 	resumeReading func()
 
 	// Only the read loop sets these.
-	incoming assembler
-	opened   bool
-	session  *serverSession
-	account  *budget.Account
+	incoming      assembler
+	opened        bool
+	clientVersion version.Number
+	session       *serverSession
+	account       *budget.Account
 
 	// usedSlots counts the calls of each method whose reply has not left the outbox.
 	usedSlots  [methodCount]atomic.Int64
@@ -174,7 +176,7 @@ func (c *serverConnection) getMessageLimit(header Header) (uint64, error) {
 	case c.opened == (header.Type == FrameOpen):
 		return 0, NewMalformedError("frame type %d is out of order: a connection starts with exactly one open frame", header.Type)
 	case header.Type == FrameRequest && header.ID != 0 && header.Method.isKnown() && header.Method.needsSession() == hasSession:
-		return methods[header.Method].maxRequestBytes, c.peer.checkPermission(header.Method)
+		return methods[header.Method].maxRequestBytes, cmp.Or(c.peer.checkPermission(header.Method), c.checkClientVersion(header.Method))
 	case header.Type == FrameSession && hasSession:
 		return maxSessionMessageBytes, nil
 	case header.Type == FrameOpen, header.Type == FrameCredit && hasSession:
@@ -213,7 +215,12 @@ func (c *serverConnection) openConnection(body payload) error {
 		return NewMalformedError("cannot decode the open frame: %v", err)
 	}
 	shared := c.server.forwardBudget
-	if request.Hello != nil {
+	c.clientVersion = request.Version
+	if request.Hello == nil {
+		if err := checkVersion("the caller", request.Version, version.Oldest); err != nil {
+			return err
+		}
+	} else {
 		shared = c.server.clientBudget
 	}
 	c.account = c.server.openAccount(shared, c.peer, c.transport.Close)
@@ -237,7 +244,7 @@ func (c *serverConnection) openConnection(body payload) error {
 	}
 	c.opened = true
 	network.MarkInUse(c.peer.Conn)
-	c.outbox.sendMessage(message{Header: Header{Type: FrameAccept}, priority: true})
+	c.outbox.sendMessage(c.encodeAcceptance())
 	if c.session != nil {
 		c.session.startUpdates()
 	}

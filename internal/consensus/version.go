@@ -1,0 +1,19 @@
+package consensus
+
+import "github.com/zorvanne/cutover/internal/version"
+
+// GetSupportedVersion returns the lowest version among the builds of all members, or 0 while one is not connected.
+func (n *Node) GetSupportedVersion() version.Number {
+	lowest := version.Current
+	for key, link := range n.transport.links {
+		if key.purpose == purposeControl {
+			lowest = min(lowest, version.Number(link.peerVersion.Load()))
+		}
+	}
+	return lowest
+}
+
+// checkPeerVersion refuses a peer whose build could not interpret this node's log.
+func (n *Node) checkPeerVersion(peer nodeID, supported version.Number) error {
+	return version.CheckPeer("node "+n.members.getPeer(peer).Name, supported, n.disk.GetRequiredVersion())
+}
