@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"strings"
+
 	"github.com/spf13/cobra"
 
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
@@ -11,13 +13,19 @@ func newRetireCommand() *cobra.Command {
 		Use:   "retire",
 		Short: "Drop the source for good, which ends the option to roll back",
 		Long: `Drop the source for good, so that its nodes can be stopped. This is the only
-irreversible step. It is refused while responsive clients remain on the source.`,
+irreversible step. It is refused while responsive clients remain on the source,
+or an etcd client may still need it.`,
 		Example: "  cutover retire --plan plan.yaml --yes",
 		Args:    cobra.NoArgs,
 	}
 	options := addStepFlags(command)
 	confirmed := command.Flags().Bool("yes", false, "do not ask for confirmation")
+	abandoned := command.Flags().IPSlice("abandon-etcd-hosts", nil, "retire although etcd clients at these IP `addresses` may need the source; any that does will fail")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		var hosts []string
+		for _, address := range *abandoned {
+			hosts = append(hosts, address.String())
+		}
 		migration, sites, err := options.loadSites(false)
 		if err == nil && !*confirmed {
 			err = confirmRetire(command, sites)
@@ -25,7 +33,7 @@ irreversible step. It is refused while responsive clients remain on the source.`
 		if err != nil {
 			return err
 		}
-		return options.submitStep(command, migration, sites, core.Step{Action: core.ActionRetire})
+		return options.submitStep(command, migration, sites, core.Step{Action: core.ActionRetire, AbandonedEtcdHosts: strings.Join(hosts, ",")})
 	}
 	return command
 }

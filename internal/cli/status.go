@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"text/tabwriter"
 	"time"
@@ -234,7 +235,7 @@ func writeGroupTable(table io.Writer, site core.SiteStatus) {
 func writeEtcdHostTable(table io.Writer, hosts []core.EtcdHost) {
 	const maxRowCount = 20
 	if len(hosts) > 0 {
-		fmt.Fprintln(table, "\n  ETCD CLIENTS OF\tON SOURCE\tON GATEWAYS\tDEPEND ON SOURCE")
+		fmt.Fprintln(table, "\n  ETCD CLIENTS OF\tLIBRARY\tON SOURCE\tON GATEWAYS\tDEPEND ON SOURCE")
 	}
 	hosts = slices.SortedStableFunc(slices.Values(hosts), func(a, b core.EtcdHost) int { return cmp.Compare(b.DependentCount, a.DependentCount) })
 	if len(hosts) > maxRowCount {
@@ -247,6 +248,7 @@ func writeEtcdHostTable(table io.Writer, hosts []core.EtcdHost) {
 		hosts = append(hosts[:maxRowCount], others)
 	}
 	for _, host := range hosts {
-		printLine(table, "  %s\t%d\t%d\t%d", host.Host, host.SourceCount, host.GatewayCount, host.DependentCount)
+		dependents := strings.TrimSuffix(fmt.Sprintf("%d: %s", host.DependentCount, host.Reason), ": ")
+		printLine(table, "  %s\t%s\t%d\t%d\t%s", host.Host, host.Library, host.SourceCount, host.GatewayCount, dependents)
 	}
 }

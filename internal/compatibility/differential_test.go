@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	gocmp "github.com/google/go-cmp/cmp"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -226,8 +227,14 @@ func (d *differential) compareKeepalive(request *pb.LeaseKeepAliveRequest) {
 			if err != nil {
 				return nil, err
 			}
-			_ = stream.Send(request) // Recv returns the stream's error.
-			return stream.Recv()
+			// A site subtracts a delay of a second or more from the TTL, which is a documented difference.
+			for {
+				start := time.Now()
+				_ = stream.Send(request) // Recv returns the stream's error.
+				if response, err := stream.Recv(); err != nil || time.Since(start) < time.Second {
+					return response, err
+				}
+			}
 		})
 	})
 	testsupport.RequireNoError(d.t, err)

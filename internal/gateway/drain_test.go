@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/testbed"
 	"github.com/zorvanne/cutover/internal/testsupport"
 )
@@ -134,17 +135,14 @@ func TestDrainMovesStreamsAndServesClientsWithoutAGateway(t *testing.T) {
 		}
 		return err
 	})
-	testsupport.RequireNoError(t, gatewayOnly.Close())
 	testsupport.RequireNoError(t, sourceOnly.Close())
-
-	// A new client without streams is served, and counted.
-	unaryOnly := s.connectEtcd(s.Source.Endpoints[1:2])
-	s.putKey(unaryOnly, "other", "")
-	s.expectRetireRefusal("etcd clients on 127.0.0.1")
-	testsupport.RequireNoError(t, unaryOnly.Close())
+	s.expectRetireRefusal("called the source and disconnected")
 
 	s.waitUntil(func() error { return s.checkMembers(covered, slices.Concat(s.Source.Endpoints, s.ListGateways())) })
-	s.runSteps("retire")
+	s.waitUntil(func() error {
+		_, err := s.orchestrator.RunStep(s.ctx, s.Name, core.Step{Action: core.ActionRetire, AbandonedEtcdHosts: "127.0.0.1"}, nil)
+		return err
+	})
 	s.waitUntil(func() error { return s.checkMembers(covered, s.ListGateways()) })
 	late := s.connectEtcd(s.Source.Endpoints)
 	ctx, cancel := context.WithTimeout(s.ctx, 300*time.Millisecond)

@@ -51,15 +51,16 @@ func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net
 			return slices.Contains(sourceURLs, siteURL) && mayBeRetired(site, target.GetView(), service.pool[0].GetStatus())
 		},
 		GetStatus: func() etcdapi.MemberStatus {
+			keyspace := service.pool[0].GetStatus().Keyspace
 			revision, available := service.GetHealth()
-			status := etcdapi.MemberStatus{Term: 1, Revision: revision, AppliedIndex: uint64(revision), CommitIndex: uint64(revision)}
+			status := etcdapi.MemberStatus{Keyspace: keyspace, Term: 1, Revision: revision, AppliedIndex: uint64(revision), CommitIndex: uint64(revision)}
 			if available {
 				status.Leader = bridge.Name
 			}
 			return status
 		},
 	}
-	var etcdClients drain.Table
+	etcdClients := drain.Table{IsGateway: true}
 	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
 	defer context.AfterFunc(ctx, func() {

@@ -3,7 +3,6 @@ package gateway_test
 import (
 	"context"
 	"os"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -34,9 +33,6 @@ type site struct {
 	testbed      *testbed.Testbed
 	orchestrator *orchestrator.Client
 	monitor      testbed.SiteMonitor
-	// completedSteps are those that runSteps has run.
-	completedSteps   []string
-	hasRepeatedSteps bool
 }
 
 func startSite(tb testing.TB) *site {
@@ -63,35 +59,27 @@ func (s *site) runSteps(steps ...string) {
 	s.tb.Helper()
 	for _, step := range steps {
 		s.waitUntil(func() error { return s.issueStep(step) })
-		s.completedSteps = append(s.completedSteps, step)
 	}
 }
 
-// repeatRolledBackSteps promotes again if the orchestrator has rolled back, as it does when the machine stalls a cluster for 1 s.
-// A second rollback fails the test, since the gateway or the drain is then the likely cause.
-func (s *site) repeatRolledBackSteps() {
-	if !slices.Contains(s.completedSteps, "promote") {
-		return
-	}
+// requireNoRecovery fails the test if the orchestrator has given up a cluster, since no test injects a fault.
+func (s *site) requireNoRecovery() {
+	s.tb.Helper()
 	status, err := s.orchestrator.GetStatus(s.ctx)
-	if err != nil || status.Sites[0].Primary != s.Source.Name || status.Sites[0].Orchestration == nil ||
-		!strings.HasPrefix(status.Sites[0].Orchestration.LastRecovery, "forced rollback") {
+	if err != nil {
 		return
 	}
-	if s.hasRepeatedSteps {
-		s.tb.Fatalf("the orchestrator rolled back twice, although no fault was injected: %s", status.Sites[0].Orchestration.LastRecovery)
+	for _, site := range status.Sites {
+		if site.Orchestration != nil && site.Orchestration.LastRecovery != "" {
+			s.tb.Fatalf("the orchestrator recovered without a fault: %s", site.Orchestration.LastRecovery)
+		}
 	}
-	s.hasRepeatedSteps = true
-	s.tb.Logf("repeating %q after %s", s.completedSteps, status.Sites[0].Orchestration.LastRecovery)
-	steps := s.completedSteps
-	s.completedSteps = nil
-	s.runSteps(steps...)
 }
 
 func (s *site) waitUntil(check func() error) {
 	s.tb.Helper()
 	testsupport.RequireNoError(s.tb, testbed.WaitUntil(s.ctx, waitTimeout, func(context.Context) error {
-		s.repeatRolledBackSteps()
+		s.requireNoRecovery()
 		return check()
 	}))
 }

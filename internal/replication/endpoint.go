@@ -246,14 +246,6 @@ type GroupClients struct {
 	MisplacedCount int64 `field:"6" json:"misplaced_count"`
 }
 
-// HostClients counts the connections of one host's stock etcd clients.
-type HostClients struct {
-	Host            string `field:"1" json:"host"`
-	ConnectionCount int64  `field:"2" json:"connection_count"`
-	// PersistentCount counts the connections on which a drained stream keeps coming back.
-	PersistentCount int64 `field:"3" json:"persistent_count"`
-}
-
 // Status is one node's view of itself and its cluster.
 type Status struct {
 	Cluster kv.ClusterName `field:"1" json:"cluster"`

@@ -283,7 +283,10 @@ func (s *fakeSite) getStatus(c *fakeCluster, index int, now time.Time) *replicat
 	}
 	if index == c.clientNodeIndex {
 		if status.UnmanagedClients = c.unmanagedClients; len(c.unmanagedClients) > 0 {
-			status.UnmanagedHosts = []replication.HostClients{{Host: "127.0.0.1", ConnectionCount: int64(len(c.unmanagedClients))}}
+			status.UnmanagedHosts = []replication.HostClients{{
+				Host: "127.0.0.1", Library: replication.LibraryClientv3, ConnectionCount: int64(len(c.unmanagedClients)),
+				Connections: []replication.EtcdConnection{{Address: c.unmanagedClients[0]}},
+			}}
 		}
 		for _, group := range slices.Sorted(maps.Keys(s.groupSizes)) {
 			count := s.countClients(c, group, now)

@@ -168,7 +168,7 @@ func (f *siteFacts) checkRetire() *refusal {
 		next := "cutover move all"
 		groups := f.source.listActiveGroups()
 		if len(groups) == 0 {
-			next = "point the etcd clients at a gateway, then cutover retire"
+			next = f.describeEtcdRemedy()
 		} else if !slices.Contains(f.site.ListGroups(), groups[0]) {
 			next = formatMoveCommand(groups[0])
 		}

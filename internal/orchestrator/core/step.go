@@ -39,6 +39,8 @@ type Step struct {
 	// ActionRecover either makes the cluster named Primary take over, or erases a quarantined standby that alone holds Discard.
 	Primary kv.ClusterName `json:"primary,omitempty"`
 	Discard RevisionRange  `json:"discard,omitzero"`
+	// AbandonedEtcdHosts lists, with commas, the hosts whose etcd clients do not block ActionRetire.
+	AbandonedEtcdHosts string `json:"abandoned_etcd_hosts,omitempty"`
 }
 
 // String returns the step as it is written on the command line.
@@ -52,6 +54,8 @@ func (s Step) String() string {
 		return string(s.Action) + " --primary " + string(s.Primary)
 	case s.Discard != RevisionRange{}:
 		return string(s.Action) + " --discard " + s.Discard.String()
+	case s.AbandonedEtcdHosts != "":
+		return string(s.Action) + " --abandon-etcd-hosts " + quote.FormatShellWord(s.AbandonedEtcdHosts)
 	case s.Retire:
 		return string(s.Action) + " --retire"
 	}

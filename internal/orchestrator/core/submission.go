@@ -74,6 +74,8 @@ func (s Step) validate() error {
 		return fmt.Errorf("%s requires either a primary or revisions to discard", s.Action)
 	case s.Action != ActionRecover && (s.Primary != "" || s.Discard != RevisionRange{}):
 		return fmt.Errorf("%s takes no primary and no revisions to discard", s.Action)
+	case s.AbandonedEtcdHosts != "" && s.Action != ActionRetire:
+		return fmt.Errorf("%s takes no abandoned_etcd_hosts", s.Action)
 	case s.Retire && s.Action != ActionRun:
 		return fmt.Errorf("%s takes no retire option", s.Action)
 	}

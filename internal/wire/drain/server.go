@@ -5,21 +5,20 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+
+	"github.com/zorvanne/cutover/internal/replication"
 )
 
-// etcdMethodPrefix starts the full name of every method of etcd's API.
-const etcdMethodPrefix = "/etcdserverpb."
-
-type endSignalKey struct{}
-
-// GetEndSignal returns a channel that is closed when the stream of ctx should end with
-// Unavailable. It returns nil for a stream that no Table tracks.
-func GetEndSignal(ctx context.Context) <-chan struct{} {
-	signal, _ := ctx.Value(endSignalKey{}).(chan struct{})
-	return signal
-}
+const (
+	// etcdMethodPrefix starts the full name of every method of etcd's API.
+	etcdMethodPrefix = "/etcdserverpb."
+	// maintenanceMethodPrefix starts the methods that ask about one server, each on a connection of its own.
+	maintenanceMethodPrefix = etcdMethodPrefix + "Maintenance/"
+)
 
 // Server serves each connection with a grpc.Server of its own, because GracefulStop
 // is the only way that grpc-go offers to send GOAWAY at a chosen time.
@@ -30,6 +29,9 @@ type Server struct {
 
 // NewServer returns a server whose connections are in t. newGRPCServer must apply its options.
 func (t *Table) NewServer(newGRPCServer func(...grpc.ServerOption) *grpc.Server) *Server {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.startedAt = time.Now()
 	return &Server{table: t, newGRPCServer: newGRPCServer}
 }
 
@@ -71,13 +73,32 @@ func (s *Server) serveConnection(ctx context.Context, conn net.Conn) {
 		return
 	}
 	defer s.table.remove(c)
-	server = s.newGRPCServer(grpc.StreamInterceptor(s.newStreamInterceptor(c)))
+	server = s.newGRPCServer(grpc.ChainUnaryInterceptor(c.interceptCall), grpc.ChainStreamInterceptor(s.newStreamInterceptor(c)))
 	close(created)
 	// Serve returns when it has handed over the connection, which the server continues to serve.
 	_ = server.Serve(&singleListener{conn: &watchedConnection{Conn: conn, onClose: cancel}})
 	<-ctx.Done()
 	_ = conn.Close()
 	server.Stop()
+}
+
+func (c *connection) interceptCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	c.recordCall(ctx, info.FullMethod)
+	return handler(ctx, request)
+}
+
+// recordCall returns the library of the connection, which its first call determines.
+func (c *connection) recordCall(ctx context.Context, method string) replication.EtcdLibrary {
+	c.usageMutex.Lock()
+	defer c.usageMutex.Unlock()
+	if c.usage.library == "" {
+		c.usage.library = identifyLibrary(ctx)
+	}
+	if !strings.HasPrefix(method, maintenanceMethodPrefix) {
+		c.usage.recordCall(time.Now())
+	}
+	c.usage.wasRedirected = c.usage.wasRedirected || method == pb.Cluster_MemberList_FullMethodName
+	return c.usage.library
 }
 
 func (s *Server) newStreamInterceptor(c *connection) grpc.StreamServerInterceptor {
@@ -87,9 +108,9 @@ func (s *Server) newStreamInterceptor(c *connection) grpc.StreamServerIntercepto
 			s.table.remove(c)
 			return handler(service, serverStream)
 		}
-		tracked := s.table.addStream(c)
-		defer s.table.removeStream(c, tracked)
-		return handler(service, contextStream{serverStream, context.WithValue(serverStream.Context(), endSignalKey{}, tracked.end)})
+		tracked := s.table.addStream(c, c.recordCall(serverStream.Context(), info.FullMethod))
+		defer s.table.removeStream(tracked)
+		return handler(service, contextStream{serverStream, context.WithValue(serverStream.Context(), streamKey{}, tracked)})
 	}
 }
 

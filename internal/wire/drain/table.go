@@ -1,16 +1,14 @@
 // Package drain tracks the gRPC connections of stock etcd clients, and moves the clients off a server.
 //
-// A server cannot tell whether a connecting client has another endpoint, so until it is
-// retired it refuses no connection and fails no call. It closes each connection gracefully,
-// about once a minute, and keeps ending long-lived streams, which a client reopens on the next of its endpoints.
+// A server cannot tell whether a connecting client has another endpoint, so until it is retired it
+// refuses no connection and fails no call. If the client's library is known to continue elsewhere, it closes
+// the connection gracefully, about once a minute, and keeps ending long-lived streams, which the client reopens
+// on the next of its endpoints. It only reports the clients of other libraries.
 package drain
 
 import (
-	"cmp"
 	"context"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -19,30 +17,24 @@ import (
 
 const (
 	pollInterval = 20 * time.Millisecond
-	// A draining connection serves each stream for shortStreamLifetime, until it has ended
-	// maxShortStreamCount of them. Its client then probably has no other endpoint.
-	shortStreamLifetime = 100 * time.Millisecond
-	maxShortStreamCount = 12
-	longStreamLifetime  = 10 * time.Second
-	// persistentStreamAge is how long a stream must stay on a draining connection to be reported.
-	persistentStreamAge = time.Second
 	// A connection opened during the drain lasts between 1 and 2 times minConnectionLifetime.
 	// Its client then resolves the server's name again.
 	minConnectionLifetime = 40 * time.Second
 	// A retired server closes one connection each closeInterval on average, and all within maxCloseSpread.
 	closeInterval  = 2 * time.Millisecond
 	maxCloseSpread = 4 * time.Second
-	// maxListedAddressCount bounds Status.UnmanagedClients.
-	maxListedAddressCount = 100
-	// summaryLifetime lets all pollers of the status share one pass over the connections.
-	summaryLifetime = 100 * time.Millisecond
 )
 
 // Table holds the connections of one listener. The zero value is ready to use, and drains none.
 type Table struct {
+	// IsGateway makes the status list every closed connection, for comparison with a node's recent callers.
+	IsGateway bool
+
 	mutex       sync.Mutex
+	startedAt   time.Time
 	state       replication.DrainState
 	connections map[*connection]struct{}
+	departures  departureLog
 
 	summarizedAt time.Time
 	hosts        []replication.HostClients
@@ -58,16 +50,27 @@ type connection struct {
 	requestClose        func()
 	closeTimer          *time.Timer
 	draining, isClosing bool
-	endedStreamCount    int
-	streams             map[*stream]struct{}
+
+	streams                         map[*Stream]struct{}
+	endedStreamCount, redirectCount int
+	// streamEndedAt is when the drain last ended a stream.
+	streamEndedAt time.Time
+
+	// usageMutex alone guards usage, so that a call does not contend for the Table.
+	usageMutex sync.Mutex
+	usage      usage
 }
 
-type stream struct {
-	// end is closed, by endTimer, to ask the stream's handler to return.
-	end      chan struct{}
-	endTimer *time.Timer
-	// drainingSince is zero unless the connection is draining.
-	drainingSince time.Time
+func (c *connection) getUsage() usage {
+	c.usageMutex.Lock()
+	defer c.usageMutex.Unlock()
+	return c.usage
+}
+
+func (c *connection) updateUsage(update func(*usage)) {
+	c.usageMutex.Lock()
+	defer c.usageMutex.Unlock()
+	update(&c.usage)
 }
 
 // Run follows getState until ctx ends.
@@ -94,14 +97,13 @@ func (t *Table) SetState(state replication.DrainState) {
 	t.state = state
 	for c := range t.connections {
 		switch {
-		case c.isClosing:
 		case state.Retired:
-			t.scheduleClose(c, rand.N(min(time.Duration(len(t.connections))*closeInterval, maxCloseSpread)))
+			t.scheduleDrain(c, rand.N(min(time.Duration(len(t.connections))*closeInterval, maxCloseSpread)))
 		case !c.draining && c.rank < state.Admitted:
-			t.closeConnection(c)
-		case c.draining && state.Admitted == 0:
+			t.drainConnection(c)
+		case c.draining && !c.isClosing && state.Admitted == 0:
 			c.draining, c.endedStreamCount = false, 0
-			c.cancelClose()
+			c.cancelDrain()
 			for s := range c.streams {
 				s.cancelEnd()
 			}
@@ -123,26 +125,46 @@ func (t *Table) countConnections() int {
 	return len(t.connections)
 }
 
-func (t *Table) scheduleClose(c *connection, delay time.Duration) {
-	c.cancelClose()
-	c.closeTimer = time.AfterFunc(delay, func() {
+func (t *Table) scheduleDrain(c *connection, delay time.Duration) {
+	c.cancelDrain()
+	var timer *time.Timer
+	timer = time.AfterFunc(delay, func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		t.closeConnection(c)
+		if c.closeTimer == timer {
+			t.drainConnection(c)
+		}
 	})
+	c.closeTimer = timer
 }
 
-func (c *connection) cancelClose() {
+func (t *Table) scheduleNextDrain(c *connection) {
+	t.scheduleDrain(c, minConnectionLifetime+rand.N(minConnectionLifetime))
+}
+
+func (c *connection) cancelDrain() {
 	if c.closeTimer != nil {
 		c.closeTimer.Stop()
+		c.closeTimer = nil
 	}
 }
 
-func (t *Table) closeConnection(c *connection) {
-	c.draining, c.isClosing = true, true
-	c.requestClose()
+// drainConnection closes c only if its client will dial again at once. A client that
+// waits for its next call would be invisible until then, although it depends on this server.
+func (t *Table) drainConnection(c *connection) {
+	used := c.getUsage()
+	library := used.getLibrary()
+	switch c.draining = true; {
+	case c.isClosing:
+	case t.state.Retired || library == replication.LibraryClientv3 || library.CanMove() && len(c.streams) > 0:
+		c.isClosing, used.wasRedirected = true, used.wasRedirected || len(c.streams) > 0
+		t.departures.addDeparture(c.host, departure{usage: used, time: time.Now(), isDrained: true})
+		c.requestClose()
+	default:
+		t.scheduleNextDrain(c)
+	}
 	for s := range c.streams {
-		t.scheduleEnd(c, s)
+		t.scheduleEnd(s)
 	}
 }
 
@@ -156,101 +178,22 @@ func (t *Table) add(c *connection) bool {
 	if t.connections == nil {
 		t.connections = map[*connection]struct{}{}
 	}
-	c.rank, c.draining, c.streams = rand.Uint32N(replication.FullAdmission), t.state.Admitted > 0, map[*stream]struct{}{}
-	if c.draining {
-		t.scheduleClose(c, minConnectionLifetime+rand.N(minConnectionLifetime))
+	c.rank, c.draining, c.streams = rand.Uint32N(replication.FullAdmission), t.state.Admitted > 0, map[*Stream]struct{}{}
+	if c.usage = t.departures.takeUsage(c.host, time.Now()); c.draining {
+		t.scheduleNextDrain(c)
 	}
 	t.connections[c], t.summarizedAt = struct{}{}, time.Time{}
 	return true
 }
 
+// remove does nothing if c has been removed.
 func (t *Table) remove(c *connection) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	c.cancelClose()
+	if _, found := t.connections[c]; found && !c.isClosing {
+		t.departures.addDeparture(c.host, departure{usage: c.getUsage(), time: time.Now()})
+	}
+	c.cancelDrain()
 	delete(t.connections, c)
 	t.summarizedAt = time.Time{}
-}
-
-func (t *Table) addStream(c *connection) *stream {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	s := &stream{end: make(chan struct{})}
-	c.streams[s] = struct{}{}
-	if c.draining {
-		t.scheduleEnd(c, s)
-	}
-	return s
-}
-
-func (t *Table) removeStream(c *connection, s *stream) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	s.cancelEnd()
-	delete(c.streams, s)
-}
-
-// scheduleEnd waits even on a closing connection, so that the GOAWAY reaches the client before the end of the stream.
-func (t *Table) scheduleEnd(c *connection, s *stream) {
-	s.cancelEnd()
-	lifetime := shortStreamLifetime
-	if c.endedStreamCount >= maxShortStreamCount && !c.isClosing {
-		lifetime = longStreamLifetime
-	}
-	s.drainingSince = time.Now()
-	s.endTimer = time.AfterFunc(lifetime, func() {
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		select {
-		case <-s.end:
-		default:
-			c.endedStreamCount++
-			close(s.end)
-		}
-	})
-}
-
-func (s *stream) cancelEnd() {
-	if s.endTimer != nil {
-		s.endTimer.Stop()
-	}
-	s.drainingSince = time.Time{}
-}
-
-// isPersistent reports whether the client keeps reopening a stream on this connection.
-func (c *connection) isPersistent(now time.Time) bool {
-	for s := range c.streams {
-		if c.endedStreamCount >= maxShortStreamCount && !s.drainingSince.IsZero() && now.Sub(s.drainingSince) > persistentStreamAge {
-			return true
-		}
-	}
-	return false
-}
-
-// FillStatus sets the fields of status that describe etcd clients.
-func (t *Table) FillStatus(status *replication.Status) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if now := time.Now(); now.Sub(t.summarizedAt) >= summaryLifetime {
-		t.summarizedAt = now
-		t.hosts, t.addresses = t.summarizeConnections(now)
-	}
-	status.UnmanagedHosts, status.UnmanagedClients = t.hosts, t.addresses
-}
-
-func (t *Table) summarizeConnections(now time.Time) (hosts []replication.HostClients, addresses []string) {
-	byHost := map[string]replication.HostClients{}
-	for c := range t.connections {
-		clients := byHost[c.host]
-		clients.Host = c.host
-		clients.ConnectionCount++
-		if c.isPersistent(now) {
-			clients.PersistentCount++
-		}
-		if byHost[c.host] = clients; len(addresses) < maxListedAddressCount {
-			addresses = append(addresses, c.address)
-		}
-	}
-	slices.Sort(addresses)
-	return slices.SortedFunc(maps.Values(byHost), func(a, b replication.HostClients) int { return cmp.Compare(a.Host, b.Host) }), addresses
 }

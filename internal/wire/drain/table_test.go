@@ -1,9 +1,13 @@
 package drain
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/zorvanne/cutover/internal/replication"
 )
@@ -21,10 +25,11 @@ func addConnection(t *testing.T, table *Table) *connection {
 
 // measureStreamLifetime opens a stream, and returns the time until its end, at most a minute.
 func measureStreamLifetime(table *Table, c *connection) time.Duration {
-	s, start := table.addStream(c), time.Now()
-	defer table.removeStream(c, s)
+	s, start := table.addStream(c, replication.LibraryClientv3), time.Now()
+	defer table.removeStream(s)
 	select {
-	case <-s.end:
+	case <-s.moveSignal:
+	case <-s.closeSignal:
 	case <-time.After(time.Minute):
 	}
 	return time.Since(start)
@@ -64,7 +69,7 @@ func TestReturningStreamsAreServedLongerAndReported(t *testing.T) {
 		if lifetime := measureStreamLifetime(&table, c); lifetime != longStreamLifetime || c.isClosing {
 			t.Fatalf("a stream lasted %s, expected %s; isClosing is %t", lifetime, longStreamLifetime, c.isClosing)
 		}
-		s := table.addStream(c)
+		s := table.addStream(c, replication.LibraryClientv3)
 		expectPersistentCount := func(expected int64) {
 			t.Helper()
 			var status replication.Status
@@ -73,8 +78,9 @@ func TestReturningStreamsAreServedLongerAndReported(t *testing.T) {
 				t.Fatalf("the hosts are %+v, expected 1 connection and %d persistent", hosts, expected)
 			}
 		}
-		expectPersistentCount(0)
-		time.Sleep(2 * persistentStreamAge)
+		// The client is reported between two streams too.
+		expectPersistentCount(1)
+		time.Sleep(2 * reopenPeriod)
 		expectPersistentCount(1)
 
 		// A rollback leaves open streams and new ones alone.
@@ -83,7 +89,7 @@ func TestReturningStreamsAreServedLongerAndReported(t *testing.T) {
 			t.Errorf("after the rollback a stream ended after %s", lifetime)
 		}
 		select {
-		case <-s.end:
+		case <-s.moveSignal:
 			t.Error("after the rollback an open stream ended")
 		default:
 		}
@@ -118,4 +124,103 @@ func TestRetiredServerClosesAndRefusesConnections(t *testing.T) {
 			t.Error("the table accepted a connection")
 		}
 	})
+}
+
+func listHosts(table *Table) []replication.HostClients {
+	time.Sleep(summaryLifetime)
+	var status replication.Status
+	table.FillStatus(&status)
+	return status.UnmanagedHosts
+}
+
+func recordRange(t *testing.T, c *connection, pairs ...string) replication.EtcdLibrary {
+	return c.recordCall(metadata.NewIncomingContext(t.Context(), metadata.Pairs(pairs...)), pb.KV_Range_FullMethodName)
+}
+
+func TestOtherLibraryIsOnlyReportedUntilRetire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var table Table
+		c := addConnection(t, &table)
+		s := table.addStream(c, recordRange(t, c, "user-agent", "grpc-python/1.51.1 grpc-c/29.0.0 (linux; chttp2)"))
+		table.SetState(fullDrain)
+		time.Sleep(time.Hour)
+		hosts := listHosts(&table)
+		if len(hosts) != 1 || hosts[0].Library != "grpc-python/1.51.1" || hosts[0].ConnectionCount != 1 || hosts[0].PersistentCount != 1 {
+			t.Errorf("the hosts are %+v, expected one persistent connection of grpc-python/1.51.1", hosts)
+		}
+		if c.isClosing || isClosed(s.moveSignal) || isClosed(s.closeSignal) {
+			t.Error("the drain closed the connection or signalled its stream")
+		}
+		table.SetState(replication.DrainState{Admitted: replication.FullAdmission, Retired: true})
+		<-s.closeSignal
+	})
+}
+
+func TestRecentCallerIsReportedForItsPeriod(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var table Table
+		silent, monitor, caller := addConnection(t, &table), addConnection(t, &table), addConnection(t, &table)
+		monitor.recordCall(t.Context(), pb.Maintenance_Status_FullMethodName)
+		recordRange(t, caller, "client-api-version", "3.7")
+		table.remove(silent)
+		table.remove(monitor)
+		if hosts := listHosts(&table); len(hosts) != 1 || len(hosts[0].CloseAges) != 0 {
+			t.Fatalf("the hosts are %+v, expected no recent caller", hosts)
+		}
+		table.remove(caller)
+		time.Sleep(replication.RecentCallerPeriod - time.Second)
+		if hosts := listHosts(&table); len(hosts) != 1 || hosts[0].ConnectionCount != 0 || len(hosts[0].CloseAges) != 1 {
+			t.Fatalf("the hosts are %+v, expected one recent caller", hosts)
+		}
+		time.Sleep(2 * time.Second)
+		if hosts := listHosts(&table); len(hosts) != 0 || table.departures.count != 0 {
+			t.Fatalf("the hosts are %+v and %d departures remain, expected none", hosts, table.departures.count)
+		}
+	})
+}
+
+func TestDrainedClientIsReportedUntilItRedials(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var table Table
+		c := addConnection(t, &table)
+		recordRange(t, c, "client-api-version", "3.7")
+		time.Sleep(time.Second)
+		table.SetState(fullDrain)
+		table.remove(c)
+		if hosts := listHosts(&table); len(hosts) != 1 || hosts[0].ConnectionCount != 0 || hosts[0].DrainedCount != 1 {
+			t.Fatalf("the hosts are %+v, expected one drained connection", hosts)
+		}
+		addConnection(t, &table)
+		if hosts := listHosts(&table); hosts[0].DrainedCount != 0 || hosts[0].RecentCallCount != 1 || hosts[0].Connections[0].Age < time.Second {
+			t.Fatalf("the hosts are %+v, expected one connection with the age and the call of the drained one", hosts)
+		}
+	})
+}
+
+func TestRapidReconnectionKeepsFewDepartures(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := Table{IsGateway: true}
+		for range 10_000 {
+			table.remove(addConnection(t, &table))
+			time.Sleep(time.Millisecond)
+		}
+		if ages := listHosts(&table)[0].CloseAges; table.departures.count > 12 || len(ages) < 5 {
+			t.Errorf("10 s of reconnection left %d departures and the ages %v, expected about one a second", table.departures.count, ages)
+		}
+	})
+}
+
+func TestRedirectedClientIsServedOnItsThirdStream(t *testing.T) {
+	var table Table
+	c := addConnection(t, &table)
+	s := table.addStream(c, replication.LibraryClientv3)
+	defer table.removeStream(s)
+	results := []bool{s.TryRedirect()}
+	table.SetState(fullDrain)
+	for range 4 {
+		results = append(results, s.TryRedirect())
+	}
+	if expected := []bool{false, true, true, false, true}; !slices.Equal(results, expected) {
+		t.Errorf("TryRedirect returned %v, expected %v", results, expected)
+	}
 }

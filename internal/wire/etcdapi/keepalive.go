@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,11 +23,15 @@ const (
 	maxRenewalsInFlight = 32
 )
 
-// renewal is one batch of keepalives. Its other fields are valid once done is closed.
+// renewal is one batch of keepalives. Its response and err are valid once done is closed.
 type renewal struct {
+	ids      []kv.LeaseID
+	start    time.Time
 	done     chan struct{}
 	response *kv.Response
 	err      error
+	// isRepeated bounds the repetitions, which delay the answers for the stream's other leases.
+	isRepeated bool
 }
 
 // LeaseKeepAlive renews in concurrent batches, so that no keepalive waits for an
@@ -49,7 +54,9 @@ func (s *server) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 	var inFlight []*renewal
 	var leaderless conditionTimer
 	var endErr error
-	for endSignal := drain.GetEndSignal(ctx); queue != nil || len(inFlight) > 0; {
+	drained := drain.GetStream(ctx)
+	moveSignal, closeSignal := drained.GetMoveSignal(), drained.GetCloseSignal()
+	for queue != nil || len(inFlight) > 0 {
 		admitted, oldestDone := queue, chan struct{}(nil)
 		if len(inFlight) == maxRenewalsInFlight {
 			admitted = nil
@@ -63,15 +70,26 @@ func (s *server) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 				queue = nil
 				continue
 			}
-			inFlight = append(inFlight, s.startRenewal(ctx, &group, sequencer, id, queue))
+			ids := []kv.LeaseID{id}
+			for range len(queue) {
+				ids = append(ids, <-queue)
+			}
+			inFlight = append(inFlight, s.startRenewal(ctx, &group, sequencer, ids))
 		case <-oldestDone:
+			if inFlight[0].isOutdated() {
+				inFlight[0] = s.startRenewal(ctx, &group, sequencer, inFlight[0].ids)
+				inFlight[0].isRepeated = true
+				continue
+			}
 			if err := s.sendKeepaliveResponses(stream, inFlight[0]); err != nil {
 				return err
 			}
 			inFlight = inFlight[1:]
-		case <-endSignal:
+		case <-moveSignal:
 			// The client repeats the keepalives that get no answer on its next stream.
-			endSignal, queue, endErr = nil, nil, errDraining
+			moveSignal, queue, endErr = nil, nil, errDraining
+		case <-closeSignal:
+			closeSignal, queue, endErr = nil, nil, errDraining
 		case now := <-ticker.C:
 			if leaderless.observeCondition(s.isMissingRequiredLeader(ctx), now) >= leaderlessTimeout {
 				return rpctypes.ErrGRPCNoLeader
@@ -100,15 +118,8 @@ func receiveKeepalives(ctx context.Context, fail context.CancelCauseFunc, stream
 	}
 }
 
-// startRenewal renews first and the leases that are already in queue.
-func (s *server) startRenewal(ctx context.Context, group *sync.WaitGroup, sequencer *kv.RenewalSequencer,
-	first kv.LeaseID, queue <-chan kv.LeaseID,
-) *renewal {
-	ids := []kv.LeaseID{first}
-	for range len(queue) {
-		ids = append(ids, <-queue)
-	}
-	batch := &renewal{done: make(chan struct{})}
+func (s *server) startRenewal(ctx context.Context, group *sync.WaitGroup, sequencer *kv.RenewalSequencer, ids []kv.LeaseID) *renewal {
+	batch := &renewal{ids: ids, start: time.Now(), done: make(chan struct{})}
 	group.Go(func() {
 		defer close(batch.done)
 		batch.response, batch.err = s.service.Do(ctx, sequencer.NewRequest(ids))
@@ -116,13 +127,24 @@ func (s *server) startRenewal(ctx context.Context, group *sync.WaitGroup, sequen
 	return batch
 }
 
+// getDelaySeconds returns the whole seconds by which the renewal may precede an answer that is sent now.
+func (r *renewal) getDelaySeconds() int64 { return int64(time.Since(r.start) / time.Second) }
+
+// isOutdated reports whether a renewed lease may have expired since, so that only another renewal can answer.
+func (r *renewal) isOutdated() bool {
+	delay := r.getDelaySeconds()
+	return r.err == nil && !r.isRepeated && slices.ContainsFunc(r.response.Leases, func(lease kv.Lease) bool { return lease.TTLSeconds > 0 && lease.TTLSeconds <= delay })
+}
+
+// sendKeepaliveResponses subtracts the delay from each TTL, because a client counts the TTL from the arrival of the answer.
 func (s *server) sendKeepaliveResponses(stream pb.Lease_LeaseKeepAliveServer, batch *renewal) error {
 	if batch.err != nil {
 		return convertError(batch.err)
 	}
-	header := s.newHeader(batch.response.Revision)
+	header, delay := s.newHeader(batch.response.Revision), batch.getDelaySeconds()
 	for _, lease := range batch.response.Leases {
-		if err := stream.Send(&pb.LeaseKeepAliveResponse{Header: header, ID: int64(lease.ID), TTL: lease.TTLSeconds}); err != nil {
+		ttl := min(lease.TTLSeconds, max(1, lease.TTLSeconds-delay))
+		if err := stream.Send(&pb.LeaseKeepAliveResponse{Header: header, ID: int64(lease.ID), TTL: ttl}); err != nil {
 			return err
 		}
 	}

@@ -110,3 +110,31 @@ func TestRepeatableCallUsesItsWholeTimeout(t *testing.T) {
 		}
 	})
 }
+
+// delayingService renews a lease of 10 s at once, and holds each reply for the next of delays.
+type delayingService struct {
+	kv.Service
+	delays chan time.Duration
+}
+
+func (s delayingService) Do(context.Context, *kv.Request) (*kv.Response, error) {
+	time.Sleep(<-s.delays)
+	return &kv.Response{Leases: []kv.Lease{{ID: 1, TTLSeconds: 10}}}, nil
+}
+
+// A client counts the TTL from the arrival of the answer, so the answer must not outlast the lease.
+func TestDelayedKeepaliveReportsTheRemainingTTL(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service := delayingService{delays: make(chan time.Duration, 2)}
+		client := connectInMemory(t, service)
+		// An answer that would follow the expiry is replaced by another renewal's.
+		for expected, delaySeconds := range map[int64][]time.Duration{10: {0}, 6: {4}, 9: {12, 1}} {
+			for _, seconds := range delaySeconds {
+				service.delays <- seconds * time.Second
+			}
+			response, err := client.KeepAliveOnce(t.Context(), 1)
+			testsupport.RequireNoError(t, err)
+			requireEqual(t, "TTL", response.TTL, expected)
+		}
+	})
+}

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/peer"
 
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wire/drain"
 	"github.com/zorvanne/cutover/internal/wire/grpcbudget"
 	"github.com/zorvanne/cutover/kv"
@@ -21,10 +22,14 @@ import (
 const (
 	// notServingTimeout is how long a watch stream stays on a node that cannot keep it current.
 	notServingTimeout = time.Second
+	// finalNotServingTimeout replaces it for a client that may not reopen the stream. It outlasts
+	// any election or recovery, after which an error is better than a watch that is silently stale.
+	finalNotServingTimeout = 30 * time.Second
 	// progressRetryInterval is how often an unanswered progress request asks the session again.
 	progressRetryInterval = 10 * time.Millisecond
 	// A drained stream ends when its watches have caught up and the client, which resumes them one
-	// at a time, has created none for drainQuietPeriod. It waits for that at most drainTimeout.
+	// at a time, has created none for drainQuietPeriod. It waits for that at most drainTimeout,
+	// which starts after any large resumption.
 	drainQuietPeriod = 100 * time.Millisecond
 	drainTimeout     = 2 * time.Second
 )
@@ -33,6 +38,9 @@ const (
 type resolvedRequest struct {
 	request *pb.WatchRequest
 	head    kv.Revision
+	// resumption includes the request, and isResumed is the result of its recordCreate.
+	resumption resumption
+	isResumed  bool
 }
 
 // watchStream drives a watchTable. Only the handler's goroutine sends, to either side.
@@ -41,7 +49,9 @@ type watchStream struct {
 	stream  pb.Watch_WatchServer
 	session kv.Session
 	table   *watchTable
+	drain   *drain.Stream
 
+	resumption             resumption
 	serving                bool
 	notServing, leaderless conditionTimer
 	lastReport, lastNotify time.Time
@@ -68,6 +78,7 @@ func (s *server) Watch(stream pb.Watch_WatchServer) error {
 	defer cancel(nil)
 
 	w := &watchStream{server: s, stream: stream, session: session, table: newWatchTable(s.newHeader), lastNotify: time.Now()}
+	w.drain = drain.GetStream(ctx)
 	w.table.limiter, _ = session.(WatchLimiter)
 	requests, updates := make(chan resolvedRequest), make(chan *kv.Update)
 	group.Go(func() { cancel(w.receiveUpdates(ctx, updates)) })
@@ -96,13 +107,18 @@ func (w *watchStream) receiveUpdates(ctx context.Context, updates chan<- *kv.Upd
 
 // receiveRequests resolves requests one at a time, which keeps their answers in order without delaying events.
 func (w *watchStream) receiveRequests(ctx context.Context, requests chan<- resolvedRequest) error {
+	var resolved resolvedRequest
 	for {
 		request, err := w.stream.Recv()
 		if err != nil {
 			return err
 		}
-		resolved := resolvedRequest{request: request}
-		if request.GetCreateRequest() != nil || request.GetProgressRequest() != nil {
+		resolved.request = request
+		create, now := request.GetCreateRequest(), time.Now()
+		start := kv.Revision(create.GetStartRevision())
+		// The client waits for each answer, so a quorum read for each of thousands of watches would outlast their history.
+		reusesHead := resolved.resumption.isLarge() && resolved.resumption.continues(start, now)
+		if create != nil && !reusesHead || request.GetProgressRequest() != nil {
 			// The read is linearizable because a client may resume after the answer's revision.
 			response, err := w.server.service.Do(ctx, &kv.Request{GetRevision: &kv.RevisionRequest{}})
 			if err != nil {
@@ -110,6 +126,7 @@ func (w *watchStream) receiveRequests(ctx context.Context, requests chan<- resol
 			}
 			resolved.head = response.Revision
 		}
+		resolved.isResumed = create != nil && resolved.resumption.recordCreate(start, resolved.head, now)
 		if !sendUnlessDone(ctx, requests, resolved) {
 			return nil
 		}
@@ -121,14 +138,29 @@ func (w *watchStream) runLoop(ctx context.Context, requests <-chan resolvedReque
 	defer ticker.Stop()
 	var progressRetry, drainCheck <-chan time.Time
 	var createdAt, drainDeadline time.Time
-	endSignal := drain.GetEndSignal(ctx)
+	moveSignal, closeSignal := w.drain.GetMoveSignal(), w.drain.GetCloseSignal()
+	isMoveDue := false
+	startDrain := func() { drainCheck, drainDeadline = time.After(0), time.Now().Add(drainTimeout) }
+	checkMove := func() {
+		if isMoveDue && w.canResume() && len(w.table.byEtcdID) <= maxMovedWatchCount && !w.resumption.isProtected(time.Now()) {
+			isMoveDue = false
+			startDrain()
+		}
+	}
 	for {
 		var err error
 		select {
 		case resolved := <-requests:
-			w.table.handleRequest(resolved.request, resolved.head)
+			w.table.handleRequest(resolved.request, resolved.head, resolved.isResumed)
 			if resolved.request.GetCreateRequest() != nil {
 				createdAt = time.Now()
+			}
+			becameLarge := resolved.resumption.isLarge() && !w.resumption.isLarge()
+			if w.resumption = resolved.resumption; becameLarge && w.drain.TryRedirect() {
+				return w.endStream(errDraining)
+			}
+			if becameLarge && closeSignal != nil && drainCheck != nil {
+				drainCheck, isMoveDue = nil, true
 			}
 		case update := <-updates:
 			if update == nil {
@@ -148,14 +180,19 @@ func (w *watchStream) runLoop(ctx context.Context, requests <-chan resolvedReque
 			}
 		case <-progressRetry:
 			progressRetry, w.table.message.RequestProgress = nil, w.table.progressTarget != 0
-		case <-endSignal:
-			endSignal, drainCheck, drainDeadline = nil, time.After(0), time.Now().Add(drainTimeout)
+		case <-moveSignal:
+			moveSignal, isMoveDue = nil, true
+			checkMove()
+		case <-closeSignal:
+			closeSignal, isMoveDue = nil, false
+			startDrain()
 		case now := <-drainCheck:
 			if now.After(drainDeadline) {
 				return w.endStream(errDraining)
 			}
 			drainCheck, w.table.message.RequestProgress = time.After(drainQuietPeriod/2), true
 		case now := <-ticker.C:
+			checkMove()
 			err = w.handleTick(ctx, now)
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -169,9 +206,15 @@ func (w *watchStream) runLoop(ctx context.Context, requests <-chan resolvedReque
 	}
 }
 
+// canResume reports whether the client is known to resume its watches on a new stream. The
+// npm package etcd3 differs from other users of its gRPC library by always asking for progress_notify.
+func (w *watchStream) canResume() bool {
+	return w.drain.Library == replication.LibraryClientv3 || w.drain.Library == replication.LibraryNode && w.table.hasOnlyNotifiedWatches()
+}
+
 // endStream tells the client where each watch must resume, and returns cause.
 func (w *watchStream) endStream(cause error) error {
-	w.table.addResumePoints()
+	w.table.addResumePoints(w.drain.Library == replication.LibraryClientv3)
 	return cmp.Or(w.flushOutput(), cause)
 }
 
@@ -185,7 +228,8 @@ func (w *watchStream) handleTick(ctx context.Context, now time.Time) error {
 		return rpctypes.ErrGRPCNoLeader
 	}
 	// A require-leader stream waits for the election instead: reopening it now could end all its watches.
-	if w.notServing.observeCondition(!w.serving, now) > notServingTimeout && !missingLeader {
+	outage := w.notServing.observeCondition(!w.serving, now)
+	if !missingLeader && (outage > notServingTimeout && w.canResume() || outage > finalNotServingTimeout) {
 		return w.endStream(errNotServing)
 	}
 	if now.Sub(w.lastReport) >= kv.ReportInterval/2 {

@@ -59,6 +59,8 @@ type watchTable struct {
 	laggingCount int
 	// head is the highest revision seen so far.
 	head kv.Revision
+	// compaction is the highest compaction revision that has ended a watch.
+	compaction kv.Revision
 	// progress is the latest Progress that holds for every caughtUp watch, or 0.
 	progress kv.Revision
 	// progressTarget is the revision that the unanswered progress request waits for, or 0.
@@ -72,11 +74,12 @@ func newWatchTable(newHeader func(kv.Revision) *pb.ResponseHeader) *watchTable {
 }
 
 // handleRequest applies request. head is the store's revision after the request arrived; a cancel needs none.
-func (t *watchTable) handleRequest(request *pb.WatchRequest, head kv.Revision) {
+// isResumed lets a watch start before the compaction revision.
+func (t *watchTable) handleRequest(request *pb.WatchRequest, head kv.Revision, isResumed bool) {
 	t.head = max(t.head, head)
 	switch {
 	case request.GetCreateRequest() != nil:
-		t.createWatch(request.GetCreateRequest(), head)
+		t.createWatch(request.GetCreateRequest(), head, isResumed)
 	case request.GetCancelRequest() != nil:
 		if w, found := t.byEtcdID[request.GetCancelRequest().GetWatchId()]; found {
 			t.removeWatch(w)
@@ -88,7 +91,7 @@ func (t *watchTable) handleRequest(request *pb.WatchRequest, head kv.Revision) {
 	}
 }
 
-func (t *watchTable) createWatch(request *pb.WatchCreateRequest, head kv.Revision) {
+func (t *watchTable) createWatch(request *pb.WatchCreateRequest, head kv.Revision, isResumed bool) {
 	keys := kv.KeyRange{Key: request.GetKey(), End: request.GetRangeEnd()}
 	if len(keys.Key) == 0 {
 		keys.Key = []byte{0}
@@ -116,7 +119,7 @@ func (t *watchTable) createWatch(request *pb.WatchCreateRequest, head kv.Revisio
 		SkipPuts:    slices.Contains(request.GetFilters(), pb.WatchCreateRequest_NOPUT),
 		SkipDeletes: slices.Contains(request.GetFilters(), pb.WatchCreateRequest_NODELETE),
 		// A compaction between reading head and attaching must not end a watch from now.
-		Resume: w.requestedStart == 0,
+		Resume: w.requestedStart == 0 || isResumed && w.requestedStart >= t.compaction,
 	})
 }
 
@@ -182,7 +185,7 @@ func (t *watchTable) handleUpdate(update *kv.Update) error {
 		response := &pb.WatchResponse{Header: t.newHeader(0), WatchId: w.etcdID, Canceled: true}
 		switch end.Error.Code {
 		case kv.CodeCompacted:
-			response.CompactRevision = int64(end.Error.CompactRevision)
+			response.CompactRevision, t.compaction = int64(end.Error.CompactRevision), max(t.compaction, end.Error.CompactRevision)
 		case kv.CodeLimitExceeded:
 			// Another client took the last room after the limiter's answer. That must not end this client's other watches.
 			response.CancelReason = "cutover: " + end.Error.Message
@@ -276,15 +279,24 @@ func (t *watchTable) isCurrent() bool {
 	return true
 }
 
-// addResumePoints sends each watch a progress response, whether or not it asked for them. Without
-// one, clientv3 resumes an idle watch at its last event, which may have been compacted, and a
+func (t *watchTable) hasOnlyNotifiedWatches() bool {
+	for _, w := range t.bySessionID {
+		if !w.progressNotify {
+			return false
+		}
+	}
+	return true
+}
+
+// addResumePoints sends a progress response to each watch that asked for them, or to all if includesAll is true.
+// Without one, clientv3 resumes an idle watch at its last event, which may have been compacted, and a
 // watch without events at the revision of its creation, which repeats that revision's events.
-func (t *watchTable) addResumePoints() {
+func (t *watchTable) addResumePoints(includesAll bool) {
 	for _, w := range t.bySessionID {
 		if w.caughtUp {
 			w.resumeAfter = max(w.resumeAfter, t.progress)
 		}
-		if w.resumeAfter > 0 && w.resumeAfter <= t.head {
+		if (includesAll || w.progressNotify) && w.resumeAfter > 0 && w.resumeAfter <= t.head {
 			t.responses = append(t.responses, &pb.WatchResponse{Header: t.newHeader(w.resumeAfter), WatchId: w.etcdID})
 		}
 	}

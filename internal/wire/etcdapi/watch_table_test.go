@@ -21,7 +21,7 @@ var progressRequest = &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRe
 
 func TestEventHeaderIsAResumePoint(t *testing.T) {
 	table := newTestTable()
-	table.handleRequest(newCreateRequest(2), 100)
+	table.handleRequest(newCreateRequest(2), 100, false)
 	if err := table.handleUpdate(&kv.Update{Watches: []kv.WatchEvents{{ID: 1, Events: []kv.Event{{KV: kv.KeyValue{ModRevision: 7}}}}}}); err != nil {
 		t.Fatal(err)
 	}
@@ -32,8 +32,8 @@ func TestEventHeaderIsAResumePoint(t *testing.T) {
 
 func TestDrainedWatchGetsProgressWithoutAWrite(t *testing.T) {
 	table := newTestTable()
-	table.handleRequest(newCreateRequest(8), 7)
-	table.handleRequest(progressRequest, 7)
+	table.handleRequest(newCreateRequest(8), 7, false)
+	table.handleRequest(progressRequest, 7, false)
 	if err := table.handleUpdate(&kv.Update{CaughtUp: []kv.WatchID{1}, Progress: 7}); err != nil {
 		t.Fatal(err)
 	}
@@ -52,12 +52,12 @@ func TestProgressNeverMovesResumePoint(t *testing.T) {
 		for _, action := range rapid.SliceOfN(rapid.IntRange(0, 7), 1, 80).Draw(t, "actions") {
 			switch {
 			case action == 0 && len(cursors) < 3:
-				table.handleRequest(newCreateRequest(rapid.Int64Range(0, int64(head)+2).Draw(t, "start")), head)
+				table.handleRequest(newCreateRequest(rapid.Int64Range(0, int64(head)+2).Draw(t, "start")), head, false)
 				cursors = append(cursors, table.message.Attach[len(cursors)].StartRevision-1)
 			case action == 1:
 				head++
 			case action == 2:
-				table.handleRequest(progressRequest, head)
+				table.handleRequest(progressRequest, head, false)
 				table.notifyDue = true
 			default:
 				update := kv.Update{Progress: head}
@@ -98,10 +98,10 @@ func TestProgressRequestWaitsForCatchUpOrIsDropped(t *testing.T) {
 	}{"no watches": {nil, 0}, "future start": {[]int64{7}, 0}, "catching up": {[]int64{2}, 1}, "from now": {[]int64{0}, 1}} {
 		table := newTestTable()
 		for _, start := range test.starts {
-			table.handleRequest(newCreateRequest(start), 5)
+			table.handleRequest(newCreateRequest(start), 5, false)
 		}
 		table.responses = nil
-		table.handleRequest(progressRequest, 5)
+		table.handleRequest(progressRequest, 5, false)
 		for _, update := range []kv.Update{{Progress: 5}, {CaughtUp: []kv.WatchID{1}, Progress: 5}, {Progress: 6}} {
 			if err := table.handleUpdate(&update); err != nil {
 				t.Fatal(err)

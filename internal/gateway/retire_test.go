@@ -1,0 +1,117 @@
+package gateway_test
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+
+	"github.com/zorvanne/cutover/internal/cluster"
+	"github.com/zorvanne/cutover/internal/gateway"
+	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/testsupport"
+)
+
+// connectFromHost returns a client whose connections come from the loopback address host.
+func (s *site) connectFromHost(host string, endpoints []string) *clientv3.Client {
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(host)}}
+	etcd := s.connectEtcd(endpoints, grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		return dialer.DialContext(ctx, "tcp", address)
+	}))
+	s.putKey(etcd, host, "")
+	return etcd
+}
+
+func (s *site) waitForGateways() {
+	for _, endpoint := range s.ListGateways() {
+		s.connectFromHost("127.0.0.9", []string{endpoint})
+	}
+}
+
+func TestGatewayClientHidesNoSourceOnlyClient(t *testing.T) {
+	t.Parallel()
+	const idleHost, busyHost, exitedHost = "127.0.0.2", "127.0.0.3", "127.0.0.4"
+	s := startSite(t)
+	s.waitForGateways()
+	s.connectFromHost(idleHost, s.Source.Endpoints)
+	// These two start together, so only their calls tell them from one client.
+	s.connectFromHost(busyHost, s.ListGateways())
+	busy := s.connectFromHost(busyHost, s.Source.Endpoints[:1])
+	s.connectFromHost(exitedHost, s.ListGateways())
+	testsupport.RequireNoError(t, s.connectFromHost(exitedHost, s.Source.Endpoints).Close())
+	// The idle clients start further apart than the connections of one client can.
+	laterStart := time.After(3 * time.Second)
+	s.runSteps("seed", "move all", "promote")
+	<-laterStart
+	s.connectFromHost(idleHost, s.ListGateways())
+	for range 100 {
+		s.putKey(busy, "key", "")
+	}
+	s.expectRetireRefusal("--abandon-etcd-hosts " + idleHost + "," + busyHost + "," + exitedHost)
+}
+
+func TestClientsThatListTheGatewaysTooAllowRetire(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.waitForGateways()
+	endpoints := slices.Concat(s.Source.Endpoints, s.ListGateways())
+	idle, busy := s.connectFromHost("127.0.0.2", endpoints), s.connectFromHost("127.0.0.2", endpoints)
+	s.connectFromHost("127.0.0.2", s.ListGateways())
+	exited := s.connectFromHost("127.0.0.3", endpoints)
+	// This client learns of the gateways long after its start.
+	syncing := s.connectFromHost("127.0.0.4", s.Source.Endpoints)
+	laterSync := time.After(3 * time.Second)
+	watch := idle.Watch(s.ctx, "key")
+	s.runSteps("seed")
+	for range 100 {
+		s.expectEvent(watch, s.putKey(busy, "key", ""))
+	}
+	<-laterSync
+	testsupport.RequireNoError(t, exited.Close())
+	testsupport.RequireNoError(t, syncing.Sync(s.ctx))
+	s.runSteps("move all", "promote", "retire")
+	s.expectEvent(watch, s.putKey(syncing, "key", ""))
+}
+
+func TestNextMigrationKeepsMembersAndClusterID(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	getClusterID := func(endpoint string) uint64 {
+		etcd := s.connectEtcd([]string{endpoint})
+		response, err := etcd.Status(s.ctx, endpoint)
+		testsupport.RequireNoError(t, err)
+		return response.Header.ClusterId
+	}
+	clusterIDs := []uint64{getClusterID(s.Source.Endpoints[0]), getClusterID(s.Source.Endpoints[1]), getClusterID(s.ListGateways()[0])}
+	s.runSteps("seed", "move all", "promote", "retire")
+
+	listenOnLoopback := func() net.Listener {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		testsupport.RequireNoError(t, err)
+		t.Cleanup(func() { listener.Close() })
+		return listener
+	}
+	listener, next := listenOnLoopback(), s.Site
+	// The next target never answers.
+	next.Source, next.Target.Name, next.Target.Endpoints = s.Target, "next", []string{listenOnLoopback().Addr().String()}
+	next.Bridges = slices.Clone(s.Bridges[:1])
+	next.Bridges[0].Gateway = listener.Addr().String()
+	target := cluster.New(cluster.Address{Format: next.Target.Version, Endpoints: next.Target.Endpoints}, network.DialTCP)
+	var serving sync.WaitGroup
+	t.Cleanup(serving.Wait)
+	serving.Go(func() {
+		if err := gateway.Serve(t.Context(), next, next.Bridges[0], listener, network.DialTCP, target, slog.New(slog.DiscardHandler)); err != nil {
+			t.Error(err)
+		}
+	})
+	testsupport.RequireNoError(t, s.checkMembers(s.connectEtcd(next.ListGateways()), next.ListGateways()))
+	if clusterIDs = append(clusterIDs, getClusterID(next.ListGateways()[0])); len(slices.Compact(slices.Clone(clusterIDs))) != 1 {
+		t.Errorf("two nodes, a gateway and a gateway of the next migration have the cluster IDs %x, expected one", clusterIDs)
+	}
+}

@@ -1,0 +1,169 @@
+package core
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/replication"
+)
+
+// A stock client has no identity that spans its connections. These rules decide, from how clientv3 behaves,
+// whether a connection to the source belongs to a client that also has one to a gateway: it dials all its
+// endpoints at once, closes them at once, and gives each the same number of calls. See journal/etcd-retire-gate.md.
+const (
+	// simultaneityTolerance covers a repeated SYN, and the delay of a status.
+	simultaneityTolerance = 2 * time.Second
+	// maxDialBackoff is the longest that grpc-go waits between two dials: 120 s and 20% of jitter.
+	maxDialBackoff = 144 * time.Second
+	// minComparableCallCount is the least number of calls whose equality is unlikely to be chance.
+	minComparableCallCount = 20
+)
+
+// etcdReport is one server's report about one library on one host.
+type etcdReport struct {
+	replication.HostClients
+	// statusAge must be added to each age of the report.
+	statusAge time.Duration
+}
+
+// etcdReports holds the reports about one library on one host. gateways has an element, possibly zero, for each gateway that answers.
+type etcdReports struct {
+	nodes, gateways []etcdReport
+}
+
+func findMaxCount(reports []etcdReport, getCount func(etcdReport) int64) (count int64) {
+	for _, report := range reports {
+		count = max(count, getCount(report))
+	}
+	return count
+}
+
+func countConnections(reports []etcdReport) int64 {
+	return findMaxCount(reports, func(report etcdReport) int64 { return report.ConnectionCount })
+}
+
+// countUnpairedClients returns how many connected clients have no connection to a gateway. One gateway is enough.
+func (r etcdReports) countUnpairedClients() int64 {
+	unpairedCount := countConnections(r.nodes)
+	for _, gateway := range r.gateways {
+		unpairedCount = min(unpairedCount, r.countUnpairedOnGateway(gateway))
+	}
+	return unpairedCount
+}
+
+func (r etcdReports) countUnpairedOnGateway(gateway etcdReport) int64 {
+	var unpairedCount, redirectedCount int64
+	for _, node := range r.nodes {
+		// Among many clients some pair always fits, and the npm client dials each endpoint at another time.
+		if node.Library != replication.LibraryClientv3 || len(node.Connections) == 0 || len(gateway.Connections) == 0 || r.hasEqualCalls(node) {
+			continue
+		}
+		unpaired, isContradicted := pairConnections(node, gateway)
+		if unpairedCount = max(unpairedCount, int64(len(unpaired))); isContradicted {
+			return max(1, countConnections(r.nodes)-gateway.ConnectionCount)
+		}
+		unpaired = slices.DeleteFunc(unpaired, func(connection replication.EtcdConnection) bool { return !connection.WasRedirected })
+		redirectedCount = max(redirectedCount, int64(len(unpaired)))
+	}
+	// A client that was redirected, and whose streams have not come back, has learned of the gateways after its start.
+	if !slices.ContainsFunc(r.nodes, func(node etcdReport) bool { return node.HasStream }) {
+		unpairedCount -= redirectedCount
+	}
+	return max(0, unpairedCount, countConnections(r.nodes)-gateway.ConnectionCount)
+}
+
+// hasEqualCalls reports whether node and every gateway get many calls, and the same number within a tenth.
+func (r etcdReports) hasEqualCalls(node etcdReport) bool {
+	return node.RecentCallCount >= minComparableCallCount && !slices.ContainsFunc(r.gateways, func(gateway etcdReport) bool {
+		return 10*math.Abs(float64(gateway.RecentCallCount-node.RecentCallCount)) > float64(node.RecentCallCount)
+	})
+}
+
+// pairConnections returns the connections of node that are left after pairing each with one of gateway.
+// isContradicted is true if all were dialed in pairs, but the numbers of calls show that some pair is two clients.
+func pairConnections(node, gateway etcdReport) (unpaired []replication.EtcdConnection, isContradicted bool) {
+	unpaired, available := slices.Clone(node.Connections), slices.Clone(gateway.Connections)
+	removePairs := func(isPair func(onNode, onGateway replication.EtcdConnection) bool) {
+		unpaired = slices.DeleteFunc(unpaired, func(onNode replication.EtcdConnection) bool {
+			index := slices.IndexFunc(available, func(onGateway replication.EtcdConnection) bool { return isPair(onNode, onGateway) })
+			if index >= 0 {
+				available = slices.Delete(available, index, index+1)
+			}
+			return index >= 0
+		})
+	}
+	offset := gateway.statusAge - node.statusAge
+	removePairs(func(onNode, onGateway replication.EtcdConnection) bool {
+		return areSimultaneous(onNode.Age, onGateway.Age+offset)
+	})
+	if len(unpaired)+len(available) == 0 {
+		return nil, areCallCountsDifferent(node.RecentCallCount, gateway.RecentCallCount)
+	}
+	removePairs(func(onNode, onGateway replication.EtcdConnection) bool {
+		for _, nodeAge := range []time.Duration{onNode.Age, onNode.OriginalAge} {
+			for _, gatewayAge := range []time.Duration{onGateway.Age + offset, onGateway.OriginalAge + offset} {
+				if areSimultaneous(nodeAge, gatewayAge) || wasWaitingForServer(nodeAge, gatewayAge, gateway.ServerAge+offset) ||
+					wasWaitingForServer(gatewayAge, nodeAge, node.ServerAge) {
+					return true
+				}
+			}
+		}
+		return false
+	})
+	return unpaired, false
+}
+
+func areSimultaneous(age, otherAge time.Duration) bool {
+	return (age - otherAge).Abs() <= simultaneityTolerance
+}
+
+// wasWaitingForServer reports whether a client that ran before a server started can have opened the connection of dialAge to it.
+func wasWaitingForServer(clientAge, dialAge, serverAge time.Duration) bool {
+	return clientAge > serverAge && serverAge-dialAge <= maxDialBackoff
+}
+
+// areCallCountsDifferent allows for random balancing, because round robin starts at a random endpoint after each redial.
+func areCallCountsDifferent(count, otherCount int64) bool {
+	difference := math.Abs(float64(count - otherCount))
+	return difference > float64(max(count, otherCount))/4 && difference > 3*math.Sqrt(float64(count+otherCount))
+}
+
+// findRecentCaller returns the age of the newest connection to the source that
+// ended without a sign that its client uses a gateway.
+func (r etcdReports) findRecentCaller() (age time.Duration, found bool) {
+	var ages []time.Duration
+	gatewayCount := countConnections(r.gateways)
+	for _, node := range r.nodes {
+		if node.Library == replication.LibraryNode && gatewayCount > 0 {
+			continue
+		}
+		for _, closeAge := range node.CloseAges {
+			if !node.Library.CanMove() || !r.wasGatewayClosedAt(closeAge+node.statusAge) {
+				ages = append(ages, closeAge)
+			}
+		}
+		// A drained client is about to redial, or is paused, or its endpoint's name now resolves to a gateway.
+		if node.DrainedCount > 0 && node.ConnectionCount+node.DrainedCount > gatewayCount && !r.wasGatewayUsedSince(node.LastDrainAge+node.statusAge) {
+			ages = append(ages, node.LastDrainAge)
+		}
+	}
+	if len(ages) == 0 {
+		return 0, false
+	}
+	return slices.Min(ages), true
+}
+
+func (r etcdReports) wasGatewayClosedAt(age time.Duration) bool {
+	return slices.ContainsFunc(r.gateways, func(gateway etcdReport) bool {
+		return slices.ContainsFunc(gateway.CloseAges, func(closeAge time.Duration) bool { return areSimultaneous(age, closeAge+gateway.statusAge) })
+	})
+}
+
+// wasGatewayUsedSince reports whether a connection to a gateway was opened or closed within age.
+func (r etcdReports) wasGatewayUsedSince(age time.Duration) bool {
+	return slices.ContainsFunc(r.gateways, func(gateway etcdReport) bool {
+		limit := age + simultaneityTolerance - gateway.statusAge
+		return gateway.ConnectionCount > 0 && gateway.LastDialAge <= limit || len(gateway.CloseAges) > 0 && gateway.CloseAges[0] <= limit
+	})
+}

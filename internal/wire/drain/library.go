@@ -1,0 +1,33 @@
+package drain
+
+import (
+	"context"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/zorvanne/cutover/internal/replication"
+)
+
+const (
+	maxLibraryBytes = 64
+	// nodeUserAgent starts the user agent of @grpc/grpc-js, to which the npm package etcd3 adds nothing.
+	nodeUserAgent = "grpc-node-js/"
+)
+
+// identifyLibrary returns the library that made the call of ctx.
+func identifyLibrary(ctx context.Context) replication.EtcdLibrary {
+	if len(metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataClientAPIVersionKey)) > 0 {
+		return replication.LibraryClientv3
+	}
+	name, _, _ := strings.Cut(strings.Join(metadata.ValueFromIncomingContext(ctx, "user-agent"), " "), " ")
+	library := replication.EtcdLibrary(strings.Clone(name[:min(len(name), maxLibraryBytes)]))
+	switch {
+	case strings.HasPrefix(name, nodeUserAgent):
+		return replication.LibraryNode
+	case library == "" || library.CanMove():
+		return "unknown"
+	}
+	return library
+}

@@ -1,0 +1,163 @@
+package etcdapi_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/internal/wire/drain"
+	"github.com/zorvanne/cutover/internal/wire/etcdapi"
+	"github.com/zorvanne/cutover/kv"
+)
+
+var fullDrain = replication.DrainState{Admitted: replication.FullAdmission}
+
+// serveDrainable returns the address of a listener for service, and its table.
+func serveDrainable(t *testing.T, service kv.Service) (string, *drain.Table) {
+	listener, table := listenOnLoopback(t), &drain.Table{}
+	backend := wire.Backend{EtcdClients: table, RegisterGRPC: func(server *grpc.Server) { etcdapi.Register(server, service, newMember()) }}
+	runUntilCleanup(t, func(ctx context.Context) error { return wire.Serve(ctx, codec.V1, listener, backend) })
+	return listener.Addr().String(), table
+}
+
+// observedService counts the reads of the revision, and calls onAttach before it attaches a watch.
+type observedService struct {
+	kv.Service
+	revisionReadCount atomic.Int64
+	// onAttach gets the number of watches of the session, this one included.
+	onAttach func(watchCount int)
+}
+
+type observedSession struct {
+	kv.Session
+	service    *observedService
+	watchCount int
+}
+
+func (s *observedService) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
+	if request.GetRevision != nil {
+		s.revisionReadCount.Add(1)
+	}
+	return s.Service.Do(ctx, request)
+}
+
+func (s *observedService) Open(hello kv.Hello) (kv.Session, error) {
+	session, err := s.Service.Open(hello)
+	return &observedSession{Session: session, service: s}, err
+}
+
+func (s *observedSession) Send(message *kv.SessionMessage) error {
+	for range message.Attach {
+		s.watchCount++
+		s.service.onAttach(s.watchCount)
+	}
+	return s.Session.Send(message)
+}
+
+// The client has no other endpoint, and its resumption is slower than the drain's timeout and meets a compaction.
+func TestDrainLetsManyWatchesResume(t *testing.T) {
+	t.Parallel()
+	const watchCount, compactionIndex, attachDelay = 300, 100, 10 * time.Millisecond
+	node := startNode(t)
+	writer := serveService(t, node, newMember())
+	var isDraining atomic.Bool
+	var resumedCounts []int
+	var mutex sync.Mutex
+	compactionDue, compacted, resumed := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	requestCompaction, reportResumption := sync.OnceFunc(func() { close(compactionDue) }), sync.OnceFunc(func() { close(resumed) })
+	service := &observedService{Service: node, onAttach: func(count int) {
+		if !isDraining.Load() {
+			return
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if count == 1 {
+			resumedCounts = append(resumedCounts, 0)
+		}
+		resumedCounts[len(resumedCounts)-1] = count
+		switch time.Sleep(attachDelay); count {
+		case compactionIndex:
+			requestCompaction()
+			<-compacted
+		case watchCount:
+			reportResumption()
+		}
+	}}
+	address, table := serveDrainable(t, service)
+	watcher, err := clientv3.New(clientv3.Config{Endpoints: []string{address}})
+	testsupport.RequireNoError(t, err)
+	t.Cleanup(func() { watcher.Close() })
+	var watches []clientv3.WatchChan
+	for index := range watchCount {
+		watches = append(watches, watcher.Watch(writer.ctx, "key", clientv3.WithRange(fmt.Sprint("key", index))))
+	}
+	readCount := service.revisionReadCount.Load()
+	isDraining.Store(true)
+	table.SetState(fullDrain)
+
+	<-compactionDue
+	expected := fmt.Sprint("PUT key=v@", writer.put("key", "v").Header.Revision)
+	_, err = writer.Compact(writer.ctx, writer.put("other", "").Header.Revision)
+	close(compacted)
+	testsupport.RequireNoError(t, err)
+	for _, watch := range watches {
+		requireEqual(t, "events", receiveEvents(t, watch, 1), expected)
+	}
+	<-resumed
+	mutex.Lock()
+	defer mutex.Unlock()
+	for _, count := range resumedCounts {
+		if count > compactionIndex/2 && count < watchCount {
+			t.Errorf("the streams resumed %v of %d watches, expected each to end early or to resume all", resumedCounts, watchCount)
+		}
+	}
+	if readCount = service.revisionReadCount.Load() - readCount; readCount >= int64(len(resumedCounts))*compactionIndex/2 {
+		t.Errorf("%d streams read the revision %d times, expected fewer than %d times each", len(resumedCounts), readCount, compactionIndex/2)
+	}
+}
+
+func TestDrainLeavesAClientThatCannotResume(t *testing.T) {
+	t.Parallel()
+	// The second client has the gRPC library of the npm package, but not its watch options.
+	for _, userAgent := range []string{"grpc-python/1.51.1", "grpc-node-js/1.9.0"} {
+		t.Run(userAgent, func(t *testing.T) {
+			t.Parallel()
+			node := startNode(t)
+			writer := serveService(t, node, newMember())
+			address, table := serveDrainable(t, node)
+			connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithUserAgent(userAgent))
+			testsupport.RequireNoError(t, err)
+			t.Cleanup(func() { connection.Close() })
+			stream, err := pb.NewWatchClient(connection).Watch(writer.ctx)
+			testsupport.RequireNoError(t, err)
+			watch := rawWatch{t, stream}
+			watch.createWatch(&pb.WatchCreateRequest{Key: []byte("key")})
+			table.SetState(fullDrain)
+			for isListed := false; !isListed; {
+				revision := writer.put("key", "").Header.Revision
+				if events := watch.receiveResponse().Events; len(events) != 1 || events[0].Kv.ModRevision != revision {
+					t.Fatalf("the response has the events %v, expected one at revision %d", events, revision)
+				}
+				var status replication.Status
+				table.FillStatus(&status)
+				isListed = status.UnmanagedHosts[0].PersistentCount == 1
+			}
+			table.SetState(replication.DrainState{Admitted: replication.FullAdmission, Retired: true})
+			if response, err := stream.Recv(); err == nil {
+				t.Fatalf("the retired server sent %v, expected only the end of the stream", response)
+			}
+		})
+	}
+}
