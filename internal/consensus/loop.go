@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -113,6 +114,9 @@ func (l *loop) run(ctx context.Context) error {
 		// live leader or quorum for dead.
 		events = l.node.inbox.take(events)
 		for _, event := range events {
+			if err := l.checkHistory(event.envelope); err != nil {
+				return err
+			}
 			l.handleEvent(event)
 		}
 		if isTick {
@@ -193,6 +197,25 @@ func (l *loop) handleEvent(event event) {
 			close(l.floorReached)
 		}
 	}
+}
+
+// checkHistory returns errAbandonedHistory if received, which may be nil, contradicts what this node has applied.
+func (l *loop) checkHistory(received *envelope) error {
+	if received == nil {
+		return nil
+	}
+	applied := entryID{Index: l.node.reads.appliedIndex.Load()}
+	theirs := findAbandoningEntry(received, applied.Index, l.term)
+	if theirs.Term == 0 || theirs.Index > applied.Index {
+		return nil
+	}
+	// The term is unavailable only while a newer checkpoint is replacing the state.
+	var err error
+	if applied.Term, err = l.node.storage.Term(applied.Index); err == nil && isHistoryAbandoned(applied, theirs) {
+		return fmt.Errorf("%w: it applied index %d in term %d, but the leader has index %d in term %d",
+			errAbandonedHistory, applied.Index, applied.Term, theirs.Index, theirs.Term)
+	}
+	return nil
 }
 
 func (l *loop) handleEnvelope(from nodeID, received *envelope) {
@@ -280,7 +303,7 @@ func (l *loop) mustDeferEntry(now time.Time) bool {
 
 // advanceProposals appends the queued commands, or forwards them to the leader.
 func (l *loop) advanceProposals(now time.Time) {
-	if l.leader == 0 || l.isLeader() && !l.proposeDueRestart() {
+	if l.leader == 0 || l.isLeader() && !l.proposeDueRestart(now) {
 		return
 	}
 	for byteCount := 0; byteCount < maxStepBytes; {
@@ -296,9 +319,14 @@ func (l *loop) advanceProposals(now time.Time) {
 }
 
 // proposeDueRestart appends a restart command if one is due. It reports whether other commands may follow.
-func (l *loop) proposeDueRestart() bool {
+func (l *loop) proposeDueRestart(now time.Time) bool {
 	if !l.replica.isRestartDue(l.term) {
 		return true
+	}
+	if !l.replica.isTermFresh(l.term) {
+		l.replica.campaignInFreshTerm(uint64(max(now.UnixMilli(), 0)))
+		l.flush()
+		return false
 	}
 	if l.isRefusing {
 		return false

@@ -22,6 +22,9 @@ const (
 	rulePollCount  rule = "pass restarts on in stamps"
 	ruleEcho       rule = "require the current generation"
 	ruleIncomplete rule = "do not count incomplete disks"
+	ruleVouch      rule = "count only running peers as vouching"
+	ruleStamp      rule = "record a restart for an unproven peer"
+	ruleCover      rule = "cover only processes that had started"
 )
 
 // modelDisk is everything that survives a restart.
@@ -70,6 +73,8 @@ type model struct {
 	leaders   map[uint64]nodeID
 	committed map[uint64]string
 	counter   uint64
+	// commitTimes is set if the model restores majorities. It maps each command that was ever committed to counter at that time.
+	commitTimes map[string]uint64
 }
 
 func newModel(size int, seed uint64, omitted rule) *model {
@@ -120,6 +125,7 @@ func (m *model) poll(node *modelNode, peer nodeID) {
 	if m.omitted == ruleIncomplete {
 		answer.Identity = identity{Instance: m.getInstance(), IsComplete: true}
 	}
+	answer.CanVouch = answer.CanVouch || m.omitted == ruleVouch
 	node.reports[peer] = answer
 }
 
@@ -201,6 +207,9 @@ func (m *model) deliver(sent modelMessage) {
 	if node.replica.recordStamp(sent.from, sent.stamp); showsRestart {
 		m.startGeneration(node)
 	}
+	if m.omitted != ruleStamp && (m.omitted != ruleCover || node.replica.restart.term == 0) {
+		node.replica.recordUnprovenStamp(sent.stamp)
+	}
 	if m.omitted == ruleEcho {
 		sent.stamp.Echo = node.replica.own.Generation
 	}
@@ -232,10 +241,25 @@ func (m *model) completeWrites(node *modelNode, count int) {
 func (m *model) flush(node *modelNode) {
 	if node.replica.checkFloor(node.storage.last); !node.replica.isBehind {
 		node.reporter.setIdentity(identity{Instance: node.reporter.identity.Instance, IsComplete: true})
+		node.reporter.canVouch.Store(!node.replica.own.IsUnproven)
 		node.loss = lossNone
 	}
+	m.handleReady(node)
+	term := node.replica.raft.BasicStatus().GetTerm()
+	switch {
+	case !node.isLeader() || !node.replica.isRestartDue(term):
+		return
+	case node.replica.isTermFresh(term):
+		checkError(node.replica.proposeRestart(fmt.Append(nil, restartPrefix, m.generateID()), node.reporter.listPollers()))
+	default:
+		node.replica.campaignInFreshTerm(m.generateID())
+	}
+	m.handleReady(node)
+}
+
+func (m *model) handleReady(node *modelNode) {
 	for node.replica.raft.HasReady() {
-		for _, message := range node.replica.raft.Ready().Messages {
+		for _, message := range node.replica.takeReady().Messages {
 			switch message.GetTo() {
 			case raft.LocalAppendThread:
 				node.writes = append(node.writes, message)
@@ -260,6 +284,9 @@ func (m *model) flush(node *modelNode) {
 
 func (m *model) checkCommitted(node *modelNode, entries []*raftpb.Entry) {
 	for _, entry := range entries {
+		if data := string(entry.GetData()); m.commitTimes != nil && data != "" && m.commitTimes[data] == 0 {
+			m.commitTimes[data] = m.counter
+		}
 		value := fmt.Sprintf("%q of term %d", entry.GetData(), entry.GetTerm())
 		if expected, found := m.committed[entry.GetIndex()]; found && expected != value {
 			panic(fmt.Sprintf("node %d applied %s at index %d, another applied %s", node.id, value, entry.GetIndex(), expected))

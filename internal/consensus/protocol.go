@@ -60,6 +60,8 @@ type envelope struct {
 	ReadIndex   uint64 `field:"6"`
 	// IsBusy asks the receiver to hold its commands, because the sender's queue is full.
 	IsBusy bool `field:"7"`
+	// ReadTerm is the term of the entry at ReadIndex.
+	ReadTerm uint64 `field:"8"`
 }
 
 // peerMessage is the part of raftpb.Message that crosses the network.

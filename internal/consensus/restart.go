@@ -1,14 +1,19 @@
 package consensus
 
 import (
+	"errors"
 	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // unknownIndex is restartRecord.index between the proposal and the next Ready.
 const unknownIndex = math.MaxUint64
+
+var errAbandonedHistory = errors.New("this node has applied entries that its cluster has lost, most likely in a restore from a backup; " +
+	"its data directory may hold the only copy of those writes, so keep a copy, and start the node with an empty one")
 
 // restartRecord decides when a leader appends Config.NewRestartCommand.
 //
@@ -19,12 +24,18 @@ const unknownIndex = math.MaxUint64
 //
 // A command covers only the processes that are known to have started before it was proposed.
 // An earlier one, committed or not, may itself come from the old disks.
+//
+// Each command gets a term of its own, taken from the clock, so that a history that old disks
+// have lost shares no later term with the new one. A node that still holds it is then never elected.
+// Raft replaces that node's lost entries, unless it has applied them; see isHistoryAbandoned.
 type restartRecord struct {
 	// polled lists the processes that answered this node's poll.
 	polled []bootID
 	// dueTerm is the term in which this node heard from an unproven process that is not covered, or 0.
 	// An earlier term does not count, because followers do not hear when another is proven.
 	dueTerm uint64
+	// freshTerm is the term of the latest campaignInFreshTerm.
+	freshTerm uint64
 	// This node's latest restart command has this term and index, and covers these processes.
 	term, index uint64
 	covered     []bootID
@@ -53,6 +64,20 @@ func (r *replica) isRestartSettled(term, commitIndex uint64) bool {
 	return !r.isRestartDue(term) && (r.restart.term != term || commitIndex >= r.restart.index)
 }
 
+// isTermFresh reports whether this node, which leads term, may append a restart command in it.
+func (r *replica) isTermFresh(term uint64) bool {
+	return r.restart.freshTerm == term && r.restart.term != term
+}
+
+// campaignInFreshTerm makes a leader stand for election at once, in a term above clockTerm.
+func (r *replica) campaignInFreshTerm(clockTerm uint64) {
+	term := max(r.raft.BasicStatus().GetTerm()+1, clockTerm)
+	r.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(r.self)), To: new(uint64(r.self)), Term: &term})
+	r.restart.freshTerm = term + 1
+	// The next quorum may lack the unproven node, and the command stays due nonetheless.
+	r.restart.dueTerm = r.restart.freshTerm
+}
+
 // proposeRestart appends entry, which holds a restart command. pollers lists the processes
 // that had polled this one before the command was made. The caller next calls takeReady.
 func (r *replica) proposeRestart(entry []byte, pollers []bootID) error {
@@ -66,6 +91,28 @@ func (r *replica) proposeRestart(entry []byte, pollers []bootID) error {
 		record.covered = append(record.covered, seen.Boot)
 	}
 	return nil
+}
+
+// isHistoryAbandoned reports whether the current leader's log, which has the entry theirs, lacks the entry applied.
+// Terms never decrease along a log.
+func isHistoryAbandoned(applied, theirs entryID) bool {
+	return theirs.Index <= applied.Index && theirs.Term > applied.Term
+}
+
+// findAbandoningEntry returns the entry in a peer's envelope that is the most likely to satisfy isHistoryAbandoned
+// for a node that has applied appliedIndex in currentTerm, or a zero entryID.
+func findAbandoningEntry(received *envelope, appliedIndex, currentTerm uint64) entryID {
+	message := received.Message
+	switch {
+	case received.ReadReply != 0:
+		return entryID{Term: received.ReadTerm, Index: received.ReadIndex}
+	case message == nil || message.Term < currentTerm || message.Type != raftpb.MsgApp && message.Type != raftpb.MsgSnap:
+		return entryID{}
+	case message.Index >= appliedIndex || len(message.Entries) == 0:
+		return entryID{Term: message.LogTerm, Index: message.Index}
+	}
+	count := min(appliedIndex-message.Index, uint64(len(message.Entries)))
+	return entryID{Term: message.Entries[count-1].Term, Index: message.Index + count}
 }
 
 // takeReady returns Raft's pending output.

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -135,6 +136,57 @@ func TestRunningMinorityRecordsRestoreOfMajority(t *testing.T) {
 	testsupport.RequireNoError(t, c.getProcess(2).ReadBarrier(t.Context()))
 	if len(c.listRestarts(2, lostID)) == 0 {
 		t.Fatal("the running node passed a read barrier without a restart command")
+	}
+}
+
+// The last node misses a restore of the others. Both histories continue the same backup with an election.
+func TestNodeThatMissedARestoreNeverMixesHistories(t *testing.T) {
+	t.Parallel()
+	for _, state := range []string{"running", "checkpointed", "logged"} {
+		t.Run(state, func(t *testing.T) {
+			c := newRecordingCluster(t, 5)
+			c.startAll()
+			c.write(0, 1)
+			c.stopAll()
+			var backups [4]string
+			for index := range backups {
+				backups[index] = c.copyDirectory(index)
+			}
+			c.startAll()
+			lostID := c.write(4, 20)
+			if state == "checkpointed" {
+				c.getProcess(4).RequestCheckpoint()
+				testsupport.WaitUntil(t, testTimeout, "the checkpoint is saved", func() bool { return c.getProcess(4).GetState().CheckpointIndex > 20 })
+			}
+			if c.nodes[4].isIsolated.Store(state == "running"); state != "running" {
+				c.stop(4)
+			}
+			for index, backup := range backups {
+				c.stop(index)
+				c.restoreDirectory(index, backup)
+			}
+			for index := range backups {
+				c.start(index)
+			}
+			c.acknowledged = nil
+			c.write(0, 40)
+			if c.nodes[4].isIsolated.Store(false); state != "running" {
+				c.start(4)
+			}
+			if state != "logged" {
+				if err := c.waitForFailure(4); !errors.Is(err, errAbandonedHistory) {
+					t.Fatalf("the node stopped with %v, expected errAbandonedHistory", err)
+				}
+				if state == "checkpointed" {
+					c.eraseDirectory(4)
+				}
+				c.start(4)
+			}
+			c.waitForRecovery(4)
+			if c.verify(); c.getProcess(4).machine.hasApplied(lostID) {
+				t.Fatalf("the node has applied the lost command %d", lostID)
+			}
+		})
 	}
 }
 

@@ -113,7 +113,7 @@ func (l *loop) finishReadRound(state raft.ReadState) {
 			if requester == l.node.members.self {
 				l.acceptReadIndex(id, state.Index)
 			} else {
-				l.send(requester, purposeData, envelope{ReadReply: id, ReadIndex: state.Index})
+				l.send(requester, purposeData, envelope{ReadReply: id, ReadIndex: state.Index, ReadTerm: l.term})
 			}
 		}
 	}
