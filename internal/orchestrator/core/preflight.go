@@ -71,8 +71,12 @@ func (f *siteFacts) listChecks() (checks []Check, firstFailure *refusal) {
 	addWarning := func(name, format string, arguments ...any) {
 		checks = append(checks, Check{Name: name, Severity: SeverityWarning, Message: fmt.Sprintf(format, arguments...)})
 	}
+	addKeyspaceGate := func() {
+		addGate("keyspace", f.checkSingleKeyspace(), "the site has one keyspace, and one cluster that assigns its revisions")
+	}
 	if f.isRetired() {
 		addGate("primary", f.checkPrimary(), "cluster %s is standalone: the migration is finished", f.target.Name)
+		addKeyspaceGate()
 		return checks, firstFailure
 	}
 
@@ -95,6 +99,7 @@ func (f *siteFacts) listChecks() (checks []Check, firstFailure *refusal) {
 
 	addGate("primary", f.checkPrimary(), "cluster %s accepts writes at epoch %d (%s)", f.primary.Name, f.configuration.Epoch, f.configuration.Mode)
 	addGate("standby", f.checkOwnership(), "cluster %s is %s and holds no other keyspace", f.standby.Name, f.standby.getPhase())
+	addKeyspaceGate()
 	if f.isStandalone() && f.standby.getPhase() == replication.PhaseReady && f.checkOwnership() == nil {
 		addWarning("standby", "a seed erases the earlier copy on cluster %s, which is at revision %d; cluster %s is at revision %d",
 			f.standby.Name, f.standby.latest.Position.Revision, f.primary.Name, f.primary.latest.Position.Revision)
