@@ -25,7 +25,8 @@ type Cluster struct {
 type Config struct {
 	// Clusters lists one cluster, or the source and the target of a migration, in any order.
 	Clusters []Cluster
-	// Group names the client group, which is the unit that a migration moves.
+	// Group names the client group, which is the unit that a migration moves. It is UTF-8 text of
+	// at most kv.MaxGroupNameBytes, other than kv.AllGroups. Empty means kv.DefaultGroup.
 	Group string
 	// Credentials turns on mutual TLS; see LoadCredentials. Nil means plaintext.
 	Credentials *Credentials
@@ -53,5 +54,5 @@ func (c *Config) validate() error {
 			}
 		}
 	}
-	return nil
+	return kv.ValidateGroupName(c.Group)
 }

@@ -22,8 +22,9 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No step or automatic recovery runs. Restart the orchestrator replicas.
+      # The database has rules of its own below, which also cover a site without a migration.
       - alert: CutoverSiteAlert
-        expr: min by (site, kind) (cutover_site_alert) == 1
+        expr: min by (site, kind) (cutover_site_alert{kind!~"database_.*"}) == 1
         for: 15s
         labels: {severity: critical}
         annotations:

@@ -2,9 +2,11 @@ package plan
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -56,7 +58,7 @@ func Parse(data []byte) (*Plan, error) {
 		return nil, err
 	}
 	root := document.Content[0]
-	if err := checkVersions(root); err != nil {
+	if err := cmp.Or(checkVersions(root), checkInteger(root, "retention_bytes"), checkInteger(root, "pace", "clients_per_second")); err != nil {
 		return nil, err
 	}
 
@@ -78,9 +80,11 @@ func Parse(data []byte) (*Plan, error) {
 var (
 	unknownFieldPattern    = regexp.MustCompile(`field (.*) not found in type \S+`)
 	invalidDurationPattern = regexp.MustCompile("cannot unmarshal \\S+ `(.*)` into time.Duration")
+	invalidNumberPattern   = regexp.MustCompile("cannot unmarshal !!str `(.*)` into (?:int|float)\\d*")
+	octalPattern           = regexp.MustCompile(`^\+?0[\d_]`)
 )
 
-// describeDecodeError rewrites the decoder's messages for unknown fields and durations, which name Go types.
+// describeDecodeError rewrites the decoder's messages for unknown fields, durations and numbers, which name Go types.
 func describeDecodeError(err error) error {
 	typeError, ok := errors.AsType[*yaml.TypeError](err)
 	if !ok {
@@ -89,7 +93,8 @@ func describeDecodeError(err error) error {
 	var problems []error
 	for _, message := range typeError.Errors {
 		message = unknownFieldPattern.ReplaceAllString(message, `unknown field "$1"`)
-		message = invalidDurationPattern.ReplaceAllString(message, `"$1" is not a duration; expected a number with a unit, such as 500ms, 10s or 5m`)
+		message = invalidDurationPattern.ReplaceAllString(message, `"$1" is not a duration; expected a number with a unit, such as 0s, 500ms or 5m`)
+		message = invalidNumberPattern.ReplaceAllString(message, `"$1" is not a number; expected one such as 100 or 2.5, without quotes or a unit`)
 		problems = append(problems, errors.New(message))
 	}
 	return errors.Join(problems...)
@@ -113,6 +118,15 @@ func checkVersions(root *yaml.Node) error {
 				return fmt.Errorf("line %d: %s.version: %w", node.Line, role, err)
 			}
 		}
+	}
+	return nil
+}
+
+// checkInteger refuses what the YAML decoder would misread: it truncates a fraction, and takes a leading 0 for octal.
+func checkInteger(root *yaml.Node, path ...string) error {
+	var value float64
+	if node, found := findNode(root, path...); found && node.Decode(&value) == nil && (value != math.Trunc(value) || octalPattern.MatchString(node.Value)) {
+		return fmt.Errorf("line %d: %s: expected a whole number without a leading 0, got %q", node.Line, fieldPath(path), node.Value)
 	}
 	return nil
 }

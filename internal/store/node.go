@@ -146,6 +146,11 @@ func (n *Node) Run(ctx context.Context) error {
 
 // Do implements kv.Service.
 func (n *Node) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
+	if request.Group == "" && request.GroupEpoch != 0 {
+		// The epoch is that of the group in which Open put the client's session.
+		named := *request
+		named.Group, request = kv.DefaultGroup, &named
+	}
 	response, err := n.dispatch(ctx, request, localOrigin)
 	if err != nil && ctx.Err() == nil && kv.ConvertError(err).Code == kv.CodeUnavailable {
 		n.failedRequestCount.Add(1)

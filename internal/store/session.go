@@ -12,9 +12,6 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// maxGroupNameBytes bounds the text that a session adds to every status.
-const maxGroupNameBytes = 128
-
 // session implements kv.Session.
 type session struct {
 	node   *Node
@@ -42,8 +39,11 @@ type session struct {
 
 // Open implements kv.Service.
 func (n *Node) Open(hello kv.Hello) (kv.Session, error) {
-	if len(hello.Group) > maxGroupNameBytes {
-		return nil, kv.NewError(kv.CodeLimitExceeded, "group name has %d bytes; the limit is %d", len(hello.Group), maxGroupNameBytes)
+	if err := kv.ValidateGroupName(hello.Group); err != nil {
+		return nil, err
+	}
+	if hello.Group == "" && !hello.Unmanaged {
+		hello.Group = kv.DefaultGroup
 	}
 	s := &session{node: n, hello: hello, heardAt: time.Now()}
 	s.ready.Initialize()

@@ -2,6 +2,8 @@ package core
 
 import (
 	"cmp"
+	"fmt"
+	"slices"
 
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
@@ -12,11 +14,19 @@ type AlertKind string
 
 // The kinds of alert.
 const (
-	AlertUnproven       AlertKind = "unproven"
-	AlertQuarantined    AlertKind = "quarantined"
-	AlertMirrorUnknown  AlertKind = "mirror_unknown"
-	AlertPlanDiffers    AlertKind = "plan_differs"
-	AlertCopyMismatched AlertKind = "copy_mismatched"
+	AlertUnproven           AlertKind = "unproven"
+	AlertQuarantined        AlertKind = "quarantined"
+	AlertDatabaseFull       AlertKind = "database_full"
+	AlertDatabaseNearlyFull AlertKind = "database_nearly_full"
+	AlertMirrorUnknown      AlertKind = "mirror_unknown"
+	AlertPlanDiffers        AlertKind = "plan_differs"
+	AlertCopyMismatched     AlertKind = "copy_mismatched"
+)
+
+const (
+	// nearlyFullPercent is the share of the database's limit past which AlertDatabaseNearlyFull is raised.
+	nearlyFullPercent = 85
+	databaseRemedy    = "delete keys and compact, or restart the nodes with more memory or a higher --max-database-bytes"
 )
 
 // Alert is a condition that needs the operator.
@@ -34,8 +44,10 @@ var alertChecks = []struct {
 }{
 	{AlertUnproven, (*statusFacts).checkVouching},
 	{AlertQuarantined, (*statusFacts).checkQuarantineIsFinal},
+	{AlertDatabaseFull, (*statusFacts).checkDatabaseHasSpace},
 	{AlertCopyMismatched, (*statusFacts).checkCopyMatches},
 	{AlertMirrorUnknown, (*statusFacts).checkMirrorReported},
+	{AlertDatabaseNearlyFull, (*statusFacts).checkDatabaseHeadroom},
 	{AlertPlanDiffers, (*statusFacts).checkPlan},
 }
 
@@ -56,6 +68,36 @@ func (f *statusFacts) listAlerts() []Alert {
 		}
 	}
 	return alerts
+}
+
+func (f *statusFacts) checkDatabaseHasSpace() *refusal {
+	if status := f.primary.getSpaceStatus(); status.IsDatabaseFull() {
+		return refuseTemporarily(databaseRemedy, "%s, so puts, lease grants and locks are refused", f.primary.describeDatabaseSize())
+	}
+	return nil
+}
+
+func (f *statusFacts) checkDatabaseHeadroom() *refusal {
+	if status := f.primary.getSpaceStatus(); !status.IsDatabaseFull() && status.DatabaseBytes > status.MaxDatabaseBytes/100*nearlyFullPercent && status.MaxDatabaseBytes > 0 {
+		return refuseTemporarily(databaseRemedy, "%s", f.primary.describeDatabaseSize())
+	}
+	return nil
+}
+
+// getSpaceStatus returns the fresh status with the least room in its database, or a zero one. Each node applies its own limit.
+func (c *clusterFacts) getSpaceStatus() *replication.Status {
+	if len(c.fresh) == 0 {
+		return c.latest
+	}
+	return slices.MinFunc(c.fresh, func(a, b *replication.Status) int {
+		return cmp.Compare(a.MaxDatabaseBytes-a.DatabaseBytes, b.MaxDatabaseBytes-b.DatabaseBytes)
+	})
+}
+
+func (c *clusterFacts) describeDatabaseSize() string {
+	status := c.getSpaceStatus()
+	return fmt.Sprintf("the database of cluster %s has %s, and the limit on node %s is %s",
+		c.Name, FormatBytes(status.DatabaseBytes), status.Node, FormatBytes(status.MaxDatabaseBytes))
 }
 
 func (f *statusFacts) checkPlan() *refusal {

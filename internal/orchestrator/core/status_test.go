@@ -2,9 +2,12 @@ package core
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/zorvanne/cutover/internal/replication"
 )
 
 func (s *simulation) getOrchestratorView() OrchestratorView {
@@ -185,6 +188,24 @@ func TestSuggestedCommandsQuoteNames(t *testing.T) {
 		status.Name = "eu west"
 		if status.AddSiteFlag(); status.Next != expected {
 			t.Errorf("the next command is %q, expected %q", status.Next, expected)
+		}
+	}
+}
+
+func TestStatusAlertsToTheDatabaseSize(t *testing.T) {
+	for databaseBytes, expected := range map[int64][]AlertKind{850: nil, 851: {AlertDatabaseNearlyFull}, 1000: {AlertDatabaseFull}} {
+		s := newSimulation(t, 1)
+		s.source.modifyStatus = func(status *replication.Status) {
+			if status.DatabaseBytes, status.MaxDatabaseBytes = databaseBytes, 2000; status.Node == "n3" {
+				status.MaxDatabaseBytes = 1000
+			}
+		}
+		var kinds []AlertKind
+		for _, alert := range s.describeSite().Alerts {
+			kinds = append(kinds, alert.Kind)
+		}
+		if !slices.Equal(kinds, expected) {
+			t.Errorf("at %d of 1000 bytes the alerts are %v, expected %v", databaseBytes, kinds, expected)
 		}
 	}
 }
