@@ -191,9 +191,9 @@ func (r *auditRun) recordMigration(bridgeRestarts []func(context.Context) error)
 	if r.recordRetireRefusals(ctx, random) {
 		if r.losesSource() {
 			r.loseSource(ctx, random)
-			r.completeSteps(ctx, stepMoveAll, stepRetire)
+			r.completeSteps(ctx, stepMoveAll, stepLastRetire)
 		} else {
-			r.completeSteps(ctx, stepSeed, stepMoveAll, stepPromote, stepRetire)
+			r.completeSteps(ctx, stepSeed, stepMoveAll, stepPromote, stepLastRetire)
 		}
 	}
 	stopFaults()

@@ -15,6 +15,12 @@ import (
 	"github.com/zorvanne/cutover/internal/testbed"
 )
 
+// dependentHost is the address of the etcd client that knows only the source. It counts as a recent
+// caller after it has stopped, so the last retire abandons that host, and no other.
+const dependentHost = "127.0.0.2"
+
+var stepLastRetire = core.Step{Action: core.ActionRetire, AbandonedEtcdHosts: dependentHost}
+
 func (r *auditRun) recordStep(ctx context.Context, step core.Step) (core.Progress, error) {
 	progress, err := r.monitor.Orchestrator.RunStep(ctx, r.getSite().Name, step, nil)
 	r.logEvent("step %s: %s: %s", step, progress.Outcome, progress.Message)
@@ -76,8 +82,7 @@ func (r *auditRun) recordRefusal(ctx context.Context, step core.Step, expectedTe
 func (r *auditRun) recordRetireRefusals(ctx context.Context, random *rand.Rand) bool {
 	r.faultMutex.Lock()
 	defer r.faultMutex.Unlock()
-	// The etcd client has its own loopback address, because a gateway's client on the same host would hide it.
-	const dependentGroup, dependentHost = "unplanned", "127.0.0.2"
+	const dependentGroup = "unplanned"
 	recordAttempt := func(name, expectedText string, connect func(*actor) (disconnect func())) bool {
 		r.requireSuccess(r.monitor.WaitUntilReady(ctx))
 		r.requireSuccess(r.retrySteps(ctx, progressTimeout, stepSeed, stepMoveAll, stepPromote))
