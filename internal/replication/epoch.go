@@ -63,10 +63,8 @@ type Transition struct {
 	// it is the sync epoch being ended, which a standby must have applied.
 	From Epoch         `field:"2" json:"from"`
 	To   Configuration `field:"3" json:"to"`
-	// Jumps makes a ForcedRollback jump, because the orchestrator may have forgotten a Detach.
-	Jumps bool `field:"4" json:"jumps,omitempty"`
 	// Compared is the position at which the new primary held all of the other cluster's changes, if it was chosen for that.
-	Compared Position `field:"5" json:"compared,omitzero"`
+	Compared Position `field:"4" json:"compared,omitzero"`
 }
 
 // transitionRule gives the modes that a transition joins, and whether it changes the primary.

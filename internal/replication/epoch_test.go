@@ -43,14 +43,18 @@ var allowedEdges = []edge{
 	{ForcedRollback, "self", ModeSync, "self", ModeAsync},
 }
 
+func (e edge) isAllowed() bool {
+	return slices.Contains(allowedEdges, e) || e.kind == Takeover && e.toPrimary == "self" && e.toMode != ModeSync
+}
+
 func TestOnlyTheListedTransitionsAreAllowed(t *testing.T) {
 	clusters := []kv.ClusterName{"self", "peer"}
-	for kind := range Retire + 2 {
+	for kind := range Takeover + 2 {
 		for from := range len(clusters) * len(allModes) {
 			for to := range len(clusters) * len(allModes) {
 				candidate := edge{kind, clusters[from%2], allModes[from/2], clusters[to%2], allModes[to/2]}
 				control := newControl(candidate.fromPrimary, candidate.fromMode)
-				if err := control.CheckTransition("self", candidate.getTransition()); (err == nil) != slices.Contains(allowedEdges, candidate) {
+				if err := control.CheckTransition("self", candidate.getTransition()); (err == nil) != candidate.isAllowed() {
 					t.Errorf("%+v returned %v", candidate, err)
 				}
 			}
@@ -67,6 +71,8 @@ func TestTransitionPreconditions(t *testing.T) {
 	}{
 		"the cluster is seeding":      {func(c *Control, _ *Transition) { c.Phase = PhaseSeeding }, always},
 		"the cluster has diverged":    {func(c *Control, _ *Transition) { c.Phase = PhaseDiverged }, always},
+		"the cluster is fenced":       {func(c *Control, _ *Transition) { c.Phase = PhaseFenced }, always},
+		"the cluster is unproven":     {func(c *Control, _ *Transition) { c.Restart.ID = 1 }, always},
 		"the epoch does not rise":     {func(_ *Control, t *Transition) { t.To.Epoch = 5 }, always},
 		"the copy is in progress":     {func(c *Control, _ *Transition) { c.Link.State = LinkSeeding }, needsStandby},
 		"the link is broken":          {func(c *Control, _ *Transition) { c.Link.State = LinkBroken }, needsStandby},

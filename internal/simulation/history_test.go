@@ -52,8 +52,8 @@ func (c *checker) checkReleased(v *state.View, cursor kv.Revision) kv.Revision {
 func (c *checker) addRevision(cluster kv.ClusterName, revision kv.Revision, record revisionRecord) {
 	isJump := len(record.events) == 0
 	switch {
-	case isJump && c.mayRewind && revision < c.head:
-		// A backup holds a jump that was never released. Another follows it at once.
+	case c.mayRewind && revision < c.head:
+		// A copy that takes over releases its whole tail, together with a jump past c.head.
 		c.revisions[revision] = record
 		return
 	case isJump && c.mayRewind:

@@ -42,20 +42,18 @@ func (m *Machine) applyTransition(logged *Command) *kv.Error {
 	if err := m.control.CheckTransition(m.name, transition); err != nil {
 		return kv.ConvertError(err)
 	}
-	change, isTakeover := &replication.Change{Configuration: &transition.To}, transition.Kind == replication.Takeover
-	isLossless := !isTakeover || transition.Compared == m.getCopy().History.Position
+	isTakeover, isCompared := transition.Kind == replication.Takeover, transition.Compared == m.getCopy().History.Position
 	if isTakeover || !m.control.IsPrimary(m.name) {
 		// The other cluster may hold changes that this one will number differently, so it is cut off until it is seeded again.
 		m.breakLink()
 		m.control.Phase, m.control.Restart = replication.PhaseReady, replication.Restart{}
 		m.control.Routes = replication.NewRoutes(m.name, transition.To.Epoch)
-		if isTakeover || transition.Jumps {
-			m.jumpRevision(logged.UnixMicroseconds, isLossless)
-		} else if !logged.isUnversioned {
-			change.NewBranch = m.newBranch(logged.UnixMicroseconds, isLossless)
+		if !logged.isUnversioned {
+			// The other cluster's unreleased revisions are skipped too, since a later Takeover there would release them.
+			m.jumpRevision(logged.UnixMicroseconds, !isTakeover || isCompared)
 		}
 	}
-	m.emit(change)
+	m.emit(&replication.Change{Configuration: &transition.To})
 	return nil
 }
 

@@ -12,12 +12,8 @@ const minJumpLength = 1 << 16
 // is the proposer's clock: no cluster assigns a revision each microsecond, so it is ahead of any such history.
 func (m *Machine) jumpRevision(unixMicroseconds int64, isLossless bool) {
 	revision := max(m.position.Revision+minJumpLength, kv.Revision(unixMicroseconds))
-	m.keys.Jump(revision)
-	m.emit(&replication.Change{Jump: revision, NewBranch: m.newBranch(unixMicroseconds, isLossless)})
-}
-
-// newBranch returns a branch that starts after the machine's position.
-func (m *Machine) newBranch(unixMicroseconds int64, isLossless bool) *replication.Branch {
 	parent := m.control.Lineage.GetCurrent().ID
-	return &replication.Branch{ID: max(parent+1, replication.BranchID(unixMicroseconds)), Parent: parent, Base: m.position, IsLossless: isLossless}
+	branch := replication.Branch{ID: max(parent+1, replication.BranchID(unixMicroseconds)), Parent: parent, Base: m.position, IsLossless: isLossless}
+	m.keys.Jump(revision)
+	m.emit(&replication.Change{Jump: revision, NewBranch: &branch})
 }

@@ -104,8 +104,11 @@ func (t *tick) adoptConfiguration(newest replication.Configuration, source, targ
 	}
 	t.endAdoption()
 	t.decide(DecisionAdopt, "the clusters are at epoch %d (%s, %s)", newest.Epoch, newest.Primary, newest.Mode)
+	if operation := t.record.Operation; operation != nil && decided.Epoch != 0 && newest.Epoch > decided.Epoch && operation.HasEffect {
+		t.endOperation(OutcomeInterrupted, "the orchestrator's log is older than the clusters, so this step may have ended or been undone since; next: "+commandStatus)
+	}
 }
 
 func (t *tick) endAdoption() {
-	t.next.IsUnproven, t.next.Ballot, t.next.Keyspace, t.next.AdoptedEpoch = false, t.ballot, t.getKeyspace(), t.next.Transition.To.Epoch
+	t.next.IsUnproven, t.next.Ballot, t.next.Keyspace = false, t.ballot, t.getKeyspace()
 }

@@ -16,17 +16,18 @@ func (f *siteFacts) checkProof() *refusal {
 	isNewSite := f.record.Transition.To.Epoch == 0 && !f.record.IsUnproven
 	for _, cluster := range []*clusterFacts{f.primary, f.standby} {
 		other := f.getOtherCluster(cluster)
-		if !cluster.isHealthy() || !f.holdsCopy(cluster, cluster.latest) || isNewSite && !cluster.latest.Control.IsUnproven() {
+		if !cluster.isHealthy() || !f.holdsCopy(cluster, cluster.latest) || isNewSite && cluster.latest.Control.IsUsable() {
 			continue
 		}
 		next := fmt.Sprintf("bring back cluster %s; or cutover recover --primary %s, which continues without the writes that only %s holds, after you have stopped its nodes",
 			other.Name, cluster.Name, other.Name)
 		switch {
 		case other.isHealthy():
-			if !f.needsAdoption() && !f.dependsOnBothClusters() && other == f.primary && !f.holdsCopy(other, other.latest) {
+			isPrimaryLost := !f.needsAdoption() && !f.dependsOnBothClusters() && other == f.primary && !f.holdsCopy(other, other.latest)
+			if isPrimaryLost || f.needsAdoption() && f.getObservedConfiguration().Epoch == 0 {
 				return refuseTemporarily(fmt.Sprintf("restore the disks of cluster %s; or cutover recover --primary %s, which continues without any write after revision %d",
 					other.Name, cluster.Name, cluster.latest.GetCopy().History.Position.Revision),
-					"the primary %s has lost the keyspace, and the copy on cluster %s may be incomplete", other.Name, cluster.Name)
+					"cluster %s has lost the keyspace, and the copy on cluster %s may be incomplete", other.Name, cluster.Name)
 			}
 		case f.needsAdoption() && !f.isSolePrimary(cluster, cluster.latest):
 			return refuseTemporarily(next, "the orchestrator's log may be old, and it decides nothing until it has heard from cluster %s", other.Name)

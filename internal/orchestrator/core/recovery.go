@@ -186,7 +186,6 @@ func (f *siteFacts) canForceRollback(syncEpoch replication.Epoch) bool {
 
 func (t *tick) forceRollback(syncEpoch replication.Epoch, reason string) {
 	t.decideTransition(replication.ForcedRollback, syncEpoch, t.source, replication.ModeAsync, reason)
-	t.next.Transition.Jumps = t.record.AdoptedEpoch >= syncEpoch
 	t.recordRecovery(t.source, reason)
 }
 

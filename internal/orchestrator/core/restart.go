@@ -85,7 +85,8 @@ func (t *tick) resumeStandby() {
 	}
 }
 
-// resumePrimary lets an async or standalone primary continue from whatever its disks hold. No other copy is certain to be complete.
+// resumePrimary lets an async or standalone primary continue from whatever its disks hold, unless a better
+// copy is at hand. It waits for none, since no other copy is certain to be complete.
 func (t *tick) resumePrimary() {
 	// After a restart, a pending seed may have been opened already, with another image.
 	canContinue := func(status *replication.Status) bool {
@@ -94,6 +95,12 @@ func (t *tick) resumePrimary() {
 	latest := t.primary.latest
 	switch {
 	case !t.primary.isHealthy() || t.isPending(replication.Takeover) || !t.holdsCopy(t.primary, latest) || t.isRetired() && t.primary.getEpoch() > t.configuration.Epoch:
+	case (latest.Control.IsUnproven() || !canContinue(latest)) && t.standby.isHealthy() && t.isStandbyAhead(latest, t.standby.latest):
+		primary, standby := t.probeCluster(t.primary, t.record.Ballot), t.probeCluster(t.standby, t.record.Ballot)
+		if primary != nil && standby != nil && t.isStandbyAhead(primary, standby) {
+			t.decideTakeover(t.standby, fmt.Sprintf("cluster %s is back at revision %d, as after a restore, and cluster %s holds its history up to revision %d",
+				t.primary.Name, primary.GetCopy().History.Position.Revision, t.standby.Name, standby.GetCopy().History.Position.Revision))
+		}
 	case !canContinue(latest):
 		if status := t.probeCluster(t.primary, t.record.Ballot); status != nil && t.holdsCopy(t.primary, status) && !canContinue(status) {
 			t.decideTakeover(t.primary, fmt.Sprintf("cluster %s is %s at epoch %d, expected the primary of epoch %d",
@@ -102,6 +109,17 @@ func (t *tick) resumePrimary() {
 	case latest.Control.IsUnproven():
 		t.sendResume(t.primary)
 	}
+}
+
+// isStandbyAhead reports whether standby holds all of primary's history and more.
+func (f *siteFacts) isStandbyAhead(primary, standby *replication.Status) bool {
+	return !f.isStandalone() && standby.Control.Phase == replication.PhaseReady && !f.isForeign(f.standby, standby) &&
+		isComplete(standby, primary) && !isComplete(primary, standby)
+}
+
+// isComplete reports whether the cluster with status holds every change that the one with other may have released.
+func isComplete(status, other *replication.Status) bool {
+	return status.GetHistory().Contains(other.GetCopy().History)
 }
 
 // chooseCopy compares the clusters if neither is certain to hold every acknowledged write, and continues on the more complete one.
@@ -130,7 +148,7 @@ func (t *tick) chooseCopy() {
 		t.next.Transition.Compared = target.GetCopy().History.Position
 	default:
 		t.decideTakeover(chosen, reason)
-		if chosen == t.source && source.GetCopy().History.Contains(target.GetCopy().History) {
+		if chosen == t.source && isComplete(source, target) {
 			t.next.Transition.Compared = source.GetCopy().History.Position
 		}
 	}
@@ -152,8 +170,7 @@ func (f *siteFacts) isSourceSufficient() bool {
 // compareCopies returns the cluster whose history contains the other's, or else the one at the later epoch. It returns nil if neither has a copy.
 func (f *siteFacts) compareCopies(source, target *replication.Status) *clusterFacts {
 	hasSourceCopy, hasTargetCopy := f.holdsCopy(f.source, source), f.holdsCopy(f.target, target)
-	sourceHistory, targetHistory := source.GetCopy().History, target.GetCopy().History
-	isSourceComplete, isTargetComplete := sourceHistory.Contains(targetHistory), targetHistory.Contains(sourceHistory)
+	isSourceComplete, isTargetComplete := isComplete(source, target), isComplete(target, source)
 	sourceEpoch, targetEpoch := source.Control.Configuration.Epoch, target.Control.Configuration.Epoch
 	prefersTarget := targetEpoch > sourceEpoch || targetEpoch == sourceEpoch && target.Control.Configuration.Primary == f.target.Name
 	switch {

@@ -61,9 +61,8 @@ type Record struct {
 	Keyspace kv.KeyspaceID `json:"keyspace,omitempty"`
 	// IsUnproven is true from a restart of the orchestrator's quorum, whose disks may be old, until the next adoption.
 	IsUnproven bool `json:"is_unproven,omitempty"`
-	// Ballot accompanies every command. It and AdoptedEpoch are those of the latest adoption.
-	Ballot       replication.Ballot `json:"ballot,omitempty"`
-	AdoptedEpoch replication.Epoch  `json:"adopted_epoch,omitempty"`
+	// Ballot accompanies every command. Each adoption raises it.
+	Ballot replication.Ballot `json:"ballot,omitempty"`
 	// LastRecovery describes the latest automatic action.
 	LastRecovery string     `json:"last_recovery,omitempty"`
 	Operation    *Operation `json:"operation,omitempty"`
