@@ -144,7 +144,11 @@ func (d *direction) advanceSeed(from, to *replication.Status) {
 
 func (d *direction) execute(command *replication.Command) {
 	n := d.to.cluster.pickNode()
-	d.callNode(n, func(func(func())) { n.propose(&state.Command{Control: command}) })
+	d.callNode(n, func(func(func())) {
+		if seed := command.CompleteSeed; seed == nil || n.view.CanCompleteSeed(seed.Link.SeedID, n.staged.progress) {
+			n.propose(&state.Command{Control: command})
+		}
+	})
 }
 
 func (d *direction) stageOnQuorum(seedID replication.SeedID) bool {

@@ -102,12 +102,24 @@ func (o *orchestrator) stopQuorum() {
 
 var overridePattern = regexp.MustCompile(`cutover recover --(?:primary (\w+)|discard (\S+),)`)
 
-// followAlerts acts as an operator who runs an override that the status names.
-func (s *site) followAlerts() {
+func (s *site) followAlertsUntilQuiet() {
+	const quietDuration = 6 * time.Second
+	for deadline, quietSince := s.now+3*progressTimeout, s.now; s.now-quietSince < quietDuration; s.runFor(time.Second) {
+		if s.followAlerts() {
+			quietSince = s.now
+		}
+		if s.now > deadline {
+			failf("no progress: the overrides that the status names do not end its alerts")
+		}
+	}
+}
+
+// followAlerts acts as an operator who runs an override that the status names. It reports whether one is running.
+func (s *site) followAlerts() bool {
 	o := s.orchestrator
 	durable := o.state.Sites[siteName]
 	if operation := durable.Record.Operation; operation != nil && operation.Step.Action == core.ActionRecover {
-		return
+		return true
 	}
 	view := core.OrchestratorView{HasLeader: true, Orchestration: durable.DescribeOrchestration(o.progress)}
 	for _, alert := range core.DescribeSite(s.plan.Sites[0], s.plan.Settings, o.observe(), view).Alerts {
@@ -126,6 +138,7 @@ func (s *site) followAlerts() {
 		}
 		s.coverage[string(alert.Kind)]++
 		o.submit(step)
-		return
+		return true
 	}
+	return false
 }

@@ -33,7 +33,6 @@ type site struct {
 	leasesEnded bool
 	// allowsLoss permits faults that destroy the only copy of a write. Only after one may the operator use an override.
 	allowsLoss, isHealed bool
-	alertsFollowedAt     time.Duration
 	// coverage counts decisions, faults and client outcomes by name.
 	coverage map[string]int
 }
@@ -83,10 +82,6 @@ func newSite(seed uint64, trace io.Writer) *site {
 
 func (s *site) runUntil(description string, condition func() bool) {
 	for deadline := s.now + progressTimeout; !condition(); s.runFor(50 * time.Millisecond) {
-		if s.checker.hasLoss && s.now-s.alertsFollowedAt > time.Second {
-			s.alertsFollowedAt = s.now
-			s.followAlerts()
-		}
 		if s.now > deadline {
 			failf("no progress: %v passed before %s\nactivity: %s\nrecord: %+v\nsource: %+v\ntarget: %+v", progressTimeout, description,
 				s.orchestrator.progress.Message, s.orchestrator.getRecord(), getOutcome(s.source.committed), getOutcome(s.target.committed))
@@ -120,6 +115,9 @@ func (s *site) requireProgress() {
 	s.leasesEnded = true
 	if _, isKnown := s.orchestrator.state.Sites[siteName]; !isKnown {
 		s.orchestrator.submit(core.Step{Action: core.ActionResume}) // A wiped orchestrator learns the plan from any step.
+	}
+	if s.checker.hasLoss {
+		s.followAlertsUntilQuiet()
 	}
 	s.requireWrites()
 	s.requireStep(core.Step{Action: core.ActionResume})

@@ -105,7 +105,8 @@ func (c *testCluster) mirrorTo(other *testCluster) {
 }
 
 func (s *testSite) newSeedCommand(seedID replication.SeedID) *replication.SeedCommand {
-	return &replication.SeedCommand{Configuration: s.source.getView().Control.Configuration, Link: replication.Link{
+	v := s.source.getView()
+	return &replication.SeedCommand{Configuration: v.Control.Configuration, History: replication.History{Lineage: v.Control.Lineage, Position: v.Position}, Link: replication.Link{
 		SeedID: seedID, Keyspace: 7, RetentionBytes: 64 << 10, Members: []replication.Member{{Name: "source"}, {Name: "target"}},
 	}}
 }

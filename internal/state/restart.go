@@ -88,10 +88,10 @@ func (m *Machine) discard(expected replication.Position) *kv.Error {
 	return nil
 }
 
-// erase makes the cluster empty. It keeps the ballot, which is not part of the keyspace.
+// erase makes the cluster empty. It keeps the ballot, and the seed's number, under which a node may still have an image staged.
 func (m *Machine) erase() {
 	m.releasePinnedSeed()
-	ballot := m.control.Ballot
+	ballot, seedID := m.control.Ballot, m.control.Link.SeedID
 	*m = *NewStandby(m.name)
-	m.control.Ballot = ballot
+	m.control.Ballot, m.control.Link.SeedID = ballot, seedID
 }

@@ -44,6 +44,8 @@ type PeerState struct {
 	// deferred is an acknowledgement that is ahead of this node. Later ones do not
 	// replace it, so a node that stays behind still reaches one that it can match.
 	deferred replication.Acknowledgement
+	// seedID is this cluster's own seed when the acknowledgements were last matched.
+	seedID replication.SeedID
 }
 
 // RecordAcknowledgement notes a position of the other cluster, in any order of arrival.
@@ -71,6 +73,10 @@ func holdsStream(confirmation *replication.Confirmation) bool {
 
 // matchAcknowledgements advances peer.matched.
 func (m *Machine) matchAcknowledgements(peer *PeerState) {
+	if seedID := m.control.Link.SeedID; seedID != peer.seedID {
+		// After restores, a lost life of the other cluster may have used this seed's number, or a higher one.
+		*peer = PeerState{Confirmation: peer.Confirmation, seedID: seedID}
+	}
 	for _, next := range [...]replication.Acknowledgement{peer.deferred, peer.Acknowledgement} {
 		if followsSeed(&m.control, next.SeedID) && m.retained.holdsChange(next.Position, next.Digest) {
 			peer.matched = next
@@ -196,6 +202,12 @@ func (v *View) GetPendingAcknowledgement() *replication.Acknowledgement {
 		return nil
 	}
 	return &replication.Acknowledgement{SeedID: seedID, Position: position}
+}
+
+// CanCompleteSeed reports whether a node that has staged progress may propose the completion of seedID.
+// The sender's count of staged nodes may predate a loss of their disks.
+func (v *View) CanCompleteSeed(seedID replication.SeedID, progress replication.SeedProgress) bool {
+	return progress.SeedID == seedID && progress.Complete || followsSeed(&v.Control, seedID)
 }
 
 // GetConfirmation returns the reply to Confirm. The view must follow a read barrier.

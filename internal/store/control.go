@@ -26,6 +26,9 @@ func (n *Node) Execute(ctx context.Context, command *replication.Command) (*repl
 			return nil, err
 		}
 	}
+	if seed := command.CompleteSeed; seed != nil && !n.current.Load().CanCompleteSeed(seed.Link.SeedID, n.seed.getProgress()) {
+		return nil, kv.NewError(kv.CodeUnavailable, "node %s has not staged seed %d", n.config.Name, seed.Link.SeedID)
+	}
 	if transition != nil {
 		fault.Reach(PointTransitionProposed)
 	}

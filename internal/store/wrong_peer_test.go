@@ -24,9 +24,10 @@ func (c *testCluster) takeBackup() (restore func()) {
 	}
 	restart := func() {
 		c.startAll()
-		testsupport.WaitUntil(c.t, testTimeout, "the first node has recovered", func() bool { return !c.getStatus(0).Recovering })
+		c.waitUntilRecovered()
 	}
 	restart()
+	testsupport.WaitUntil(c.t, testTimeout, "the standby has vouched for the primary", c.nodes[0].isReady)
 	return func() {
 		c.stopAll()
 		for index, node := range c.nodes {
@@ -36,8 +37,18 @@ func (c *testCluster) takeBackup() (restore func()) {
 	}
 }
 
-// restoreAfterWrites makes primary lose writes to "key" that standby holds.
-func restoreAfterWrites(primary, standby *testCluster) {
+func (c *testCluster) waitUntilRecovered() {
+	testsupport.WaitUntil(c.t, testTimeout, "the restart is applied", func() bool { return !c.getStatus(0).Recovering })
+}
+
+// resume vouches for c, as the orchestrator does.
+func (c *testCluster) resume() {
+	c.waitUntilRecovered()
+	c.execute(replication.Command{Resume: c.getStatus(0).Control.Restart.ID, Ballot: 1})
+}
+
+// restoreAfterWrites makes primary lose writes to "key" that standby holds, and returns the revision of the last.
+func restoreAfterWrites(primary, standby *testCluster) kv.Revision {
 	restore := primary.takeBackup()
 	var revision kv.Revision
 	for index := range 10 {
@@ -45,6 +56,7 @@ func restoreAfterWrites(primary, standby *testCluster) {
 	}
 	testsupport.WaitUntil(primary.t, testTimeout, "the standby holds the writes", func() bool { return standby.getStatus(0).Position.Revision == revision })
 	restore()
+	return revision
 }
 
 // requireNoReply fails if c answers request within a second.
@@ -60,7 +72,9 @@ func (c *testCluster) requireNoReply(request *kv.Request) {
 func TestStandbyOfARestoredPrimaryDoesNotReadTheLostHistory(t *testing.T) {
 	s := startSite(t)
 	s.seed()
-	restoreAfterWrites(s.source, s.target)
+	lost := restoreAfterWrites(s.source, s.target)
+	s.source.requireNoReply(newPut("key", "unproven"))
+	s.source.resume()
 	// The primary stays behind the standby for nine writes, and is at the same sequence after the tenth.
 	for index := range 10 {
 		value := fmt.Sprint("new", index)
@@ -70,19 +84,22 @@ func TestStandbyOfARestoredPrimaryDoesNotReadTheLostHistory(t *testing.T) {
 		})
 		s.target.requireValue("key", value, revision)
 	}
+	if actual := s.target.getStatus(0).Position.Revision; actual != lost {
+		t.Errorf("the target is at revision %d, expected it to keep its own history at %d", actual, lost)
+	}
 }
 
 func TestRestoredSyncTargetAcknowledgesNoWrite(t *testing.T) {
 	s := startSite(t)
 	s.seed()
 	s.promote()
-	restoreAfterWrites(s.target, s.source)
+	lost := restoreAfterWrites(s.target, s.source)
 	testsupport.WaitUntil(t, testTimeout, "the target knows that the source is ahead", func() bool {
 		return s.target.getStatus(0).Acknowledged == s.source.getStatus(0).Position
 	})
 	s.target.requireNoReply(newPut("key", "discarded"))
 	s.transition(s.source, replication.ForcedRollback, s.source, replication.ModeAsync)
-	s.target.requireValue("key", "lost9", 11)
+	s.target.requireValue("key", "lost9", lost)
 }
 
 func TestRelayOfAnotherSiteIsRefused(t *testing.T) {

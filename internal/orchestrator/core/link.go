@@ -86,7 +86,8 @@ func (f *siteFacts) findReseedReason() string {
 		return ""
 	case link.State == replication.LinkBroken:
 		return "the link is broken"
-	case hasSeed && (f.standby.getPhase() == replication.PhaseDiverged || f.standby.getPhase() == replication.PhaseFenced), link.State == replication.LinkFollowing && !isInstalled:
+	case f.standby.getLink().SeedID > link.SeedID, hasSeed && !isInstalled && f.standby.getPhase() != replication.PhaseSeeding,
+		link.State == replication.LinkFollowing && !isInstalled:
 		return fmt.Sprintf("cluster %s is %s at seed %d, expected ready at seed %d", f.standby.Name, f.standby.getPhase(), f.standby.getLink().SeedID, link.SeedID)
 	case f.standby.isRewound:
 		return fmt.Sprintf("cluster %s is at sequence %d, but had acknowledged %d", f.standby.Name, f.standby.latest.Position.Sequence, f.primary.latest.Acknowledged.Sequence)

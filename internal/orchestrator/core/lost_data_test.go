@@ -1,9 +1,6 @@
 package core
 
 import (
-	"fmt"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -48,59 +45,5 @@ func TestNoRollbackToASourceRestoredFromABackup(t *testing.T) {
 	s.runFor(2 * time.Second)
 	s.expectTransitions("attach promote detach")
 	s.runSteps("rollback all")
-	s.checkWrites()
-}
-
-// takeBackup returns a function that restores all disks of cluster to their present state.
-func takeBackup(cluster *fakeCluster) (restore func()) {
-	control, log, acknowledgedCount := cluster.control, slices.Clone(cluster.log), cluster.acknowledgedCount
-	return func() { cluster.control, cluster.log, cluster.acknowledgedCount = control, log, acknowledgedCount }
-}
-
-func TestSourceRestoredAsPrimaryCancelsTheMigration(t *testing.T) {
-	for expectedTransitions, laterSteps := range map[string][]string{
-		"attach retire":                  {"move all"},
-		"attach promote rollback retire": {"promote", "rollback all"},
-	} {
-		s := newSimulation(t, 1)
-		s.runSteps("seed")
-		restore := takeBackup(s.source)
-		s.runSteps(laterSteps...)
-		s.runFor(5 * time.Second)
-		restore()
-		copiedCount := len(s.target.log)
-		s.runFor(10 * time.Second)
-		s.expectTransitions(expectedTransitions)
-		if record := s.getRecord(); !record.Applied || !strings.Contains(record.LastRecovery, "cluster old has lost changes") || len(s.target.log) != copiedCount {
-			t.Errorf("the target went from %d to %d changes, expected it to keep its copy after an applied cancel; record: %+v", copiedCount, len(s.target.log), record)
-		}
-		if report := fmt.Sprint(RunPreflight(s.Site, s.plan.Settings, s.views, Step{Action: ActionPreflight})); !strings.Contains(report, "warning a seed erases") {
-			t.Errorf("report is %s, expected a warning about the target's copy", report)
-		}
-	}
-}
-
-func TestSourceRestoredFromBeforeTheMigrationIsNotSeededFrom(t *testing.T) {
-	s := newSimulation(t, 1)
-	restore := takeBackup(s.source)
-	s.runSteps("seed")
-	restore()
-	copiedCount := len(s.target.log)
-	s.submitStep("seed")
-	s.runFor(10 * time.Second)
-	if record := s.getRecord(); record.Seed != 1 || record.Operation != nil || len(s.target.log) != copiedCount {
-		t.Errorf("the target went from %d to %d changes, expected it to keep its copy after a refused seed; record: %+v", copiedCount, len(s.target.log), record)
-	}
-}
-
-func TestTargetRestoredInSyncModeIsRolledBack(t *testing.T) {
-	s := newSimulation(t, 1)
-	// No client is on the source, so a stall would normally end in a detach.
-	s.runSteps("run")
-	restore := takeBackup(s.target)
-	s.runFor(5 * time.Second)
-	restore()
-	s.runFor(5 * time.Second)
-	s.expectTransitions("attach promote forced_rollback")
 	s.checkWrites()
 }

@@ -55,9 +55,16 @@ func (f *siteFacts) checkQuarantineIsFinal() *refusal {
 
 // quarantineFork freezes a standby that holds released changes which the primary lacks.
 func (t *tick) quarantineFork() {
-	if !t.needsAdoption() && t.record.Applied && t.checkClusters() == nil && t.standby.getPhase() == replication.PhaseReady &&
-		t.checkQuarantine() != nil && t.measureCondition("fork", 0) >= reseedDelay {
-		t.sendFence(t.standby)
+	loss, found := t.findLoss()
+	switch {
+	case !found || t.needsAdoption() || !t.record.Applied || t.checkClusters() != nil:
+	case t.standby.getPhase() == replication.PhaseReady:
+		if t.measureCondition("fork", 0) >= reseedDelay {
+			t.sendFence(t.standby)
+		}
+	case loss.Through.Revision > t.primary.latest.Position.Revision && t.configuration.Mode != replication.ModeSync && loss.Through.Revision < kv.Revision(t.now.UnixMicro()):
+		// Clients that used the fork would refuse the primary, and its fencing tokens would be too low. A jump reaches the clock.
+		t.decideTakeover(t.primary, fmt.Sprintf("cluster %s must jump past revision %d of the quarantined cluster %s", t.primary.Name, loss.Through.Revision, t.standby.Name))
 	}
 }
 

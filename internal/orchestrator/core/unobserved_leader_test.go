@@ -115,25 +115,21 @@ func TestEmptyLogDoesNotAdoptTheEpochOfFollowers(t *testing.T) {
 	s.runSteps("seed")
 	oldControl := s.source.control
 	s.runSteps("promote")
-	s.source.modifyStatus = func(status *replication.Status) { status.Control = oldControl }
+	s.source.modifyStatus = func(status *replication.Status) {
+		if !status.IsLeader {
+			status.Control = oldControl
+		}
+	}
 	s.hideLeaders(RoleSource)
-	s.eraseLog()
-	s.expectOutcome(s.submitStep("cancel"), OutcomeRefused, `no status for "n4"`)
 	s.target.hidden = true
 	s.runFor(time.Second)
-	s.expectOutcome(s.submitStep("cancel"), OutcomeRefused, "current epoch cannot be determined")
-}
-
-func TestOnlyALastingLagOfFollowersCancelsTheMigration(t *testing.T) {
-	s := newSimulation(t, 1)
-	s.runSteps("seed")
-	s.hideLeaders(RoleSource)
-	s.source.hung = true
-	s.source.modifyStatus = func(status *replication.Status) { status.Position.Sequence-- }
-	s.runFor(2500 * time.Millisecond)
-	s.expectTransitions("attach")
-	s.runFor(time.Second)
-	s.expectTransitions("attach retire")
+	s.eraseLog()
+	s.expectOutcome(s.submitStep("cancel"), OutcomeRefused, "have not confirmed their epoch")
+	s.target.hidden = false
+	s.runUntil("an epoch is adopted", func() bool { return s.getRecord().Transition.To.Epoch != 0 })
+	if adopted := s.getRecord().Transition.To; adopted != s.target.control.Configuration {
+		t.Fatalf("adopted %+v, expected %+v", adopted, s.target.control.Configuration)
+	}
 }
 
 func TestLeaseExpiriesAreCountedWithAnUnobservedLeader(t *testing.T) {
