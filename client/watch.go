@@ -30,6 +30,9 @@ type WatchOptions struct {
 	// BufferBytes bounds the events that await the consumer; one message may exceed it.
 	// At the bound the watch stops receiving, and it resumes when the buffer is consumed.
 	BufferBytes int
+	// MaxRevisionBytes, if positive, bounds the sum of Event.GetSize over one revision. Before a larger revision is
+	// sent, the watch ends with kv.ErrReplyTooLarge, whose RevisionBytes is that sum. It can resume from its cursor.
+	MaxRevisionBytes int64
 }
 
 // Watch delivers each change to a range of keys exactly once, in revision order.

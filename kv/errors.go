@@ -53,6 +53,8 @@ type Error struct {
 	CompactRevision Revision `field:"3"`
 	// Assignment is the group's current assignment, with CodeFenced.
 	Assignment Assignment `field:"4"`
+	// RevisionBytes is the size of the revision that ended a watch with CodeReplyTooLarge.
+	RevisionBytes int64 `field:"5"`
 }
 
 // Targets for errors.Is.

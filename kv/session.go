@@ -104,6 +104,8 @@ type WatchRequest struct {
 	// Resume marks a watch that continues an earlier one. It may start before the
 	// compaction revision, as long as the node still holds that history.
 	Resume bool `field:"7"`
+	// MaxRevisionBytes, if positive, ends the watch with CodeReplyTooLarge before a revision whose events are larger.
+	MaxRevisionBytes int64 `field:"8"`
 }
 
 // SessionMessage is what a client sends in a session. Cancel applies before Attach.

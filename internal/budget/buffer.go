@@ -56,7 +56,24 @@ func (b *Buffer) TryAdd(size int) bool {
 	return true
 }
 
-// IsWaiting reports whether TryAdd has refused an addition and has not called onRoom yet.
+// TryPrepare reports whether the buffer has room for a later addition of size bytes. A refusal is like that of TryAdd.
+func (b *Buffer) TryPrepare(size int) bool {
+	if b == nil {
+		return true
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.waiter == nil && b.grantedBytes < int64(size) {
+		if b.releaseGrant(); b.account.TryReserve(Updates, int64(size)) {
+			b.grantedBytes = int64(size)
+		} else {
+			b.waiter = b.account.startWait(Updates, int64(size), b.endWait)
+		}
+	}
+	return b.waiter == nil
+}
+
+// IsWaiting reports whether the buffer has refused an addition and has not called onRoom yet.
 func (b *Buffer) IsWaiting() bool {
 	if b == nil {
 		return false

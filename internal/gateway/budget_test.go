@@ -1,10 +1,13 @@
 package gateway_test
 
 import (
+	"fmt"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/zorvanne/cutover/internal/budget"
+	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -42,6 +45,47 @@ func TestUnreadEventsStayInHistory(t *testing.T) {
 		}
 	}
 	if sessions[0].Close(); shared.GetUsage().Used != (budget.Limits{}) {
+		t.Fatalf("%v remains in use", shared.GetUsage().Used)
+	}
+}
+
+func TestLargeRevisionsArriveWholeAndInOrder(t *testing.T) {
+	const keyCount, watchCount, roundCount = 6, 3, 2
+	t.Parallel()
+	s := startSite(t)
+	service, sessions := s.openSessions()
+	shared := budget.New(budget.Limits{budget.Updates: 8 << 20})
+	sessions = sessions[:2]
+	for _, session := range sessions {
+		session.(budget.Session).SetAccount(shared.OpenAccount(func() {}))
+		for id := range kv.WatchID(watchCount) {
+			request := kv.WatchRequest{ID: id + 1, Keys: kv.Prefix("key"), StartRevision: 1, WithPrevious: true}
+			testsupport.RequireNoError(t, session.Send(&kv.SessionMessage{Attach: []kv.WatchRequest{request}}))
+		}
+	}
+	var expected []kv.Revision
+	for range roundCount {
+		for index := range keyCount {
+			expected = append(expected, s.putValue(service, fmt.Sprint("key", index), make([]byte, 1<<20)))
+		}
+		response, err := service.Do(s.ctx, &kv.Request{Op: kv.Op{Delete: &kv.DeleteRequest{Keys: kv.Prefix("key")}}})
+		testsupport.RequireNoError(t, err)
+		expected = append(expected, slices.Repeat([]kv.Revision{response.Revision}, keyCount)...)
+	}
+	expected = append(expected, s.putValue(service, "key", nil))
+	var readers sync.WaitGroup
+	for _, session := range sessions {
+		readers.Go(func() {
+			defer session.Close()
+			revisions, ended := s.receiveEvents(session, watchCount*len(expected))
+			for id := range kv.WatchID(watchCount) {
+				if len(ended) > 0 || !slices.Equal(revisions[id+1], expected) {
+					t.Errorf("watch %d got %v and %v; expected %v", id+1, revisions[id+1], ended, expected)
+				}
+			}
+		})
+	}
+	if readers.Wait(); shared.GetUsage().Used != (budget.Limits{}) {
 		t.Fatalf("%v remains in use", shared.GetUsage().Used)
 	}
 }

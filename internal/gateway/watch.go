@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// maxPendingBytes is the size at which a session's next update takes no further events.
+	// maxPendingBytes is the size at which a session's next update takes no further events. A node
+	// sends a larger revision only when the session has reserved room for it, and has asked again.
 	maxPendingBytes = 4 << 20
 	// maxClonedBytes is the size of a node's update without its last revision. Events alias the
 	// update that brought them, so a smaller batch would keep more memory in use than it is charged for.
@@ -24,7 +25,7 @@ type sessionWatch struct {
 	request kv.WatchRequest
 	// source is nil while the watch is in session.suspended or session.refused.
 	source *client.Watch
-	// droppedBytes is the size of the events that had no room.
+	// droppedBytes is the size of the events that had no room, until they arrive.
 	droppedBytes int
 	list         *list.List
 	element      *list.Element
@@ -86,6 +87,7 @@ func (s *session) openSource(w *sessionWatch) {
 	w.source, err = s.library.Watch(context.Background(), w.request.Keys, client.WatchOptions{
 		StartRevision: w.request.StartRevision, Resume: w.request.Resume,
 		WithPrevious: w.request.WithPrevious, SkipPuts: w.request.SkipPuts, SkipDeletes: w.request.SkipDeletes,
+		MaxRevisionBytes: int64(max(maxPendingBytes, w.droppedBytes)),
 		OnReady: func(source *client.Watch) {
 			s.mutex.Lock()
 			for hasMore := true; hasMore && w.source == source; {
@@ -112,6 +114,9 @@ func (s *session) pollSource(w *sessionWatch) bool {
 	case kv.ConvertError(err).Code == kv.CodeLimitExceeded:
 		// The gateway has accepted the watch, and other clients have filled the node.
 		s.suspendWatch(w, w.source.GetCursor()+1, 0, &s.refused)
+	case kv.ConvertError(err).Code == kv.CodeReplyTooLarge:
+		w.request.Resume = true
+		s.suspendWatch(w, w.source.GetCursor()+1, int(kv.ConvertError(err).RevisionBytes), &s.suspended)
 	default:
 		s.endWatch(w, err)
 	}
@@ -131,7 +136,13 @@ func (s *session) queueEvents(w *sessionWatch, events []kv.Event) {
 	if size < maxClonedBytes {
 		events = cloneEvents(events, size)
 	}
-	w.moveTo(nil)
+	if w.droppedBytes > maxPendingBytes {
+		// The next library watch has the usual MaxRevisionBytes again.
+		s.suspendWatch(w, events[len(events)-1].KV.ModRevision+1, 0, &s.suspended)
+	} else {
+		w.moveTo(nil)
+	}
+	w.droppedBytes = 0
 	s.pendingBytes += size
 	s.pending.Watches = append(s.pending.Watches, kv.WatchEvents{ID: w.request.ID, Events: events})
 }
@@ -153,8 +164,13 @@ func (s *session) resumeWatches(retriesRefused bool) {
 	}
 	for size := 0; size < maxPendingBytes/2 && s.suspended.Len() > 0 && !s.buffer.IsWaiting(); {
 		w := s.suspended.Front().Value.(*sessionWatch)
+		if w.droppedBytes > maxPendingBytes && (s.resumed.Len() > 0 || !s.buffer.TryPrepare(w.droppedBytes)) {
+			return
+		}
 		size += w.droppedBytes
-		w.moveTo(&s.resumed)
+		if w.moveTo(nil); w.droppedBytes > 0 {
+			w.moveTo(&s.resumed)
+		}
 		s.openSource(w)
 	}
 }

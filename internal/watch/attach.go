@@ -144,6 +144,9 @@ func (s *Stream) addWatch(request *kv.WatchRequest) {
 		cursor:      max(1, request.StartRevision-1),
 		outputIndex: noOutput,
 	}
+	if w.maxRevisionBytes = h.maxRevisionBytes; request.MaxRevisionBytes > 0 {
+		w.maxRevisionBytes = int(min(request.MaxRevisionBytes, int64(h.maxRevisionBytes)))
+	}
 	if len(s.watches) == 0 {
 		s.watches = map[kv.WatchID]*watch{}
 		h.streams[s] = struct{}{}

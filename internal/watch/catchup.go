@@ -134,16 +134,10 @@ func (s *Stream) finishScan(finished scan, changes []mvcc.Change, last kv.Revisi
 		return nil
 	}
 	w := finished.watch
-	if rejected, isTooLarge := s.enqueue(w, changes, s.hub.maxRevisionBytes); rejected != 0 {
+	if rejected, rejectedBytes := s.enqueue(w, changes, s.hub.maxRevisionBytes); rejected != 0 {
 		w.cursor = rejected - 1
 		w.moveTo(&s.backlog)
-		if !isTooLarge {
-			return nil
-		}
-		err := kv.NewError(kv.CodeCompacted, "the watch's events of revision %d exceed the limit of %d bytes; read the keys again and watch from a later revision",
-			rejected, s.hub.maxRevisionBytes)
-		err.CompactRevision = rejected + 1
-		return err
+		return s.checkRevisionSize(w, rejected, rejectedBytes)
 	}
 	w.cursor = last
 	// The watch was in the index before the scan began, so lastMatch shows
@@ -152,6 +146,21 @@ func (s *Stream) finishScan(finished scan, changes []mvcc.Change, last kv.Revisi
 		s.resume(w)
 	} else {
 		w.moveTo(&s.unscanned)
+	}
+	return nil
+}
+
+func (s *Stream) checkRevisionSize(w *watch, revision kv.Revision, size int) error {
+	switch {
+	case size > s.hub.maxRevisionBytes:
+		err := kv.NewError(kv.CodeCompacted, "the watch's events of revision %d exceed the limit of %d bytes; read the keys again and watch from a later revision",
+			revision, s.hub.maxRevisionBytes)
+		err.CompactRevision = revision + 1
+		return err
+	case size > w.maxRevisionBytes:
+		err := kv.NewError(kv.CodeReplyTooLarge, "the watch's events of revision %d have %d bytes; its MaxRevisionBytes is %d", revision, size, w.maxRevisionBytes)
+		err.RevisionBytes = int64(size)
+		return err
 	}
 	return nil
 }

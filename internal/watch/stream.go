@@ -149,7 +149,7 @@ func (s *Stream) deliver(w *watch, changes []mvcc.Change) bool {
 		return false
 	}
 	wasEmpty := len(s.outputs) == 0
-	if rejected, _ := s.enqueue(w, changes, min(maxDispatchedBytes, s.hub.maxRevisionBytes)); rejected != 0 {
+	if rejected, _ := s.enqueue(w, changes, min(maxDispatchedBytes, w.maxRevisionBytes)); rejected != 0 {
 		s.suspend(w, rejected-1)
 		w.moveTo(&s.backlog)
 		s.scheduleCatchUp()
@@ -171,21 +171,20 @@ func (s *Stream) cloneQueuedChanges() {
 
 func (s *Stream) isFull() bool { return s.queuedBytes >= s.hub.maxQueueBytes || s.buffer.IsWaiting() }
 
-// enqueue queues whole revisions of changes for w until the queue is full, or one exceeds maxRevisionBytes.
-// It returns the first revision that it rejected, or 0.
-func (s *Stream) enqueue(w *watch, changes []mvcc.Change, maxRevisionBytes int) (rejected kv.Revision, isTooLarge bool) {
+// enqueue queues whole revisions of changes for w until the queue is full, or one is too large for w or
+// exceeds maxMeasuredBytes. It returns the first revision that it rejected, or 0, and the size that it measured of that.
+func (s *Stream) enqueue(w *watch, changes []mvcc.Change, maxMeasuredBytes int) (rejected kv.Revision, rejectedBytes int) {
 	for len(changes) > 0 {
-		count, revisionBytes := w.measureRevision(changes, maxRevisionBytes)
+		count, revisionBytes := w.measureRevision(changes, maxMeasuredBytes)
 		if revisionBytes > 0 {
-			isTooLarge = revisionBytes > maxRevisionBytes
-			if isTooLarge || s.queuedBytes >= s.hub.maxQueueBytes || !s.buffer.TryAdd(revisionBytes) {
-				return changes[0].GetRevision(), isTooLarge
+			if revisionBytes > min(maxMeasuredBytes, w.maxRevisionBytes) || s.queuedBytes >= s.hub.maxQueueBytes || !s.buffer.TryAdd(revisionBytes) {
+				return changes[0].GetRevision(), revisionBytes
 			}
 			s.appendChanges(w, changes[:count])
 		}
 		changes = changes[count:]
 	}
-	return 0, false
+	return 0, 0
 }
 
 func (s *Stream) appendChanges(w *watch, changes []mvcc.Change) {

@@ -14,6 +14,8 @@ type watch struct {
 	// serial is unique in the hub.
 	serial                              uint64
 	withPrevious, skipPuts, skipDeletes bool
+	// maxRevisionBytes is at most Hub.maxRevisionBytes.
+	maxRevisionBytes int
 
 	// group never changes. Hub.mutex guards groupIndex, and Stream.mutex the fields after it.
 	group      *group

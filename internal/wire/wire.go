@@ -39,15 +39,15 @@ type Backend struct {
 	GetRequiredVersion func() version.Number
 	// Logger gets the refusals at the limit of client connections, and the evictions.
 	Logger *slog.Logger
-	// Limits sizes the listener's memory budgets. The zero value means budget.DefaultLimits.
-	Limits budget.Limits
+	// Budgets is budget.ProcessSet if nil.
+	Budgets *budget.Set
 }
 
 // Serve serves backend on listener, and returns nil when ctx ends. By then it has
 // closed the listener and the connections, and every call to backend has returned.
 func Serve(ctx context.Context, format codec.Format, listener net.Listener, backend Backend) error {
 	server := mux.NewServer(format, mux.Backend{
-		Service: backend.Service, Endpoint: backend.Endpoint, Relay: backend.Relay, Status: backend.Status, GetRequiredVersion: backend.GetRequiredVersion, Logger: backend.Logger, Limits: backend.Limits,
+		Service: backend.Service, Endpoint: backend.Endpoint, Relay: backend.Relay, Status: backend.Status, GetRequiredVersion: backend.GetRequiredVersion, Logger: backend.Logger, Budgets: backend.Budgets,
 	})
 	defer server.Close()
 	switch format {

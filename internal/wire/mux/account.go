@@ -38,15 +38,15 @@ func admitMessage(account *budget.Account, header Header, size int) bool {
 
 // OpenClientAccount returns the account of a stock client's connection, which closeConnection closes.
 func (s *Server) OpenClientAccount(peer Peer, closeConnection func()) *budget.Account {
-	return s.openAccount(s.clientBudget, peer, closeConnection)
+	return s.openAccount(s.budgets.Clients, peer, closeConnection)
 }
 
 func (s *Server) openAccount(shared *budget.Budget, peer Peer, closeConnection func()) *budget.Account {
 	return shared.OpenAccount(func() {
 		closeConnection()
-		if evictedCount := s.evictedCount.Add(1); s.backend.Logger != nil {
+		if s.backend.Logger != nil {
 			s.evictionLog.Do(func() {
-				s.backend.Logger.Warn("closed a connection that reads too slowly for the memory budget", "address", peer.Address, "evicted_count", evictedCount)
+				s.backend.Logger.Warn("closed a connection that reads too slowly for the memory budget", "address", peer.Address, "evicted_count", shared.GetUsage().EvictedCount)
 			})
 		}
 	})

@@ -44,8 +44,8 @@ type Backend struct {
 	GetRequiredVersion func() version.Number
 	// Logger gets the refusals at the limit of client connections, and the evictions.
 	Logger *slog.Logger
-	// Limits sizes each of the server's two budgets. The zero value means budget.DefaultLimits.
-	Limits budget.Limits
+	// Budgets is budget.ProcessSet if nil.
+	Budgets *budget.Set
 }
 
 // StatusFunc returns the status of a server. It must not block.

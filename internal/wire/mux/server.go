@@ -40,10 +40,8 @@ type Server struct {
 	refusedCount   atomic.Int64
 	refusalLog     rate.Sometimes
 
-	// Forwarded requests have their own budget: in the clients', two clusters that forward to each other could deadlock.
-	clientBudget, forwardBudget *budget.Budget
-	evictedCount                atomic.Int64
-	evictionLog                 rate.Sometimes
+	budgets     *budget.Set
+	evictionLog rate.Sometimes
 }
 
 // NewServer returns a server whose payloads have the given format.
@@ -51,8 +49,7 @@ func NewServer(format codec.Format, backend Backend) *Server {
 	s := &Server{format: format, backend: backend, maxClientCount: network.GetMaxClientCount()}
 	s.refusalLog.First, s.refusalLog.Interval = 1, refusalLogInterval
 	s.evictionLog.First, s.evictionLog.Interval = 1, refusalLogInterval
-	limits := cmp.Or(backend.Limits, budget.DefaultLimits)
-	s.clientBudget, s.forwardBudget = budget.New(limits), budget.New(limits)
+	s.budgets = cmp.Or(backend.Budgets, budget.ProcessSet)
 	s.heartbeats.start()
 	return s
 }
@@ -214,14 +211,14 @@ func (c *serverConnection) openConnection(body payload) error {
 	if err := c.server.format.Unmarshal(body.joinBlocks(), &request); err != nil {
 		return NewMalformedError("cannot decode the open frame: %v", err)
 	}
-	shared := c.server.forwardBudget
+	shared := c.server.budgets.Forwarded
 	c.clientVersion = request.Version
 	if request.Hello == nil {
 		if err := checkVersion("the caller", request.Version, version.Oldest); err != nil {
 			return err
 		}
 	} else {
-		shared = c.server.clientBudget
+		shared = c.server.budgets.Clients
 	}
 	c.account = c.server.openAccount(shared, c.peer, c.transport.Close)
 	c.incoming.account = c.account
