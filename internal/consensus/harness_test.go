@@ -141,7 +141,9 @@ type testNode struct {
 	// isIsolated makes the network hold the node's traffic in both directions.
 	isIsolated    atomic.Bool
 	isDiskStalled atomic.Bool
-	log           logBuffer
+	// diskLatency is a time.Duration that is added to each write to the log.
+	diskLatency atomic.Int64
+	log         logBuffer
 }
 
 type logBuffer struct {
@@ -281,6 +283,7 @@ func (c *testCluster) start(index int) *testProcess {
 	process.machine = &listMachine{disk: store, applied: map[uint64]bool{}, waiters: map[uint64]func(){}}
 	nodeTuning := c.tuning
 	nodeTuning.beforeAppend = func() {
+		time.Sleep(time.Duration(node.diskLatency.Load()))
 		for node.isDiskStalled.Load() && ctx.Err() == nil {
 			time.Sleep(time.Millisecond)
 		}
