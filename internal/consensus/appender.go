@@ -153,7 +153,7 @@ func (a *appender) write() error {
 
 // installSnapshot replaces the log with a checkpoint. After a crash between its
 // two steps, loadStoredState finds a log that does not continue the checkpoint
-// and drops it. The state machine restores meanwhile, so the log keeps growing.
+// and ignores it. The state machine restores meanwhile, so the log keeps growing.
 func (a *appender) installSnapshot(snapshot *checkpoint) error {
 	if err := a.write(); err != nil {
 		return err

@@ -55,6 +55,11 @@ func (n *Node) joinCluster(ctx context.Context) (joinDecision, error) {
 	if err := n.updateIdentity(decision.identity); err != nil {
 		return joinDecision{}, err
 	}
+	if n.hasObsoleteLog {
+		if err := n.disk.ResetLog(); err != nil {
+			return joinDecision{}, err
+		}
+	}
 	if decision.term > 0 {
 		// A vote for itself keeps the node from voting again in this term.
 		state := &raftpb.HardState{Term: new(decision.term), Vote: new(uint64(n.members.self))}

@@ -248,6 +248,9 @@ func (l *loop) handleEnvelope(from nodeID, received *envelope) {
 	case message.GetType() == raftpb.MsgSnap:
 		l.handleSnapshotOffer(message)
 	case message.GetType() != raftpb.MsgApp || !l.appender.isBacklogFull():
+		if answer := l.replica.answerRepeatedProbe(message, l.node.commitIndex.Load()); answer != nil {
+			l.sendMessage(answer)
+		}
 		l.replica.stepPeer(message, received.Stamp.Echo)
 	}
 }

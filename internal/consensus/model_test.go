@@ -45,6 +45,8 @@ type modelNode struct {
 	replica *replica
 	reports map[nodeID]report
 	writes  []*raftpb.Message
+	// syncedEntries is the log on disk, which starts at index 1.
+	syncedEntries []*raftpb.Entry
 	// loss is how the disk was damaged, until the log reaches its floor again.
 	loss diskLoss
 }
@@ -107,17 +109,12 @@ func (m *model) boot(node *modelNode, contents modelDisk) {
 	node.storage = newLogStorage(len(m.nodes), func() entryID { return entryID{} })
 	checkError(node.storage.load(storedState{term: contents.term, vote: contents.vote, entries: contents.entries}))
 	node.reporter = newReporter(bootID(m.generateID()), contents.identity, node.storage)
+	node.syncedEntries = slices.Clone(contents.entries)
 	node.replica, node.writes, node.reports = nil, nil, map[nodeID]report{}
 }
 
 func (node *modelNode) copyDisk() modelDisk {
-	contents := modelDisk{identity: node.reporter.identity, term: node.storage.term, vote: node.storage.vote}
-	if lastIndex := node.storage.last.Index; lastIndex > 0 {
-		entries, err := node.storage.Entries(1, lastIndex+1, 1<<40)
-		checkError(err)
-		contents.entries = slices.Clone(entries)
-	}
-	return contents
+	return modelDisk{identity: node.reporter.identity, term: node.storage.term, vote: node.storage.vote, entries: slices.Clone(node.syncedEntries)}
 }
 
 func (m *model) poll(node *modelNode, peer nodeID) {
@@ -213,7 +210,11 @@ func (m *model) deliver(sent modelMessage) {
 	if m.omitted == ruleEcho {
 		sent.stamp.Echo = node.replica.own.Generation
 	}
-	node.replica.stepPeer(sent.message.convertToRaft(sent.from, sent.to), sent.stamp.Echo)
+	message := sent.message.convertToRaft(sent.from, sent.to)
+	if answer := node.replica.answerRepeatedProbe(message, node.replica.raft.BasicStatus().GetCommit()); answer != nil {
+		m.send(node, answer)
+	}
+	node.replica.stepPeer(message, sent.stamp.Echo)
 	m.flush(node)
 }
 
@@ -225,7 +226,10 @@ func (m *model) completeWrites(node *modelNode, count int) {
 		if write.Term != nil {
 			node.storage.setVote(write.GetTerm(), write.GetVote())
 		}
-		checkError(node.storage.appendEntries(write.GetEntries()))
+		if entries := write.GetEntries(); len(entries) > 0 {
+			node.syncedEntries = append(node.syncedEntries[:entries[0].GetIndex()-1], entries...)
+			node.storage.setDurableEnd(getEntryID(entries[len(entries)-1]))
+		}
 		m.recordPolls(node)
 		for _, response := range write.GetResponses() {
 			if nodeID(response.GetTo()) == node.id {
@@ -262,6 +266,7 @@ func (m *model) handleReady(node *modelNode) {
 		for _, message := range node.replica.takeReady().Messages {
 			switch message.GetTo() {
 			case raft.LocalAppendThread:
+				node.replica.acceptWrite(message)
 				node.writes = append(node.writes, message)
 			case raft.LocalApplyThread:
 				m.checkCommitted(node, message.GetEntries())

@@ -28,6 +28,8 @@ type Node struct {
 	newRestartCommand func() []byte
 	// corruption is why the stored state is unusable, or nil.
 	corruption error
+	// hasObsoleteLog is storedState.hasObsoleteLog.
+	hasObsoleteLog bool
 
 	storage     *logStorage
 	checkpoints *checkpointStore
@@ -91,6 +93,7 @@ func Open(config Config) (*Node, error) {
 	if stored.lacksInitialCommand {
 		stored.identity.InitialCommand = string(config.InitialCommand)
 	}
+	n.hasObsoleteLog = stored.hasObsoleteLog
 	n.checkpoints = newCheckpointStore(n.disk, stored.checkpoint)
 	n.storage = newLogStorage(len(members.peers), n.checkpoints.getID)
 	if err := n.storage.load(stored); err != nil {

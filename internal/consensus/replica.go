@@ -206,6 +206,17 @@ func (r *replica) stepPeer(message *raftpb.Message, echo uint64) {
 	r.step(message)
 }
 
+// answerRepeatedProbe acknowledges commitIndex at once if message starts before it, and otherwise returns nil.
+// Raft ignores such an append and queues the same answer behind the log write in progress, and until then the leader
+// sends nothing newer. The entries are committed already, so no quorum can rest on this answer.
+func (r *replica) answerRepeatedProbe(message *raftpb.Message, commitIndex uint64) *raftpb.Message {
+	if message.GetType() != raftpb.MsgApp || message.GetIndex() >= commitIndex || r.unsavedSnapshotCount > 0 ||
+		message.GetTerm() != r.raft.BasicStatus().GetTerm() {
+		return nil
+	}
+	return &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: message.To, To: message.From, Term: message.Term, Index: new(commitIndex)}
+}
+
 // acceptWrite puts the contents of one of Raft's storage messages in memory, and tells Raft that they are stored.
 // Raft then applies an entry as soon as any quorum has synced it, so a slow disk delays no command on its own node.
 // Votes and acknowledgements, a leader's own too, stay in message and are delivered once it is durable.

@@ -23,6 +23,22 @@ func TestCommandsDoNotWaitForTheDiskOfTheirNode(t *testing.T) {
 	c.verify()
 }
 
+// After a restart the leader probes every follower again.
+func TestProbedFollowerDoesNotWaitForItsDisk(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, codec.V2, 5)
+	c.startAll()
+	leader := c.waitForLeader()
+	stalled, restarted := (leader+1)%5, (leader+2)%5
+	c.nodes[stalled].isDiskStalled.Store(true)
+	c.write(stalled, 1)
+	c.stop(restarted)
+	c.start(restarted)
+	c.waitForRecovery(restarted)
+	c.write(stalled, 20)
+	c.verify()
+}
+
 func (c *testCluster) setDiskLatency(latency time.Duration) {
 	for _, node := range c.nodes {
 		node.diskLatency.Store(int64(latency))

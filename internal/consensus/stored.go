@@ -37,10 +37,12 @@ type storedState struct {
 	term, vote          uint64
 	// entries are contiguous, and contain or directly follow the checkpoint's entry.
 	entries []*raftpb.Entry
+	// hasObsoleteLog means that the log on disk does not reach the checkpoint, and must be reset before it is extended.
+	hasObsoleteLog bool
 }
 
-// loadStoredState reads the roots and the log, and completes an interrupted
-// snapshot installation. Damage is reported as disk.ErrCorrupt.
+// loadStoredState reads the roots and the log. It writes nothing,
+// so a node with a full disk can start. Damage is reported as disk.ErrCorrupt.
 func loadStoredState(store *disk.Store) (storedState, error) {
 	var identityData identityRecord
 	if _, err := loadRecord(store, identityRootName, &identityData, &identityData.Version); err != nil {
@@ -76,8 +78,7 @@ func loadStoredState(store *disk.Store) (storedState, error) {
 	}
 	if firstIndex <= base.Index {
 		if position := base.Index - firstIndex; position >= uint64(len(log.Entries)) || getEntryID(log.Entries[position]) != base {
-			stored.entries = nil
-			return stored, store.ResetLog()
+			stored.entries, stored.hasObsoleteLog = nil, true
 		}
 	}
 	return stored, nil

@@ -37,7 +37,7 @@ func RunIsolated(t *testing.T, body func()) {
 		return
 	}
 	t.Parallel()
-	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.v", "-test.timeout=5m")
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.v", "-test.timeout=3m")
 	child.Env = append(os.Environ(), isolatedVariable+"="+t.Name())
 	output, err := child.CombinedOutput()
 	if err != nil {
