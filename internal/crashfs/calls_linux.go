@@ -20,6 +20,9 @@ func (f *FileSystem) handleCall(call *systemCall, path string) (uintptr, unix.Er
 	switch call.number {
 	case unix.SYS_FSYNC, unix.SYS_FDATASYNC:
 		return 0, f.sync(file, path)
+	case unix.SYS_SYNCFS:
+		f.record(file, operation{kind: kindSyncAll})
+		return 0, 0
 	case unix.SYS_PWRITE64:
 		if f.freeBlockCount >= 0 && file.countNewBlocks(int64(arguments[3]), int64(arguments[2])) > f.freeBlockCount {
 			return 0, unix.ENOSPC

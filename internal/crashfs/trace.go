@@ -36,8 +36,8 @@ const (
 	kindPunch
 	kindSync
 	kindFailedSync
-	// kindReboot makes all earlier operations durable.
-	kindReboot
+	// kindSyncAll makes all earlier operations durable.
+	kindSyncAll
 )
 
 type operation struct {
@@ -58,7 +58,7 @@ type Point int
 func listUnsynced(trace []operation) (indexes []int) {
 	isSynced := map[fileID]bool{0: true}
 	for index, op := range slices.Backward(trace) {
-		if op.kind == kindReboot {
+		if op.kind == kindSyncAll {
 			break
 		}
 		switch {
@@ -105,7 +105,7 @@ func applyLoss(trace []operation, loss Loss) []operation {
 		}
 	}
 	slices.Reverse(kept)
-	return append(kept, operation{kind: kindReboot})
+	return append(kept, operation{kind: kindSyncAll})
 }
 
 // tearWrite keeps about half of the sectors of a write, in up to 8 runs.

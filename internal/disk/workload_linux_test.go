@@ -186,7 +186,7 @@ func raiseVersionStep(w *workload) (bool, error) {
 // setupSteps leave three segments. mainSteps then use every kind of write, and reuse the dropped segments.
 var (
 	setupSteps = []step{
-		openStep, newAppendStep(1, 2, 1, true), newAppendStep(3, 3, 1, false), closeStep,
+		openStep, newAppendStep(1, 2, 1, true), newCheckpointStep(1), newAppendStep(3, 3, 1, false), closeStep,
 		openStep, newAppendStep(3, 4, 2, true), closeStep, openStep,
 	}
 	mainSteps = []step{

@@ -36,11 +36,13 @@ var (
 	votesTest       = crashTest{"consensus", "TestPowerLossKeepsIdentityAndVotes"}
 	certsTest       = crashTest{"security/certs", "TestPowerLossLeavesTreeThatCanBeCompleted"}
 	historyTest     = crashTest{"history", "TestPowerLossDropsOnlyTheLastBlocks"}
+	writebackTest   = crashTest{"bench", "TestPowerLossDropsNothingAfterSyncFilesystem"}
 )
 
 // syncSites lists every sync in product code, as "file caller callee", with the test that fails without it.
 // A caller's second call of one callee ends in "+".
 var syncSites = map[string]crashTest{
+	"bench/writeback.go syncFilesystem Syncfs":           writebackTest,
 	"consensus/appender.go write AppendLog":              votesTest,
 	"consensus/join.go joinCluster AppendLog":            votesTest,
 	"disk/directory.go CreateDirectory SyncDirectory":    writesTest,
