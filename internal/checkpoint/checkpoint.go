@@ -14,6 +14,7 @@ import (
 	"github.com/zorvanne/cutover/internal/disk"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state"
+	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -46,6 +47,9 @@ func decodeManifest(store *disk.Store, root disk.Root) (*manifest, error) {
 	}
 	if decoded.Version != manifestVersion {
 		return nil, fmt.Errorf("checkpoint manifest has format version %d; this build reads version %d", decoded.Version, manifestVersion)
+	}
+	if err := version.CheckSupported("the checkpoint", decoded.Header.Control.FeatureVersion); err != nil {
+		return nil, err
 	}
 	if len(decoded.Chunks) != len(root.Chunks) {
 		return nil, fmt.Errorf("%w: checkpoint manifest describes %d chunks, but its root has %d", disk.ErrUndecodable, len(decoded.Chunks), len(root.Chunks))

@@ -82,6 +82,7 @@ func serveBridge(ctx context.Context, site plan.Site, name string, policy securi
 			})
 			return nil
 		},
+		func(ctx context.Context) error { return bridge.WatchFeatureVersion(ctx, source, target) },
 		func(ctx context.Context) error {
 			return wire.Serve(ctx, site.Source.Version, sourceListener, wire.Backend{Relay: target})
 		},

@@ -17,6 +17,7 @@ import (
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/pacing"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -195,7 +196,11 @@ func call[Q, R any](ctx context.Context, nodes []replication.Endpoint, delay tim
 
 // Confirm implements replication.Relay.
 func (c *Client) Confirm(ctx context.Context, request *replication.Empty) (*replication.Confirmation, error) {
-	return call(ctx, c.order.Get(), hedge.DefaultDelay, replication.Endpoint.Confirm, request)
+	confirmation, err := call(ctx, c.order.Get(), hedge.DefaultDelay, replication.Endpoint.Confirm, request)
+	if err == nil {
+		confirmation.SupportedVersion = min(confirmation.SupportedVersion, version.Current)
+	}
+	return confirmation, err
 }
 
 // Forward implements replication.Relay.

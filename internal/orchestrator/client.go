@@ -234,6 +234,9 @@ func (c *Client) callReplica(ctx context.Context, address, path string, request,
 	defer httpResponse.Body.Close()
 	decoder := json.NewDecoder(io.LimitReader(httpResponse.Body, maxResponseBytes))
 	if httpResponse.StatusCode == http.StatusOK {
+		if err := checkReplicaVersion(address, httpResponse); err != nil {
+			return err
+		}
 		return decoder.Decode(response)
 	}
 	var failure errorBody

@@ -1,11 +1,12 @@
 // Package replication defines what passes between two clusters: the change
 // stream, the epoch and route state machines, and the Endpoint interface.
-// It does no I/O. Struct fields are append-only, as in package kv.
+// It does no I/O.
 package replication
 
 import (
 	"time"
 
+	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -63,6 +64,8 @@ type Change struct {
 	Branch BranchID `field:"17"`
 	// NewBranch is set if this change is the first of a branch.
 	NewBranch *Branch `field:"18"`
+	// FeatureVersion, unless 0, is the new Control.FeatureVersion.
+	FeatureVersion version.Number `field:"23"`
 }
 
 // Gap is the revisions between From and To, both excluded, which a jump skipped. To has no event.

@@ -3,6 +3,7 @@ package replication
 import (
 	"time"
 
+	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -91,6 +92,8 @@ type Control struct {
 	Restart Restart `field:"6" json:"restart,omitzero"`
 	// Ballot is the highest that a command has carried.
 	Ballot Ballot `field:"7" json:"ballot,omitempty"`
+	// FeatureVersion is 0 until the first upgrade; see GetFeatureVersion.
+	FeatureVersion version.Number `field:"8" json:"feature_version,omitempty"`
 }
 
 // RestartID identifies one restart of a cluster's quorum. It is not 0.
@@ -147,3 +150,7 @@ func (c *Control) GetCopy(position, released Position) Copy {
 	}
 	return Copy{History: History{Lineage: lineage, Position: position}, Released: released}
 }
+
+// GetFeatureVersion returns the version that the builds of both clusters and of the bridges all support. A field that a
+// later version adds to a command must have no effect below that version, because an older replica does not see it.
+func (c *Control) GetFeatureVersion() version.Number { return max(c.FeatureVersion, version.Oldest) }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -64,6 +65,8 @@ type Confirmation struct {
 	MaxDatabaseBytes int64 `field:"20"`
 	// IsBusy means that the node is advancing within a bulk write, and confirms nothing. Only Keyspace is then set.
 	IsBusy bool `field:"21"`
+	// SupportedVersion is the lowest among the builds of the cluster's nodes and of the relaying bridge, or 0 while a node is down.
+	SupportedVersion version.Number `field:"22"`
 }
 
 // ForwardRequest carries a client's request to the other cluster, once.
@@ -313,6 +316,8 @@ type Status struct {
 	MirroringBridge string `field:"30" json:"mirroring_bridge"`
 	// ConnectedPeers names the other nodes of this cluster that have answered this node within the last second.
 	ConnectedPeers []string `field:"31" json:"connected_peers"`
+	// BuildVersion is the highest feature version that this node supports.
+	BuildVersion version.Number `field:"54" json:"build_version"`
 }
 
 // GetHistory returns all changes that the node has applied.

@@ -1,6 +1,9 @@
 package state
 
-import "github.com/zorvanne/cutover/internal/codec"
+import (
+	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/version"
+)
 
 // CommandVersion is the Version of the commands that this build proposes. Release v0.1.0 wrote none.
 const CommandVersion = 2
@@ -12,8 +15,11 @@ func EncodeCommand(format codec.Format, command Command) []byte {
 }
 
 // DecodeCommand overwrites command with the one in encoded, which its fields alias.
+// It refuses a command after which this build would diverge from newer ones.
 func DecodeCommand(format codec.Format, encoded []byte, command *Command) error {
-	err := format.Unmarshal(encoded, command)
+	if err := format.Unmarshal(encoded, command); err != nil {
+		return err
+	}
 	command.isUnversioned = command.Version == 0
-	return err
+	return version.CheckSupported("the command", command.getRequiredVersion())
 }

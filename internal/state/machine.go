@@ -16,7 +16,6 @@ import (
 )
 
 // Command is one command in a cluster's log. Exactly one of its pointers and revisions is set.
-// Struct fields are append-only, as in package kv.
 type Command struct {
 	// Token lets the proposing node find the caller that waits for the Result.
 	Token       uint64                       `field:"1"`
@@ -34,11 +33,12 @@ type Command struct {
 	Compact kv.Revision `field:"21"`
 	// HoldHistory changes no state. It tells every node that a verification is reading this revision.
 	HoldHistory kv.Revision `field:"22"`
-	// Version selects the rules that the command is applied by. EncodeCommand sets it.
+	// Version is 0 in a command of release v0.1.0. EncodeCommand sets it. Later rules depend on Control.GetFeatureVersion.
 	Version uint32          `field:"8"`
 	Restart *RestartCommand `field:"9"`
 	// UnixMicroseconds is the proposer's clock, for a Control or Restart command. It only makes identifiers and jumps unique.
-	UnixMicroseconds int64 `field:"10"`
+	UnixMicroseconds int64    `field:"10"`
+	Upgrade          *Upgrade `field:"11"`
 
 	// isUnversioned marks a command from a log of release v0.1.0, whose replay must give the result that it had then.
 	isUnversioned bool
@@ -135,6 +135,8 @@ func (m *Machine) Apply(command *Command) Result {
 		result.Error = m.applyControl(command)
 	case command.Restart != nil:
 		m.applyRestart(command.Restart, command.UnixMicroseconds)
+	case command.Upgrade != nil:
+		result.Error = m.applyUpgrade(command.Upgrade)
 	default:
 		result.Error = kv.NewError(kv.CodeInvalidRequest, "log command has no known field set")
 	}
@@ -197,6 +199,7 @@ func (m *Machine) applyEffects(change *replication.Change) {
 	if change.Jump != 0 {
 		m.control.Routes = m.control.Routes.Jump()
 	}
+	m.control.FeatureVersion = max(m.control.FeatureVersion, change.FeatureVersion)
 	if change.Route != nil {
 		m.control.Routes = m.control.Routes.With(*change.Route)
 	}

@@ -132,7 +132,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.raft.Run(ctx) })
 	for _, task := range []func(context.Context){
 		n.hub.Run, n.renewals.run, n.confirmations.run,
-		n.runStandaloneResume, n.runLeaseClock, n.runAcknowledgements, n.runProbes, n.runCompaction, n.runTrimming, n.runHealthChecks, n.sessions.runSweeps,
+		n.runStandaloneResume, n.runLeaseClock, n.runAcknowledgements, n.runProbes, n.runUpgrades, n.runCompaction, n.runTrimming, n.runHealthChecks, n.sessions.runSweeps,
 	} {
 		group.Go(func() error {
 			task(ctx)

@@ -139,6 +139,7 @@ func (n *Node) Confirm(ctx context.Context, _ *replication.Empty) (*replication.
 	}
 	confirmation := v.GetConfirmation()
 	confirmation.MaxDatabaseBytes = n.config.Space.getOwnLimit()
+	confirmation.SupportedVersion = n.raft.GetSupportedVersion()
 	return confirmation, nil
 }
 

@@ -40,7 +40,7 @@ func (r *replica) Apply(index uint64, encodedCommands [][]byte) error {
 		fault.Reach(PointEpochApplied)
 	}
 	n.proposals.deliver(commands, results)
-	return nil
+	return n.recordFeatureVersion()
 }
 
 func (n *Node) applyCommands(index uint64, commands []state.Command) ([]state.Result, error) {
@@ -98,7 +98,7 @@ func (r *replica) Restore(root disk.Root) error {
 	n.machine = machine
 	n.publishView()
 	n.checkpointRevision.Store(int64(n.current.Load().Position.Revision))
-	return nil
+	return n.recordFeatureVersion()
 }
 
 // updatePeer records news of the other cluster.

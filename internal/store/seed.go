@@ -13,6 +13,7 @@ import (
 	"github.com/zorvanne/cutover/internal/fault"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state"
+	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -181,6 +182,9 @@ func (n *Node) stageChunk(ctx context.Context, chunk *replication.SeedChunk, pro
 		header := chunk.Chunk.Header
 		if header == nil || header.Control.Link.SeedID != progress.SeedID {
 			return kv.NewError(kv.CodeInvalidRequest, "the first chunk lacks the header of seed %d", progress.SeedID)
+		}
+		if err := version.CheckSupported("the seed", header.Control.FeatureVersion); err != nil {
+			return kv.NewError(kv.CodeIncompatible, "node %s: %v", n.config.Name, err)
 		}
 		stage.writer = checkpoint.NewWriter(n.config.Disk, *header, state.NewSeedLocal(header))
 		stage.loader = state.NewLoader(n.config.Cluster, header, state.NewSeedLocal(header))

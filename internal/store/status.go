@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/version"
 )
 
 // GetStatus implements replication.Endpoint.
@@ -12,7 +13,7 @@ func (n *Node) GetStatus(context.Context, *replication.Empty) (*replication.Stat
 	v, raft := n.current.Load(), n.raft.GetState()
 	stats := v.Keys.GetStats()
 	status := &replication.Status{
-		Cluster: v.Name, Node: n.config.Name, Version: n.format.String(),
+		Cluster: v.Name, Node: n.config.Name, Version: n.format.String(), BuildVersion: version.Current,
 		Leader: raft.Leader, IsLeader: raft.IsLeader, Term: raft.Term, Recovering: raft.Recovering,
 		Control: v.Control, Position: v.Position, Digest: v.Digest,
 		Released: v.GetReleased(), Acknowledged: v.GetPeerPosition(), Compaction: v.GetCompaction(),

@@ -57,18 +57,28 @@ func reserveHost(t *testing.T, host string) {
 
 func formatAddress(host string, port int) string { return fmt.Sprintf("%s:%d", host, port) }
 
+type server struct {
+	*testbed.Child
+	logPath string
+}
+
 // startServer starts "cutover serve" of this build.
-func startServer(t *testing.T, arguments ...string) *testbed.Child {
+func startServer(t *testing.T, arguments ...string) server {
+	t.Helper()
+	return startBinary(t, os.Args[0], arguments...)
+}
+
+func startBinary(t *testing.T, binary string, arguments ...string) server {
 	t.Helper()
 	logPath := filepath.Join(t.TempDir(), "server.log")
-	child, err := testbed.StartChild(os.Args[0], append([]string{"serve"}, arguments...), logPath, func(output io.Reader) { _, _ = io.Copy(io.Discard, output) })
+	child, err := testbed.StartChild(binary, append([]string{"serve"}, arguments...), logPath, func(output io.Reader) { _, _ = io.Copy(io.Discard, output) })
 	testsupport.RequireNoError(t, err)
 	t.Cleanup(func() {
 		if child.Kill(); t.Failed() {
 			t.Logf("log of %v:\n%s", arguments, readFile(t, logPath))
 		}
 	})
-	return child
+	return server{child, logPath}
 }
 
 func readFile(t *testing.T, path string) []byte {
@@ -120,13 +130,19 @@ func (n node) listArguments() []string {
 	}
 }
 
-func (n node) start(t *testing.T) *testbed.Child { return startServer(t, n.listArguments()...) }
+func (n node) start(t *testing.T) server { return startServer(t, n.listArguments()...) }
 
-func (n node) waitForStatus(t *testing.T, description string, condition func(*replication.Status) bool) (status *replication.Status) {
+func (n node) waitForStatus(t *testing.T, description string, condition func(*replication.Status) bool) *replication.Status {
 	t.Helper()
-	client := wire.NewEndpointClient(n.format, n.getAddress(), nil)
+	return waitForStatusAt(t, n.format, n.getAddress(), description, condition)
+}
+
+// waitForStatusAt waits until the node at address has caught up, and its status satisfies condition.
+func waitForStatusAt(t *testing.T, format codec.Format, address, description string, condition func(*replication.Status) bool) (status *replication.Status) {
+	t.Helper()
+	client := wire.NewEndpointClient(format, address, nil)
 	defer client.Close()
-	testsupport.WaitUntil(t, waitTimeout, "cluster "+n.cluster+" "+description, func() bool {
+	testsupport.WaitUntil(t, waitTimeout, "node "+address+" "+description, func() bool {
 		var err error
 		status, err = client.GetStatus(t.Context(), nil)
 		return err == nil && !status.Recovering && condition(status)

@@ -182,7 +182,7 @@ func (f *siteFacts) checkRetire() *refusal {
 
 // checkSeed is the gate of a seed, which erases the standby.
 func (f *siteFacts) checkSeed() *refusal {
-	return cmp.Or(f.checkIdentity(), f.checkClusters(), f.checkOwnership(), f.checkQuarantine(), f.checkDiskSpace(), f.checkMemory())
+	return cmp.Or(f.checkIdentity(), f.checkClusters(), f.checkOwnership(), f.checkQuarantine(), f.checkDiskSpace(), f.checkMemory(), f.checkBuilds())
 }
 
 // checkIdentity fails if an endpoint of the plan belongs to another cluster or version.

@@ -104,6 +104,9 @@ func (f *siteFacts) listChecks() (checks []Check, firstFailure *refusal) {
 		addWarning("standby", "a seed erases the earlier copy on cluster %s, which is at revision %d; cluster %s is at revision %d",
 			f.standby.Name, f.standby.latest.Position.Revision, f.primary.Name, f.primary.latest.Position.Revision)
 	}
+	if failed := f.checkBuilds(); failed != nil {
+		addGate("builds", failed, "")
+	}
 	addGate("memory", f.checkMemory(), "the database of %s is within the size limit of cluster %s", FormatBytes(f.primary.latest.DatabaseBytes), f.standby.Name)
 	addGate("disk", f.checkDiskSpace(), "a seed needs %s on each node of cluster %s", FormatBytes(f.getRequiredDiskBytes()), f.standby.Name)
 	if f.hasCurrentCopy() {
