@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -110,5 +111,28 @@ func TestInferredOperationIsSmall(t *testing.T) {
 	}}})
 	if size := (&kv.Request{Op: *store.InferOperation(events)}).GetSize(); size > 1000 {
 		t.Fatalf("the operation for %d events has %d bytes", len(events), size)
+	}
+}
+
+// BenchmarkBulkDelete times one revision that deletes a million leased keys, during which a node applies nothing else.
+func BenchmarkBulkDelete(b *testing.B) {
+	for name, deleteAll := range map[string]func(*Store){
+		"lease": func(store *Store) { store.DeleteLeaseKeys(1, 1) },
+		"range": func(store *Store) {
+			_, _, err := store.Execute(&kv.Op{Delete: &kv.DeleteRequest{Keys: allKeys}}, Environment{MaxEventBytes: 1})
+			requireError(b, err, nil)
+		},
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				store := New()
+				for index := range 1_000_000 {
+					executeOp(b, store, kv.Op{Put: &kv.PutRequest{Key: fmt.Appendf(nil, "/registry/pods/%025d", index), Value: make([]byte, 100), Lease: 1}})
+				}
+				b.StartTimer()
+				deleteAll(store)
+			}
+		})
 	}
 }
