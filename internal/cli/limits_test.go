@@ -2,11 +2,17 @@ package cli
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 func TestFullDatabaseRefusesOnlyGrowth(t *testing.T) {
@@ -52,4 +58,33 @@ func TestFullDatabaseRefusesOnlyGrowth(t *testing.T) {
 	requireResult("a compaction", err, nil)
 	_, err = stock.Put(f.ctx, "other", "")
 	requireResult("a put after the compaction", err, nil)
+}
+
+func TestWriteWithOversizedReplyIsRefusedThroughEtcdAPI(t *testing.T) {
+	f := startKVFixture(t, "v1")
+	stock, err := clientv3.New(clientv3.Config{Endpoints: f.flags[1:2]})
+	testsupport.RequireNoError(t, err)
+	defer stock.Close()
+	put, err := stock.Put(f.ctx, "key", strings.Repeat("v", 1<<20))
+	testsupport.RequireNoError(t, err)
+	ops := append(slices.Repeat([]clientv3.Op{clientv3.OpGet("key")}, 40), clientv3.OpPut("other", ""))
+	_, err = stock.Txn(f.ctx).Then(ops...).Commit()
+	if status.Code(err) != codes.ResourceExhausted || !strings.Contains(err.Error(), "not executed: its reply would exceed the limit of 33554432 bytes") {
+		t.Fatalf("the transaction returned %v; expected it to name the limit on its reply", err)
+	}
+	read, err := stock.Get(f.ctx, "other")
+	testsupport.RequireNoError(t, err)
+	if read.Header.Revision != put.Header.Revision {
+		t.Fatalf("the refused transaction moved the revision from %d to %d", put.Header.Revision, read.Header.Revision)
+	}
+}
+
+func TestFullDatabaseIsCompactedWithoutAClient(t *testing.T) {
+	f := startKVFixture(t, "v2", "--max-database-bytes", "10000", "--min-history", "100ms")
+	for range 5 {
+		testsupport.WaitUntil(t, 30*time.Second, "a put succeeds", func() bool {
+			_, err := f.runCommand("", "put", "key", strings.Repeat("v", 4000))
+			return err == nil
+		})
+	}
 }

@@ -71,3 +71,16 @@ func TestAnyGroupNameIsAValidLabel(t *testing.T) {
 		}
 	}
 }
+
+func TestFullDatabaseIsReportedButStaysReady(t *testing.T) {
+	for size, expectedCode := range map[int64]int{99: http.StatusOK, 100: http.StatusServiceUnavailable} {
+		node := metrics.Node{Status: &replication.Status{Cluster: "old", Leader: "n1", DatabaseBytes: size, MaxDatabaseBytes: 100}}
+		if space, ready := requestPath(node, metrics.SpacePath), requestPath(node, metrics.ReadyPath); space.Code != expectedCode || ready.Code != http.StatusOK {
+			t.Errorf("at %d bytes, space is %d and readiness %d, expected %d and 200", size, space.Code, ready.Code, expectedCode)
+		}
+		isFull := strings.Contains(requestPath(node, metrics.MetricsPath).Body.String(), `cutover_node_database_is_full{cluster="old"} 1`)
+		if isFull != (expectedCode != http.StatusOK) {
+			t.Errorf("at %d bytes, the metric says that the database is full: %v", size, isFull)
+		}
+	}
+}

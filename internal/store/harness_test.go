@@ -82,6 +82,7 @@ type testCluster struct {
 	address cluster.Address
 	// relay is where this cluster's nodes reach the bridge.
 	relay reservedPort
+	space store.Space
 }
 
 func startCluster(t *testing.T, name kv.ClusterName, format codec.Format, standby bool) *testCluster {
@@ -124,7 +125,7 @@ func (c *testCluster) startNode(index int) {
 	testsupport.RequireNoError(t, err)
 	node.Node, err = store.Open(store.Config{
 		Cluster: c.name, Name: peers[index].Name, Peers: peers, PeerListener: node.peerPort.listen(t),
-		DialPeer: network.NewDialer(network.ClassPeer), Disk: disk, Logger: logger,
+		DialPeer: network.NewDialer(network.ClassPeer), Disk: disk, Logger: logger, Space: c.space,
 		DialRelay: func(address string) store.RelayClient {
 			return wire.NewEndpointClient(c.format, address, network.NewDialer(network.ClassLink))
 		},
