@@ -63,6 +63,7 @@ func Run(ctx context.Context, config Config) {
 		group.Go(func() { d.from.Run(ctx) })
 		group.Go(func() { d.repeatTask(ctx, "mirror", d.mirrorChanges) })
 		group.Go(func() { d.repeatTask(ctx, "seed", d.advanceSeed) })
+		group.Go(func() { d.repeatTask(ctx, "fence", d.fenceOutdatedPrimary) })
 	}
 	group.Wait()
 }
@@ -81,6 +82,14 @@ func (d *direction) repeatTask(ctx context.Context, name string, task func(ctx c
 			d.logger.Warn(name+" interrupted", "error", err)
 		}
 	}
+}
+
+// fenceOutdatedPrimary stops a cluster that was restored from before the migration. After a retire no orchestrator may be left to do so.
+func (d *direction) fenceOutdatedPrimary(ctx context.Context, from, to *replication.Status) error {
+	if !to.IsOutdatedBy(from) {
+		return nil
+	}
+	return d.execute(ctx, &replication.Command{Fence: to.Control.NewFence()})
 }
 
 // getExtraPageCount sizes a call so that a link of any latency carries one page per pageInterval.

@@ -1,16 +1,23 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
+	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/internal/security/certs"
 	"github.com/zorvanne/cutover/kv"
 )
+
+const takeoverTimeout = 15 * time.Second
 
 func newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -21,13 +28,18 @@ which also says what would be lost.
 
 --primary makes a cluster the sole primary, with whatever it holds. Stop the other
 cluster first if the orchestrator cannot reach it. --discard erases a quarantined
-standby, and must name exactly the revisions that only it holds.`,
+standby, and must name exactly the revisions that only it holds.
+
+--without-orchestrator sends --primary to the cluster itself, which then leaves the
+migration. With TLS it needs the orchestrator's certificate.`,
 		Example: "  cutover recover --primary old\n  cutover recover --discard 1201-1530",
 		Args:    cobra.NoArgs,
 	}
 	options := addStepFlags(command)
 	primary := command.Flags().String("primary", "", "make the cluster with this `name` the sole primary")
 	discard := command.Flags().String("discard", "", "erase the quarantined standby, which alone holds the revisions `FIRST-LAST`")
+	isDirect := command.Flags().Bool("without-orchestrator", false, "make --primary a standalone primary while no orchestrator runs")
+	command.MarkFlagsMutuallyExclusive("without-orchestrator", "discard")
 	command.MarkFlagsOneRequired("primary", "discard")
 	command.MarkFlagsMutuallyExclusive("primary", "discard")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -39,9 +51,33 @@ standby, and must name exactly the revisions that only it holds.`,
 		if err != nil {
 			return err
 		}
+		if *isDirect {
+			return takeOverStandalone(command, migration, sites[0], step.Primary)
+		}
 		return options.submitStep(command, migration, sites, step)
 	}
 	return command
+}
+
+func takeOverStandalone(command *cobra.Command, migration *plan.Plan, site plan.Site, name kv.ClusterName) error {
+	policy, err := loadPolicy(command, migration.Certs, certs.Orchestrator)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), takeoverTimeout)
+	defer cancel()
+	observers, stop := startObservers(ctx, []plan.Site{site}, certs.NewSiteDialer(policy.Credentials, network.DialTCP, site))
+	defer stop()
+	role, takeover, err := core.NewStandaloneTakeover(site, observers[0].GetObservation(), name)
+	if err != nil {
+		return fmt.Errorf("recover refused: %w; nothing changed", err)
+	}
+	status, err := observers[0].GetCluster(role).Execute(ctx, takeover)
+	if err != nil {
+		return fmt.Errorf("cluster %s did not confirm the takeover: %w", name, err)
+	}
+	printLine(command.OutOrStdout(), "%s: cluster %s is the standalone primary at epoch %d", site.Name, name, status.Control.Configuration.Epoch)
+	return nil
 }
 
 func parseRevisionRange(text string) (core.RevisionRange, error) {

@@ -40,6 +40,14 @@ var mutations = []mutation{
 	{"tick compares the clock", "state/request.go", "tick.From != m.leases.GetClock()", "false", "expired early"},
 	{"standby read waits for the primary", "state/view.go", "return confirmation.Position.Sequence, true", "return 0, true", "stale reply"},
 	{"forced rollback breaks the link", "state/control.go", "m.closeLink(replication.LinkBroken)", "", discarded + "|no node has released|no progress"},
+	{"restart of a cluster", "state/restart.go", "if m.control.Phase != replication.PhaseReady {", "if true {", discarded + "|stale reply|diverged"},
+	{"jump after a restart", "state/restart.go", "m.jumpRevision(unixMicroseconds, false)", "", discarded + "|stale reply|diverged"},
+	{"jump at a takeover", "state/control.go", "if !logged.isUnversioned {", "if !isTakeover {", discarded},
+	{"comparison before a seed", "replication/history.go", "if isContained ||", "if true || isContained ||", "a seed erases"},
+	{"lossless forced rollback", "replication/history.go", "continuation.IsLossless &&", "false && continuation.IsLossless &&", "no progress"},
+	{"branch check in the mirror", "state/mirror.go", "change.Branch != branch", "false", "diverged"},
+	{"restart of the orchestrator", "orchestrator/core/state.go", "site.Record.IsUnproven = true", "", discarded + "|stale reply|undecided or differs"},
+	{"ballot", "state/control.go", "command.Ballot != 0 && command.Ballot < m.control.Ballot", "false", discarded + "|stale reply|undecided or differs"},
 }
 
 // writeOverlay returns the path of a file for go build's -overlay flag.
@@ -64,7 +72,7 @@ func TestSimulationCatchesEveryMutation(t *testing.T) {
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
 			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", writeOverlay(t, m), "-vet=off", "-count=1",
-				"-run", "TestMigrationKeepsItsPromises", "../simulation").CombinedOutput()
+				"-skip", "TestSeedIsDeterministic", "../simulation").CombinedOutput()
 			if err == nil {
 				t.Fatalf("the simulation passed with %q replaced by %q in %s", m.original, m.replacement, m.file)
 			}

@@ -31,6 +31,9 @@ func NewObserver(site plan.Site, dial network.DialFunc) *Observer {
 	return &o
 }
 
+// GetCluster returns the client of the source or the target.
+func (o *Observer) GetCluster(role core.Role) *cluster.Client { return o.clusters[role] }
+
 // SetPollInterval replaces the time between two polls of a node. Call it before Run.
 func (o *Observer) SetPollInterval(interval time.Duration) {
 	for _, client := range o.clusters {

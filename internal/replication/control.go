@@ -139,6 +139,11 @@ func (c *Control) CanResumeAlone(self kv.ClusterName) bool {
 	return c.IsUnproven() && c.ClaimsAuthority(self) && c.Configuration.Mode == ModeStandalone
 }
 
+// NewFence returns the command that fences the cluster while it is still in this state.
+func (c *Control) NewFence() *FenceCommand {
+	return &FenceCommand{Configuration: c.Configuration, SeedID: c.Link.SeedID, Keyspace: c.Link.Keyspace}
+}
+
 // GetCopy describes the cluster, given its position and the last one that it is known to have released.
 func (c *Control) GetCopy(position, released Position) Copy {
 	lineage := c.Lineage

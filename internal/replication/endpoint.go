@@ -332,3 +332,10 @@ func (s *Status) GetCopy() Copy { return s.Control.GetCopy(s.Position, s.Release
 func (s *Status) GetSeedCommand() *SeedCommand {
 	return &SeedCommand{Configuration: s.Control.Configuration, Link: s.Control.Link, History: s.GetHistory()}
 }
+
+// IsOutdatedBy reports whether s is of a standalone primary whose disks predate the authority of other's cluster. It would resume unaided.
+func (s *Status) IsOutdatedBy(other *Status) bool {
+	own := &s.Control
+	return own.ClaimsAuthority(s.Cluster) && own.Configuration.Mode == ModeStandalone && other.Control.IsPrimary(other.Cluster) &&
+		own.Link.Keyspace == other.Control.Link.Keyspace && own.Configuration.Epoch < other.Control.Configuration.Epoch
+}

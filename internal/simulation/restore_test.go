@@ -117,12 +117,10 @@ func (s *site) followAlertsUntilQuiet() {
 // followAlerts acts as an operator who runs an override that the status names. It reports whether one is running.
 func (s *site) followAlerts() bool {
 	o := s.orchestrator
-	durable := o.state.Sites[siteName]
-	if operation := durable.Record.Operation; operation != nil && operation.Step.Action == core.ActionRecover {
+	if operation := o.getRecord().Operation; operation != nil && operation.Step.Action == core.ActionRecover {
 		return true
 	}
-	view := core.OrchestratorView{HasLeader: true, Orchestration: durable.DescribeOrchestration(o.progress)}
-	for _, alert := range core.DescribeSite(s.plan.Sites[0], s.plan.Settings, o.observe(), view).Alerts {
+	for _, alert := range s.listAlerts() {
 		matches := overridePattern.FindAllStringSubmatch(alert.Next, -1)
 		if len(matches) == 0 {
 			continue
@@ -141,4 +139,10 @@ func (s *site) followAlerts() bool {
 		return true
 	}
 	return false
+}
+
+func (s *site) listAlerts() []core.Alert {
+	o := s.orchestrator
+	view := core.OrchestratorView{HasLeader: true, Orchestration: o.state.Sites[siteName].DescribeOrchestration(o.progress)}
+	return core.DescribeSite(s.plan.Sites[0], s.plan.Settings, o.observe(), view).Alerts
 }

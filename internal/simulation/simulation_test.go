@@ -24,6 +24,13 @@ var (
 // runSeed returns the site at its end, and the first violation or panic.
 func runSeed(seed uint64, trace io.Writer) (s *site, err error) {
 	s = newSite(seed, trace)
+	return s, s.catchViolation(func() {
+		s.runFaults()
+		s.requireProgress()
+	})
+}
+
+func (s *site) catchViolation(run func()) (err error) {
 	defer func() {
 		switch failure := recover().(type) {
 		case nil:
@@ -33,9 +40,8 @@ func runSeed(seed uint64, trace io.Writer) (s *site, err error) {
 			err = fmt.Errorf("at %v: panic: %v\n%s", s.now, failure, debug.Stack())
 		}
 	}()
-	s.runFaults()
-	s.requireProgress()
-	return s, nil
+	run()
+	return nil
 }
 
 func TestMigrationKeepsItsPromises(t *testing.T) {

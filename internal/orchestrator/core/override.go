@@ -1,8 +1,11 @@
 package core
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 
+	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -57,17 +60,43 @@ func (f *statusFacts) checkVouching() *refusal {
 	return f.checkProof()
 }
 
+// NewStandaloneTakeover returns the override for a site without an orchestrator: the unproven cluster
+// named name leaves the migration as a standalone primary. It fails if the other cluster is seen to be the primary.
+func NewStandaloneTakeover(site plan.Site, observation Observation, name kv.ClusterName) (Role, *replication.Command, error) {
+	f := newSiteFacts(site, plan.Settings{}, Record{}, observation)
+	cluster, failed := f.findCluster(name)
+	if failed = cmp.Or(failed, cluster.checkHealth()); failed != nil {
+		return 0, nil, errors.New(failed.reason)
+	}
+	switch other, control := f.getOtherCluster(cluster), &cluster.latest.Control; {
+	case !control.HoldsCopy() || control.IsUsable():
+		return 0, nil, fmt.Errorf("cluster %s is %s, expected unproven or fenced", name, describePhase(cluster.latest))
+	case other.latest.Control.IsPrimary(other.Name):
+		return 0, nil, fmt.Errorf("cluster %s is running as the primary of epoch %d; stop its nodes first", other.Name, other.getEpoch())
+	}
+	to := replication.Configuration{Epoch: max(f.source.getEpoch(), f.target.getEpoch()) + overrideEpochStep, Primary: name}
+	return cluster.role, &replication.Command{Transition: &replication.Transition{Kind: replication.Takeover, From: cluster.getEpoch(), To: to}}, nil
+}
+
+// findCluster returns the source, with a refusal, if name is that of neither cluster.
+func (f *siteFacts) findCluster(name kv.ClusterName) (*clusterFacts, *refusal) {
+	switch name {
+	case f.source.Name:
+		return f.source, nil
+	case f.target.Name:
+		return f.target, nil
+	}
+	return f.source, refusePermanently("cutover status", "the site's clusters are %s and %s, not %q", f.source.Name, f.target.Name, name)
+}
+
 // runTakeover is the operator's override: the cluster named name becomes the sole primary, whatever it lacks.
 func (t *tick) runTakeover(name kv.ClusterName) {
-	cluster := t.source
-	if name == t.target.Name {
-		cluster = t.target
-	}
+	cluster, unknown := t.findCluster(name)
 	_, isQuarantined := t.findLoss()
 	isServing := !t.needsAdoption() && t.checkPrimary() == nil
 	switch {
-	case name != cluster.Name:
-		t.blockTask(refusePermanently("cutover status", "the site's clusters are %s and %s, not %q", t.source.Name, t.target.Name, name))
+	case unknown != nil:
+		t.blockTask(unknown)
 	case isServing && cluster == t.primary:
 		t.finishTask("cluster %s is the primary at epoch %d", name, t.configuration.Epoch)
 	case t.record.Operation.TaskStarted:

@@ -61,9 +61,7 @@ func (t *tick) fenceStalePrimaries() {
 }
 
 func (t *tick) sendFence(cluster *clusterFacts) {
-	control := &cluster.latest.Control
-	fence := &replication.FenceCommand{Configuration: control.Configuration, SeedID: control.Link.SeedID, Keyspace: control.Link.Keyspace}
-	t.executeCommand(&t.restartSenders[cluster.role], 0, repeatInterval, cluster, replication.Command{Fence: fence})
+	t.executeCommand(&t.restartSenders[cluster.role], 0, repeatInterval, cluster, replication.Command{Fence: cluster.latest.Control.NewFence()})
 }
 
 func (t *tick) sendResume(cluster *clusterFacts) {
