@@ -14,6 +14,7 @@ import (
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/testbed"
 	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/kv"
 )
 
 var formats = []codec.Format{codec.V1, codec.V2}
@@ -47,14 +48,13 @@ type site struct {
 	source, target                  node
 }
 
-func (s site) start(t *testing.T) {
+func (s site) startClusters(t *testing.T) {
 	s.source.start(t)
 	s.target.start(t)
 	startServer(t, "bridge", "--plan", s.planPath, "--name", "bridge-1")
-	// The orchestrator would rightly treat a cluster that has not started as lost.
-	for _, cluster := range []node{s.source, s.target} {
-		cluster.waitForStatus(t, "has replayed its log", func(*replication.Status) bool { return true })
-	}
+}
+
+func (s site) startOrchestrator(t *testing.T) {
 	startServer(t, "orchestrator", "--name", "o1", "--data-dir", s.orchestratorDirectory,
 		"--listen", formatAddress(s.source.host, 7000), "--peers", "o1="+formatAddress(s.source.host, 7001))
 }
@@ -83,7 +83,8 @@ func TestReleasedStandaloneClustersMigrate(t *testing.T) {
 				target: node{format, "target", filepath.Join(extractFixture(t, "standby-empty-"+format.String()), "data"), host, 7020},
 			}
 			replaceInFile(t, s.planPath, fixtureHost, host, "version: v2", "version: "+format.String())
-			s.start(t)
+			s.startClusters(t)
+			s.startOrchestrator(t)
 			s.target.waitForStatus(t, "is empty", func(status *replication.Status) bool { return status.Control.Phase == replication.PhaseEmpty })
 			s.source.waitUntilServing(t)
 			s.runStep(t, "seed")
@@ -102,14 +103,27 @@ func openMigration(t *testing.T) (site, string) {
 		source: node{codec.V1, "source", filepath.Join(fixture, "source"), fixtureHost, 7010},
 		target: node{codec.V2, "target", filepath.Join(fixture, "target"), fixtureHost, 7020},
 	}
-	s.start(t)
+	s.startClusters(t)
 	expected := readJSON[replication.Status](t, filepath.Join(fixture, "status.json"))
 	for _, cluster := range []node{s.source, s.target} {
-		actual := cluster.waitUntilServing(t)
+		actual := cluster.waitForStatus(t, "has replayed its log", func(*replication.Status) bool { return true })
 		requireEqual(t, "the configuration", expected.Control.Configuration, actual.Control.Configuration)
 		requireEqual(t, "the link", expected.Control.Link, actual.Control.Link)
-		requireEqual(t, "the routes", expected.Control.Routes, actual.Control.Routes)
+		routes := expected.Control.Routes
+		if actual.Position.Revision > expected.Position.Revision {
+			// The restarted primary's jump raises the group epochs too.
+			routes = routes.Jump()
+		}
+		requireEqual(t, "the routes", routes, actual.Control.Routes)
 		requireEqual(t, "the digest", expected.Digest, actual.Digest)
+	}
+	// After a restart of every process the orchestrator detaches the source, and then reattaches it.
+	s.startOrchestrator(t)
+	resumed := replication.Configuration{Epoch: 5, Primary: "target", Mode: replication.ModeSync}
+	for _, cluster := range []node{s.source, s.target} {
+		actual := cluster.waitForStatus(t, "is in sync mode again", func(status *replication.Status) bool { return status.Control.Configuration == resumed })
+		requireEqual(t, "the link", expected.Control.Link, actual.Control.Link)
+		requireEqual(t, "the home of the moved group", kv.ClusterName("target"), actual.Control.Routes.Get("moved").Home)
 		cluster.checkExchanges(t, fixture)
 	}
 	expectedAudit := readJSON[[]core.AuditRecord](t, filepath.Join(fixture, "audit.json"))
@@ -124,7 +138,7 @@ func TestReleasedMigrationRollsBack(t *testing.T) {
 	t.Parallel()
 	s, fixture := openMigration(t)
 	s.runStep(t, "rollback", "all")
-	requireEqual(t, "the configuration", replication.Configuration{Epoch: 4, Primary: "source", Mode: replication.ModeAsync}, s.source.waitUntilServing(t).Control.Configuration)
+	requireEqual(t, "the configuration", replication.Configuration{Epoch: 6, Primary: "source", Mode: replication.ModeAsync}, s.source.waitUntilServing(t).Control.Configuration)
 	s.source.checkExchanges(t, fixture)
 	s.source.requireKey(t, "added")
 }
@@ -134,7 +148,7 @@ func TestReleasedMigrationRetires(t *testing.T) {
 	s, fixture := openMigration(t)
 	s.runStep(t, "move", "all")
 	s.runStep(t, "retire", "--yes")
-	requireEqual(t, "the configuration", replication.Configuration{Epoch: 4, Primary: "target"}, s.target.waitUntilServing(t).Control.Configuration)
+	requireEqual(t, "the configuration", replication.Configuration{Epoch: 6, Primary: "target"}, s.target.waitUntilServing(t).Control.Configuration)
 	s.target.checkExchanges(t, fixture)
 	s.target.requireKey(t, "added")
 }
