@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/quote"
+	"github.com/zorvanne/cutover/kv"
 )
 
 // maxListedCount bounds the items that one message names.
@@ -23,20 +24,20 @@ func formatMoveCommand(group string) string {
 	return "cutover " + Step{Action: ActionMove, Group: group}.String()
 }
 
-// commandPattern matches up to the first argument of a suggested command.
-var commandPattern = regexp.MustCompile(`cutover \w+`)
+// formatRecoverCommand returns the command that makes primary the site's primary.
+func formatRecoverCommand(primary kv.ClusterName) string {
+	return "cutover " + Step{Action: ActionRecover, Primary: primary}.String()
+}
 
-// addSiteFlag adds --site to the command that next ends with, if there is one.
+// commandPattern matches a command's name. For a move it also matches the rest, which is a client's text.
+var commandPattern = regexp.MustCompile(`cutover move.*|cutover \w+`)
+
+// addSiteFlag adds --site to each command that next suggests.
 func addSiteFlag(next, site string) string {
-	match := commandPattern.FindStringIndex(next)
-	if match == nil {
-		return next
-	}
-	index := len(next)
-	if strings.HasPrefix(next[match[1]:], " -- ") {
-		index = match[1]
-	}
-	return next[:index] + " --site " + quote.FormatShellWord(site) + next[index:]
+	return commandPattern.ReplaceAllStringFunc(next, func(command string) string {
+		name, arguments, _ := strings.Cut(strings.TrimPrefix(command, "cutover "), " ")
+		return strings.TrimSpace("cutover " + name + " --site " + quote.FormatShellWord(site) + " " + arguments)
+	})
 }
 
 func roundDuration(duration time.Duration) time.Duration { return duration.Round(time.Millisecond) }

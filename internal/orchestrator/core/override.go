@@ -22,14 +22,14 @@ func (f *siteFacts) checkProof() *refusal {
 		if !cluster.isHealthy() || !f.holdsCopy(cluster, cluster.latest) || isNewSite && cluster.latest.Control.IsUsable() {
 			continue
 		}
-		next := fmt.Sprintf("bring back cluster %s; or cutover recover --primary %s, which continues without the writes that only %s holds, after you have stopped its nodes",
-			other.Name, cluster.Name, other.Name)
+		next := fmt.Sprintf("bring back cluster %s; or %s, which continues without the writes that only %s holds, after you have stopped its nodes",
+			other.Name, formatRecoverCommand(cluster.Name), other.Name)
 		switch {
 		case other.isHealthy():
 			isPrimaryLost := !f.needsAdoption() && !f.dependsOnBothClusters() && other == f.primary && !f.holdsCopy(other, other.latest)
 			if isPrimaryLost || f.needsAdoption() && f.getObservedConfiguration().Epoch == 0 {
-				return refuseTemporarily(fmt.Sprintf("restore the disks of cluster %s; or cutover recover --primary %s, which continues without any write after revision %d",
-					other.Name, cluster.Name, cluster.latest.GetCopy().History.Position.Revision),
+				return refuseTemporarily(fmt.Sprintf("restore the disks of cluster %s; or %s, which continues without any write after revision %d",
+					other.Name, formatRecoverCommand(cluster.Name), cluster.latest.GetCopy().History.Position.Revision),
 					"cluster %s has lost the keyspace, and the copy on cluster %s may be incomplete", other.Name, cluster.Name)
 			}
 		case f.needsAdoption() && !f.isSolePrimary(cluster, cluster.latest):
@@ -50,8 +50,8 @@ func (f *statusFacts) checkVouching() *refusal {
 		}
 		const reason = "cluster %s has restarted, and serves nothing until the orchestrator vouches for its disks"
 		if !f.orchestrator.HasLeader {
-			return refuseTemporarily(fmt.Sprintf("start the orchestrator; or cutover recover --primary %s --without-orchestrator, which ends the migration "+
-				"and continues without the writes that only %s holds, after you have stopped its nodes", cluster.Name, f.getOtherCluster(cluster).Name), reason, cluster.Name)
+			return refuseTemporarily(fmt.Sprintf("start the orchestrator; or %s --without-orchestrator, which ends the migration "+
+				"and continues without the writes that only %s holds, after you have stopped its nodes", formatRecoverCommand(cluster.Name), f.getOtherCluster(cluster).Name), reason, cluster.Name)
 		}
 		if f.orchestrator.Orchestration == nil {
 			return refuseTemporarily("cutover resume, which gives the orchestrator the plan", reason, cluster.Name)

@@ -38,8 +38,8 @@ func (f *siteFacts) checkQuarantine() *refusal {
 		return nil
 	}
 	revisions := getRevisionRange(loss)
-	next := fmt.Sprintf("cutover recover --discard %s, which erases them; or cutover recover --primary %s, which continues from them and quarantines cluster %s",
-		revisions, f.standby.Name, f.primary.Name)
+	next := fmt.Sprintf("cutover recover --discard %s, which erases them; or %s, which continues from them and quarantines cluster %s",
+		revisions, formatRecoverCommand(f.standby.Name), f.primary.Name)
 	failed := refuseTemporarily(next, "cluster %s is quarantined: it holds the changes of revisions %s, which the primary %s lacks", f.standby.Name, revisions, f.primary.Name)
 	failed.permanent = f.standby.getPhase() != replication.PhaseReady
 	return failed

@@ -179,7 +179,8 @@ func TestStatusPredictsTheOutcomeOfARollback(t *testing.T) {
 
 func TestSuggestedCommandsQuoteNames(t *testing.T) {
 	for group, expected := range map[string]string{
-		"a$(echo RAN)": `cutover move 'a$(echo RAN)' --site 'eu west'`, "--json": `cutover move --site 'eu west' -- --json`,
+		"a$(echo RAN)": `cutover move --site 'eu west' 'a$(echo RAN)'`, "cutover seed": `cutover move --site 'eu west' 'cutover seed'`,
+		"--json": `cutover move --site 'eu west' -- --json`,
 	} {
 		s := newSimulation(t, 1)
 		s.groupSizes[group] = 1
@@ -207,5 +208,12 @@ func TestStatusAlertsToTheDatabaseSize(t *testing.T) {
 		if !slices.Equal(kinds, expected) {
 			t.Errorf("at %d of 1000 bytes the alerts are %v, expected %v", databaseBytes, kinds, expected)
 		}
+	}
+}
+
+func TestEachSuggestedCommandGetsTheSiteFlag(t *testing.T) {
+	next := formatRecoverCommand("a b") + ", which loses writes; or " + commandStatus
+	if actual, expected := addSiteFlag(next, "eu"), "cutover recover --site eu --primary 'a b', which loses writes; or cutover status --site eu --watch"; actual != expected {
+		t.Errorf("got %q, expected %q", actual, expected)
 	}
 }

@@ -51,7 +51,7 @@ func (s Step) String() string {
 	case s.Group != "":
 		return string(s.Action) + " " + quote.FormatShellWord(s.Group)
 	case s.Primary != "":
-		return string(s.Action) + " --primary " + string(s.Primary)
+		return string(s.Action) + " --primary " + quote.FormatShellWord(string(s.Primary))
 	case s.Discard != RevisionRange{}:
 		return string(s.Action) + " --discard " + s.Discard.String()
 	case s.AbandonedEtcdHosts != "":
