@@ -1,5 +1,8 @@
 # Gateway and drain: moving clients that cannot be told where to go
 
+The retire gate and the handling of many watches have since changed; see [etcd-retire-gate.md](etcd-retire-gate.md) and
+[etcd-drain.md](etcd-drain.md).
+
 ## Retire decided on an out-of-date count
 
 `TestDrainMovesStreamsAndServesClientsWithoutAGateway` failed once: a gateway's cached count still included a client that had just left, which hid a new

@@ -1,0 +1,58 @@
+# Deciding that no stock client needs the source
+
+## Problem
+
+`retire` compared each host's open connections on the source and on a gateway. It cut off two kinds of client:
+
+- python-etcd3 between calls. The drain's own GOAWAY closed its connection, and gRPC's C core redials only at the next call. The drain
+  destroyed the only evidence.
+- A source-only client beside a gateway-only one. One connection on each side looks like one client that lists both.
+
+A client that does list both must not need an override. clientv3 redials the source for ever, so "no connection left" is not a usable rule.
+
+## No exact answer exists
+
+Nothing in a clientv3 connection names the client. Each of these was considered as a cookie that a client would carry between servers,
+by reading clientv3 3.7.4 and grpc-go:
+
+| Candidate | Why not |
+|---|---|
+| `:authority` | It is set for each endpoint. |
+| User agent and `client-api-version` | They name the library. Kept for that. |
+| Auth token | Only with a user name. |
+| Resume revision, lease ID | Only for clients with streams, which the drain already detects. |
+| Failing a call with `there is no connection available` and watching where it reappears | It says nothing of an idle client, logs a warning in the application, and needs about 12 returns to one node to tell round robin under concurrency from a single endpoint. |
+| Delaying the handshake, so that only source-only clients wait | It delays exactly the clients that must not be harmed, and also says nothing of an idle one. |
+
+Two idle clients that start together are the same on the wire as one. So the gate is an inference, and the documentation says what it misses.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Remember for ever each connection that the drain closed | Never expires for a client that has exited. Not closing the connection is simpler and exact. |
+| Refuse whenever a host has any source connection | Every ordinary migration needs an override, which operators would then give by habit. |
+| Compare only the numbers of calls | Blind to idle clients, and round robin restarts at a random endpoint after each redial, so slow clients are noise. |
+| Compare only the times of the dials | Wrong after a gateway starts, a node restarts, a connection is reset or a client syncs its endpoints. Blind to two programs that start at boot. |
+| Report each connection's last 16 call times, or 30 one-second buckets | Dropped on paper: the drain replaces the source's connection just before a retire, which empties them. A decayed sum passes to the replacement, and does not depend on which of a host's clients redials first. |
+| Dial times, confirmed or contradicted by the decayed sum of calls, with the known causes of a late dial | Chosen. |
+
+With it:
+
+- The drain closes a connection only if the client redials at once. Any other library stays connected, and counts until it leaves.
+- A node remembers for 5 minutes a connection that made a call. `Status` calls do not count: clientv3 makes each on a connection of its own, so
+  every monitor would block the retire. The period is a judgement: it covers a job that runs each minute, and an operator can wait it out.
+- Servers report ages, not times, so no clocks are compared.
+- Past 8 clients on a host some pair always fits, and the status would grow with the connections, so only counts are compared.
+- The override names hosts, so a client that appears elsewhere meanwhile still blocks.
+
+## Results
+
+`TestGatewayClientHidesNoSourceOnlyClient` has three hosts, each with a gateway-only client and a source-only one: idle, busy and just
+exited. At v0.1.0 the retire succeeded; now it names all three. The audit's run with seed 1, whose stock clients share one address, list both or
+sync, and meet kills, pauses and partitions for a minute, retired with no false refusal. So did kube-apiserver, `etcdctl` and the npm client.
+
+## Left open
+
+A node that restarts forgets its recent callers. Refusing for 5 minutes after any restart was rejected, because a retire after a fault would
+then always need the override. The complete remedy is a gateway that takes over a retired node's address.
