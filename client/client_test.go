@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -176,6 +177,29 @@ func TestRequestsCarryTheFloorAndTheOldestPendingWrite(t *testing.T) {
 		if request.OldestPending != expectedOldest || request.Group != "group" || request.GroupEpoch != 1 ||
 			(!request.IsWrite() && (request.Floor != revision || !request.Monotonic)) {
 			t.Errorf("request is %+v, expected OldestPending %d and, for the read, Floor %d", request, expectedOldest, revision)
+		}
+	}
+}
+
+func TestWriteCarriesOnlyTheSequenceOfItsFloor(t *testing.T) {
+	ctx, site, c := startSiteAndClient(t)
+	var log requestLog
+	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute executeFunc) (*kv.Response, error) {
+		log.addRequest(request)
+		return execute()
+	})
+	testsupport.WaitUntil(t, 30*time.Second, "a write that takes no revision carries a sequence", func() bool {
+		_, _, err := c.Delete(ctx, kv.SingleKey("missing"))
+		testsupport.RequireNoError(t, err)
+		return slices.ContainsFunc(log.getRequests(), func(request kv.Request) bool { return request.FloorSequence != 0 })
+	})
+	for range 3 {
+		_, err := c.Put(ctx, "key", nil)
+		testsupport.RequireNoError(t, err)
+	}
+	for _, request := range log.getRequests() {
+		if sequence := request.FloorSequence; sequence != 0 && sequence != kv.ChangeSequence(request.Floor*clienttest.SequencesPerRevision) {
+			t.Errorf("a write has floor %d and sequence %d, which belongs to another revision", request.Floor, sequence)
 		}
 	}
 }

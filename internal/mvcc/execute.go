@@ -214,6 +214,7 @@ func (e *execution) isReplyTooLarge() bool {
 func (e *execution) addToReply(records []*record, keysOnly bool) []kv.KeyValue {
 	for _, r := range records {
 		e.replyBytes += r.getReplySize(keysOnly)
+		e.countStep(r.getReplySize(keysOnly))
 	}
 	if e.isReplyTooLarge() {
 		return nil
@@ -234,6 +235,7 @@ func (e *execution) runPut(request *kv.PutRequest) *kv.PutResponse {
 	if previous.isLive() {
 		if request.ReturnPrevious {
 			e.replyBytes += previous.getReplySize(false)
+			e.countStep(previous.getSize())
 			response.Previous = new(previous.getKeyValue())
 		}
 	} else if request.KeepValue || request.KeepLease {

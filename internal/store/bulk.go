@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/replication"
@@ -15,8 +14,10 @@ import (
 // A bulk write, such as the deletion of a million keys, is one revision and delays every later entry and read barrier.
 // While its keys go by, the node and the other cluster are busy and not lost. See journal/large-revisions.md.
 const (
-	// minBulkDuration is how long an entry must have been running for its progress to count.
+	// minBulkDuration is how long a node must have been applying entries, without a
+	// pause of maxApplyPause, for its progress to count.
 	minBulkDuration = 100 * time.Millisecond
+	maxApplyPause   = time.Millisecond
 	// bulkReportInterval is how long a Confirm waits for its read barrier before it reports that progress instead.
 	bulkReportInterval = 150 * time.Millisecond
 	// noBulkProgress is the age of progress that was never seen.
@@ -28,19 +29,37 @@ var errBusy = errors.New("the cluster is applying a bulk write")
 
 // bulkTracker records when either cluster was last seen to advance within a bulk write.
 type bulkTracker struct {
-	// applyStartedAt is nil between entries.
-	applyStartedAt atomic.Pointer[time.Time]
+	mutex sync.Mutex
+	// The node has been applying entries since busySince. idleSince is zero during one.
+	busySince, idleSince time.Time
+	progress             uint64
+	ownAt, peerAt        time.Time
+}
 
-	mutex         sync.Mutex
-	progress      uint64
-	ownAt, peerAt time.Time
+func (b *bulkTracker) beginEntry(now time.Time) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if !b.isApplying(now) {
+		b.busySince = now
+	}
+	b.idleSince = time.Time{}
+}
+
+func (b *bulkTracker) endEntry(now time.Time) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.idleSince = now
+}
+
+func (b *bulkTracker) isApplying(now time.Time) bool {
+	return !b.busySince.IsZero() && (b.idleSince.IsZero() || now.Sub(b.idleSince) < maxApplyPause)
 }
 
 // recordSample takes the store's GetBulkProgress.
 func (b *bulkTracker) recordSample(now time.Time, progress uint64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if startedAt := b.applyStartedAt.Load(); progress != b.progress && startedAt != nil && now.Sub(*startedAt) >= minBulkDuration {
+	if progress != b.progress && b.isApplying(now) && now.Sub(b.busySince) >= minBulkDuration {
 		b.ownAt = now
 	}
 	b.progress = progress

@@ -65,6 +65,12 @@ func (t *proposalTable) remove(token uint64) {
 	delete(t.waiters, token)
 }
 
+func (t *proposalTable) hasWaiter(token uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.waiters[token] != nil
+}
+
 func (t *proposalTable) deliver(commands []state.Command, results []state.Result) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -9,6 +9,7 @@ import (
 	"github.com/zorvanne/cutover/internal/checkpoint"
 	"github.com/zorvanne/cutover/internal/disk"
 	"github.com/zorvanne/cutover/internal/fault"
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state"
 )
 
@@ -29,9 +30,9 @@ func (r *replica) Apply(index uint64, encodedCommands [][]byte) error {
 	}
 	before := n.current.Load().Control
 	n.compactor.recordHolds(commands)
-	n.bulk.applyStartedAt.Store(new(time.Now()))
+	n.bulk.beginEntry(time.Now())
 	results, err := n.applyCommands(index, commands)
-	n.bulk.applyStartedAt.Store(nil)
+	n.bulk.endEntry(time.Now())
 	if err != nil {
 		return err
 	}
@@ -58,6 +59,10 @@ func (n *Node) applyCommands(index uint64, commands []state.Command) ([]state.Re
 			n.raft.RequestCheckpoint()
 		}
 		results[i] = n.machine.Apply(command)
+		// An entry can hold a thousand writes, whose large replies only the proposing nodes need.
+		if response := results[i].Response; response != nil && response.Result.GetSize() > replication.MaxAmplificationBytes && !n.proposals.hasWaiter(command.Token) {
+			results[i].Response = nil
+		}
 		if command.Control != nil && command.Control.BeginSeed != nil && results[i].Error == nil {
 			n.recordSeedStart(command.Control.BeginSeed.Link.SeedID, index)
 		}

@@ -21,6 +21,9 @@ const (
 	ForeignKeyspace kv.KeyspaceID = 2222
 )
 
+// SequencesPerRevision is the ratio of Update.Sequence to Update.Progress.
+const SequencesPerRevision = 10
+
 // Faults is what is wrong with a node.
 type Faults struct {
 	// Paused holds every request and update.
@@ -181,6 +184,7 @@ func (s *session) pollUpdate() (*kv.Update, time.Duration) {
 	var update kv.Update
 	if !faults.Lagging && !faults.Unseeded {
 		update = s.stream.Poll()
+		update.Sequence = kv.ChangeSequence(update.Progress * SequencesPerRevision)
 	}
 	notice := kv.Notice{Cluster: clusterNames[s.node.Cluster], Empty: faults.Unseeded}
 	if !faults.Unseeded {
