@@ -107,6 +107,9 @@ func (n *Node) waitForDecision(ctx context.Context) (joinDecision, error) {
 	logTime := time.Now()
 	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
 		decision, err := n.pollPeers(ctx)
+		if n.incarnations.raiseIfSuperseded() {
+			err = fmt.Errorf("%w: a peer knows of a newer process under this node's name", errTooFewReports)
+		}
 		if !errors.Is(err, errTooFewReports) {
 			if err != nil {
 				err = errors.Join(err, n.corruption)

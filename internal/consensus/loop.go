@@ -219,6 +219,9 @@ func (l *loop) checkHistory(received *envelope) error {
 }
 
 func (l *loop) handleEnvelope(from nodeID, received *envelope) {
+	if !l.node.incarnations.admit(from, received.Incarnations) {
+		return
+	}
 	if l.replica.showsRestart(from, received.Stamp) {
 		l.flush()
 		l.replica.recordStamp(from, received.Stamp)

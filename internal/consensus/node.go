@@ -31,12 +31,13 @@ type Node struct {
 	// hasObsoleteLog is storedState.hasObsoleteLog.
 	hasObsoleteLog bool
 
-	storage     *logStorage
-	checkpoints *checkpointStore
-	reporter    *reporter
-	transport   *transport
-	proposals   *proposalQueue
-	reads       *readQueue
+	storage      *logStorage
+	checkpoints  *checkpointStore
+	reporter     *reporter
+	incarnations *incarnationTable
+	transport    *transport
+	proposals    *proposalQueue
+	reads        *readQueue
 	// inbox carries everything else that the loop must act on.
 	inbox *mailbox[event]
 
@@ -100,6 +101,7 @@ func Open(config Config) (*Node, error) {
 		return nil, fmt.Errorf("load the log of node %s: %w", config.Node, err)
 	}
 	n.reporter = newReporter(bootID(generateID()), stored.identity, n.storage)
+	n.incarnations = newIncarnationTable(members.self, len(members.peers), time.Now())
 	n.transport = newTransport(n, config)
 	n.proposals = newProposalQueue(n.inbox.wake)
 	n.reads = newReadQueue(n.inbox.wake)
@@ -111,7 +113,7 @@ func Open(config Config) (*Node, error) {
 func generateID() uint64 { return rand.Uint64()>>2 + 1 }
 
 // Run recovers the node and serves until ctx ends, when it returns nil, or
-// until the disk or the state machine fails. It may be called once.
+// until the disk or the state machine fails or a newer process has its name. It may be called once.
 func (n *Node) Run(ctx context.Context) error {
 	defer close(n.stopped)
 	group, groupContext := errgroup.WithContext(ctx)
@@ -138,6 +140,7 @@ func (n *Node) serve(ctx context.Context, group *errgroup.Group) error {
 		return err
 	}
 	n.transport.startLinks(ctx, group)
+	group.Go(func() error { return n.incarnations.waitUntilSuperseded(ctx) })
 	group.Go(func() error { return appender.run(ctx) })
 	group.Go(func() error { return applier.run(ctx) })
 	group.Go(func() error { return n.runRecovery(ctx, decision, loop.floorReached) })

@@ -35,6 +35,8 @@ type hello struct {
 	MinimumIndex uint64 `field:"8"`
 	// Version is that of the dialer's build.
 	Version version.Number `field:"9"`
+	// Incarnations is the sender's incarnationTable.
+	Incarnations []incarnation `field:"10"`
 }
 
 // welcome is the acceptor's first frame.
@@ -46,6 +48,8 @@ type welcome struct {
 	Report    report `field:"3"`
 	// Version is that of the acceptor's build.
 	Version version.Number `field:"4"`
+	// Incarnations is the sender's incarnationTable.
+	Incarnations []incarnation `field:"5"`
 }
 
 // envelope is a frame of a control or data connection.
@@ -62,6 +66,8 @@ type envelope struct {
 	IsBusy bool `field:"7"`
 	// ReadTerm is the term of the entry at ReadIndex.
 	ReadTerm uint64 `field:"8"`
+	// Incarnations is the sender's incarnationTable.
+	Incarnations []incarnation `field:"9"`
 }
 
 // peerMessage is the part of raftpb.Message that crosses the network.

@@ -119,11 +119,14 @@ func (t *transport) connect(ctx context.Context, peer nodeID, greeting hello) (*
 	greeting.Cluster, greeting.Members, greeting.From, greeting.To = t.cluster, members.getNames(), members.self, peer
 	greeting.Boot, greeting.Instance = t.node.reporter.boot, t.node.reporter.getReport().Identity.Instance
 	c := newConnection(ctx, socket, t.node.format)
-	greeting.Version = version.Current
+	greeting.Version, greeting.Incarnations = version.Current, t.node.incarnations.list()
 	answer, err := sendHello(c, greeting, deadline)
+	isAdmitted := t.node.incarnations.admit(peer, answer.Incarnations)
 	if err == nil {
 		if err = t.node.checkPeerVersion(peer, answer.Version); err != nil {
 			err = fmt.Errorf("%w: %w", errRefused, err)
+		} else if !isAdmitted {
+			err = errSuperseded
 		}
 	}
 	if err != nil {
@@ -251,16 +254,20 @@ func (t *transport) decideWelcome(greeting hello) welcome {
 	if err := t.node.checkPeerVersion(greeting.From, greeting.Version); err != nil {
 		return refuse("%v", err)
 	}
+	// This precedes answerPoll, so a stamp with the new PollCount travels with the new incarnation.
+	isAdmitted, incarnations := t.node.incarnations.admit(greeting.From, greeting.Incarnations), t.node.incarnations.list()
 	switch {
+	case !isAdmitted:
+		return welcome{Refusal: fmt.Sprintf("node %s knows of a newer process under the name of either end", name), Incarnations: incarnations}
 	case greeting.Purpose == purposePoll:
-		return welcome{Report: t.node.reporter.answerPoll(greeting.From, greeting.Boot)}
+		return welcome{Report: t.node.reporter.answerPoll(greeting.From, greeting.Boot), Incarnations: incarnations}
 	case !t.isJoined.Load():
 		return welcome{IsJoining: true}
 	}
 	if instance := t.node.reporter.getReport().Identity.Instance; greeting.Instance != instance {
 		return refuse("node %s belongs to instance %d of cluster %q, not %d", name, instance, t.cluster, greeting.Instance)
 	}
-	return welcome{}
+	return welcome{Incarnations: incarnations}
 }
 
 // replaceInbound closes the connection that the peer has given up.

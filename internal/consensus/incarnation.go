@@ -1,0 +1,103 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/wakeup"
+)
+
+var errSuperseded = errors.New("another process has started under this node's name; stop one of the two")
+
+// incarnation orders the processes of one node. It is the start time, unless peers know a higher one.
+type incarnation uint64
+
+// incarnationTable keeps two processes with one name from both taking part, as when a machine is replaced while it still runs.
+//
+// Every frame between peers carries the sender's table. A starting process gives its incarnation to the peers that it
+// polls, which intersect every quorum. So the message that makes a candidate or a leader start a new generation (see stamp)
+// also makes it ignore the older process, or stop if it is that process.
+type incarnationTable struct {
+	self nodeID
+	// superseded is signalled when rival rises.
+	superseded chan struct{}
+
+	mutex sync.Mutex
+	// highest is indexed by nodeID-1, and is replaced, never modified. This node's element is its own incarnation.
+	highest []incarnation
+	// rival is the highest incarnation of this node that a peer has reported.
+	rival incarnation
+}
+
+func newIncarnationTable(self nodeID, size int, startTime time.Time) *incarnationTable {
+	t := &incarnationTable{self: self, superseded: make(chan struct{}, 1), highest: make([]incarnation, size)}
+	t.highest[self-1] = incarnation(max(1, startTime.UnixNano()))
+	return t
+}
+
+func (t *incarnationTable) list() []incarnation {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.highest
+}
+
+// admit merges a peer's table, and reports whether neither that process nor this one is known to be superseded.
+func (t *incarnationTable) admit(peer nodeID, received []incarnation) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(received) != len(t.highest) {
+		return false
+	}
+	for index, value := range received {
+		switch {
+		case value <= t.highest[index]:
+		case nodeID(index+1) == t.self:
+			t.rival = max(t.rival, value)
+			wakeup.SendSignal(t.superseded)
+		default:
+			t.setLocked(nodeID(index+1), value)
+		}
+	}
+	return received[peer-1] == t.highest[peer-1] && !t.isSupersededLocked()
+}
+
+func (t *incarnationTable) setLocked(node nodeID, value incarnation) {
+	t.highest = slices.Clone(t.highest)
+	t.highest[node-1] = value
+}
+
+func (t *incarnationTable) isSupersededLocked() bool { return t.rival > t.highest[t.self-1] }
+
+// raiseIfSuperseded gives a process that has not joined yet the highest incarnation, because the
+// clock may have been set back since its predecessor started. If it returns true, the process polls again.
+func (t *incarnationTable) raiseIfSuperseded() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !t.isSupersededLocked() {
+		return false
+	}
+	// The random part separates two processes that raise theirs at once.
+	t.setLocked(t.self, t.rival+1+rand.N(incarnation(1<<20)))
+	return true
+}
+
+// waitUntilSuperseded returns errSuperseded or the error of ctx.
+func (t *incarnationTable) waitUntilSuperseded(ctx context.Context) error {
+	for {
+		select {
+		case <-t.superseded:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		t.mutex.Lock()
+		isSuperseded := t.isSupersededLocked()
+		t.mutex.Unlock()
+		if isSuperseded {
+			return errSuperseded
+		}
+	}
+}

@@ -1,0 +1,73 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/testsupport"
+)
+
+// The second process has a listener of its own, and the peers stay connected to the first.
+func TestOlderProcessOfOneNameStops(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, codec.V2, 3)
+	c.startAll()
+	stopLoad := c.startLoad()
+	for _, offset := range []int{0, 1} { // the leader, then a follower
+		index := (c.waitForLeader() + offset) % 3
+		ctx, cancel := context.WithCancel(t.Context())
+		logger := slog.New(slog.DiscardHandler)
+		store, err := OpenDisk(ctx, c.format, t.TempDir(), logger)
+		testsupport.RequireNoError(t, err)
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		testsupport.RequireNoError(t, err)
+		second, err := Open(Config{
+			Cluster: c.name, Node: c.peers[index].Name, Peers: c.peers, Listener: listener,
+			Dial: c.newDialer(c.nodes[index]), Disk: store, Machine: &listMachine{}, Logger: logger,
+		})
+		testsupport.RequireNoError(t, err)
+		result := make(chan error, 1)
+		go func() { result <- errors.Join(second.Run(ctx), store.Close()) }()
+		if err := c.waitForFailure(index); !errors.Is(err, errSuperseded) {
+			t.Errorf("the first process stopped with %v, expected errSuperseded", err)
+		}
+		cancel()
+		testsupport.RequireNoError(t, <-result)
+		c.start(index)
+		c.waitForRecovery(index)
+	}
+	stopLoad()
+	c.verify()
+}
+
+func TestNodeRestartsAfterItsClockWasSetBack(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, codec.V2, 3)
+	c.startAll()
+	c.stop(0)
+	c.getProcess(1).incarnations.admit(1, newIncarnationTable(1, 3, time.Now().Add(time.Hour)).list())
+	c.start(0)
+	c.write(0, 1)
+	c.verify()
+}
+
+func TestSupersededProcessIsIgnoredByNodeThatWasNotPolled(t *testing.T) {
+	newTable := func(self nodeID, second int64) *incarnationTable {
+		return newIncarnationTable(self, 5, time.Unix(second, 0))
+	}
+	leader, polled, older, newer := newTable(1, 1), newTable(2, 1), newTable(3, 1), newTable(3, 2)
+	if !leader.admit(3, older.list()) || !polled.admit(3, newer.list()) || !leader.admit(2, polled.list()) {
+		t.Fatal("a process was refused before its successor was known")
+	}
+	if leader.admit(3, older.list()) || older.admit(1, leader.list()) || leader.admit(2, nil) {
+		t.Fatal("a superseded process or an invalid table was admitted")
+	}
+	if !leader.admit(3, newer.list()) || !newer.admit(1, leader.list()) {
+		t.Fatal("the newer process was refused")
+	}
+}
