@@ -69,6 +69,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The database of cluster {{ $labels.cluster }} is at {{ $value | humanizePercentage }} of its limit despite automatic compaction."
+      - alert: CutoverDiskFull
+        expr: max_over_time(cutover_node_disk_is_full[2m]) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full. The node resumes by itself once there is space."
       - alert: CutoverDiskNearlyFull
         expr: cutover_node_free_disk_bytes < 2 * cutover_node_data_bytes
         for: 5m

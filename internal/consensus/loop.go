@@ -50,12 +50,12 @@ type loop struct {
 
 	leader nodeID
 	term   uint64
-	// leaderTerm is the last term with a known leader, or the term at the start.
-	leaderTerm uint64
-	stall      stallDetector
-	tickCount  uint64
-	rounds     readRounds
-	snapshots  snapshotReceiver
+	// electionCount counts the changes of term since the commit index last advanced.
+	electionCount int
+	stall         stallDetector
+	tickCount     uint64
+	rounds        readRounds
+	snapshots     snapshotReceiver
 	// fetchRequests has capacity for the one request that may be outstanding.
 	fetchRequests chan fetchRequest
 	// floorReached is closed when the replica stops being behind.
@@ -89,7 +89,6 @@ func newLoop(n *Node, decision joinDecision, appender *appender, applier *applie
 		replica:       replica,
 		appender:      appender,
 		applier:       applier,
-		leaderTerm:    replica.raft.BasicStatus().GetTerm(),
 		rounds:        newReadRounds(),
 		fetchRequests: make(chan fetchRequest, 1),
 		floorReached:  make(chan struct{}),
@@ -272,7 +271,7 @@ func (l *loop) tick(now time.Time) {
 	l.node.isDiskStalled.Store(l.stall.isOutpaced)
 	l.isRefusing = false
 	clear(l.sent)
-	if l.tickCount%getTickDivisor(l.term, l.leaderTerm) == 0 {
+	if l.leader != 0 || l.tickCount%getTickDivisor(l.electionCount) == 0 {
 		l.replica.raft.Tick()
 	}
 	status := l.replica.raft.BasicStatus()
@@ -372,10 +371,10 @@ func (l *loop) proposeBatch(batch [][]byte) bool {
 func (l *loop) flush() {
 	for l.replica.raft.HasReady() {
 		ready := l.replica.takeReady()
-		if ready.HardState != nil {
-			l.node.commitIndex.Store(ready.GetCommit())
+		hasCommitted := ready.HardState != nil && l.node.commitIndex.Swap(ready.GetCommit()) < ready.GetCommit()
+		if l.publishLeadership(ready); hasCommitted {
+			l.electionCount = 0
 		}
-		l.publishLeadership(ready)
 		for _, message := range ready.Messages {
 			switch message.GetTo() {
 			case raft.LocalAppendThread:
@@ -406,11 +405,13 @@ func (l *loop) publishLeadership(ready raft.Ready) {
 	if leader == l.leader && term == l.term {
 		return
 	}
+	if term != l.term && l.term != 0 {
+		l.electionCount++
+	}
 	l.leader, l.term, l.isLeaderBusy = leader, term, false
 	l.rounds.restart()
 	close(l.node.leadership.Swap(&leadership{leader: leader, term: term, changed: make(chan struct{})}).changed)
 	if leader != 0 {
-		l.leaderTerm = term
 		l.node.logger.Info("leader elected", "leader", l.node.members.getPeer(leader).Name, "term", term)
 	}
 }

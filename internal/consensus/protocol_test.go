@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -96,9 +97,10 @@ func FuzzHandshake(f *testing.F) {
 	testsupport.RequireNoError(f, err)
 	node := &Node{members: members, logger: slog.Default(), disk: &disk.Store{}}
 	node.reporter = newReporter(1, identity{}, newLogStorage(2, nil))
+	node.incarnations = newIncarnationTable(1, 2, time.Unix(0, 1))
 	acceptor := newTransport(node, Config{Cluster: "test"})
 	for _, isV1 := range []bool{true, false} {
-		greeting := hello{Cluster: "test", Members: members.getNames(), From: 2, To: 1, Purpose: purposePoll, Boot: 5, Version: version.Current}
+		greeting := hello{Cluster: "test", Members: members.getNames(), From: 2, To: 1, Purpose: purposePoll, Boot: 5, Version: version.Current, Incarnations: []incarnation{0, 1}}
 		f.Add(isV1, append([]byte(getPreamble(selectFormat(isV1))), encodeFrame(selectFormat(isV1), &greeting)...))
 	}
 	f.Fuzz(func(t *testing.T, isV1 bool, data []byte) {

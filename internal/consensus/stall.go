@@ -34,11 +34,8 @@ func (d *stallDetector) update(now time.Time, writeStart *time.Time, lastIndex, 
 	}
 }
 
-// getTickDivisor returns the factor by which the election timeout is extended in term, if leaderTerm is the last
-// that had a leader. A vote takes a log write, so a quorum of disks slower than a fixed timeout would never elect one.
-func getTickDivisor(term, leaderTerm uint64) uint64 {
-	if term <= leaderTerm+1 {
-		return 1
-	}
-	return 1 << min(term-leaderTerm-1, maxElectionBackoffShift)
+// getTickDivisor returns the factor by which the election timeout is extended in the electionCount-th election since
+// the last commit. A vote takes a log write, so a quorum of disks slower than a fixed timeout would never elect one.
+func getTickDivisor(electionCount int) uint64 {
+	return 1 << min(max(electionCount-1, 0), maxElectionBackoffShift)
 }

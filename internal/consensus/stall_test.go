@@ -94,3 +94,13 @@ func TestNodeReportsDiskThatQuorumHasOvertaken(t *testing.T) {
 	stopLoad()
 	c.verify()
 }
+
+// A restart command needs a second election directly after the first.
+func TestClusterWithSlowDisksRestarts(t *testing.T) {
+	c := newRecordingCluster(t, 3)
+	c.startAll()
+	c.write(0, 1)
+	c.stopAll()
+	c.setDiskLatency(2*electionTicks*tickInterval + 50*time.Millisecond)
+	c.startAll()
+}

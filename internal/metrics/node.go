@@ -39,6 +39,7 @@ func (n Node) writeMetrics(output sampleWriter) {
 	w.writeGauge("node_database_limit_bytes", "Database size at which puts and lease grants are refused.", float64(n.MaxDatabaseBytes))
 	w.writeFlag("node_database_is_full", "Whether the database has reached that limit.", n.IsDatabaseFull())
 	w.writeGauge("node_free_disk_bytes", "Free space in the data directory.", float64(n.FreeDiskBytes))
+	w.writeFlag("node_disk_is_full", "Whether the log or a checkpoint is waiting for space.", n.IsDiskFull)
 	w.writeGauge("node_retained_bytes", "Changes kept for the standby.", float64(n.RetainedBytes))
 	w.writeGauge("node_retention_limit_bytes", "Retained bytes past which the link breaks; 0 without a link.", float64(n.MaxRetainedBytes))
 	w.writeGauge("node_seed_staged_bytes", "Bytes of the current seed that this node has received.", float64(n.Staged.StagedBytes))

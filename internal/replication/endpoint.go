@@ -292,6 +292,8 @@ type Status struct {
 	DataBytes     int64 `field:"20" json:"data_bytes"`
 	RetainedBytes int64 `field:"21" json:"retained_bytes"`
 	FreeDiskBytes int64 `field:"22" json:"free_disk_bytes"`
+	// IsDiskFull means that the node's log or checkpoint is waiting for space.
+	IsDiskFull bool `field:"55" json:"is_disk_full"`
 	// DatabaseBytes is the size of the keys and their history since the compaction. From MaxDatabaseBytes on, puts and grants are refused.
 	DatabaseBytes    int64 `field:"50" json:"database_bytes"`
 	MaxDatabaseBytes int64 `field:"51" json:"max_database_bytes"`

@@ -18,7 +18,7 @@ func (n *Node) GetStatus(context.Context, *replication.Empty) (*replication.Stat
 		Control: v.Control, Position: v.Position, Digest: v.Digest,
 		Released: v.GetReleased(), Acknowledged: v.GetPeerPosition(), Compaction: v.GetCompaction(),
 		KeyCount: stats.KeyCount, LeaseCount: int64(v.LeaseCount), DataBytes: stats.LiveBytes + stats.HistoryBytes,
-		RetainedBytes: v.RetainedBytes, FreeDiskBytes: n.config.Disk.GetFreeBytes(),
+		RetainedBytes: v.RetainedBytes, FreeDiskBytes: n.config.Disk.GetFreeBytes(), IsDiskFull: n.config.Disk.IsFull(),
 		ExpiredLeaseCount: v.ExpiredLeaseCount, FailedRequestCount: n.failedRequestCount.Load(),
 		Staged: n.seed.getProgress(), MirroringBridge: n.readers.getActiveBridge(time.Now()),
 		ConnectedPeers: n.raft.ListConnectedPeers(),

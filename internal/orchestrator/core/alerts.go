@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
@@ -18,6 +19,7 @@ const (
 	AlertQuarantined        AlertKind = "quarantined"
 	AlertDatabaseFull       AlertKind = "database_full"
 	AlertDatabaseNearlyFull AlertKind = "database_nearly_full"
+	AlertDiskFull           AlertKind = "disk_full"
 	AlertMirrorUnknown      AlertKind = "mirror_unknown"
 	AlertPlanDiffers        AlertKind = "plan_differs"
 	AlertCopyMismatched     AlertKind = "copy_mismatched"
@@ -45,6 +47,7 @@ var alertChecks = []struct {
 	{AlertUnproven, (*statusFacts).checkVouching},
 	{AlertQuarantined, (*statusFacts).checkQuarantineIsFinal},
 	{AlertDatabaseFull, (*statusFacts).checkDatabaseHasSpace},
+	{AlertDiskFull, (*statusFacts).checkDisksHaveSpace},
 	{AlertCopyMismatched, (*statusFacts).checkCopyMatches},
 	{AlertMirrorUnknown, (*statusFacts).checkMirrorReported},
 	{AlertDatabaseNearlyFull, (*statusFacts).checkDatabaseHeadroom},
@@ -73,6 +76,19 @@ func (f *statusFacts) listAlerts() []Alert {
 func (f *statusFacts) checkDatabaseHasSpace() *refusal {
 	if status := f.primary.getSpaceStatus(); status.IsDatabaseFull() {
 		return refuseTemporarily(databaseRemedy, "%s, so puts, lease grants and locks are refused", f.primary.describeDatabaseSize())
+	}
+	return nil
+}
+
+func (f *statusFacts) checkDisksHaveSpace() *refusal {
+	var names []string
+	for _, status := range slices.Concat(f.source.fresh, f.target.fresh) {
+		if status.IsDiskFull {
+			names = append(names, fmt.Sprintf("%s/%s", status.Cluster, status.Node))
+		}
+	}
+	if len(names) > 0 {
+		return refuseTemporarily("free or add space on the file system of --data-dir; the node then resumes by itself", "the disk is full on %s", strings.Join(names, ", "))
 	}
 	return nil
 }
