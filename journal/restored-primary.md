@@ -1,5 +1,7 @@
 # A primary restored from a backup
 
+Superseded by [unproven-groups.md](unproven-groups.md).
+
 ## Problem
 
 The standby skips each change at or below its own sequence as a duplicate. After all of the primary's disks are restored, the

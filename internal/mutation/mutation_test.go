@@ -26,7 +26,7 @@ const discarded = "released state was discarded"
 var mutations = []mutation{
 	{"sync gate", "state/control.go", "= next.Mode == replication.ModeSync, position", "= false, position", discarded},
 	{"reply waits for release", "state/view.go", "v.GetReleased().Sequence >= result.Sequence", "true", "no node has released"},
-	{"released position", "state/view.go", "if !v.Local.Gated {\n\t\treturn v.Position", "if true {\n\t\treturn v.Position", discarded},
+	{"released position", "state/view.go", "if !v.Local.Gated {\n\t\treturn getProven", "if true {\n\t\treturn getProven", discarded},
 	{"read at the released position", "state/view.go", "Revision: v.GetReleased().Revision}", "Revision: v.Position.Revision}", "no node has released"},
 	{"released compaction", "state/view.go", "gated.Sequence > v.GetReleased().Sequence", "false", discarded},
 	{"epoch check at apply", "state/machine.go", "if m.control.IsPrimary(m.name) {", "if m.control.Phase == replication.PhaseReady {", "two primaries"},
@@ -71,6 +71,7 @@ func writeOverlay(t *testing.T, m mutation) string {
 func TestSimulationCatchesEveryMutation(t *testing.T) {
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
 			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", writeOverlay(t, m), "-vet=off", "-count=1",
 				"-skip", "TestSeedIsDeterministic", "../simulation").CombinedOutput()
 			if err == nil {

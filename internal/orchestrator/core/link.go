@@ -144,6 +144,8 @@ func (t *tick) runSeed() {
 	switch {
 	case failed == nil:
 		t.finishTask("cluster %s follows seed %d with %d keys", t.standby.Name, t.primary.getLink().SeedID, t.standby.latest.KeyCount)
+	case t.checkClusters() == nil && t.checkQuarantine() != nil:
+		t.blockTask(t.checkQuarantine())
 	case t.next.Operation.TaskStarted:
 		t.waitForSeed(failed)
 	case t.checkClusters() != nil:

@@ -1,0 +1,74 @@
+# Unproven groups, jumps and quarantine
+
+Replaces [restored-primary.md](restored-primary.md).
+
+## Problem
+
+Every group believed its own disks. Five failures had that one cause: a wiped source became a second primary, a source restored in sync mode was
+rolled back to and then seeded over the only complete copy, a restored orchestrator decided epoch 4 twice, a source from an earlier epoch was stuck,
+and a restored primary reused revisions under a running watch. The earlier detection compared positions after the fact, and lost every race that mattered.
+
+## Method
+
+The rules were written into `state` and `orchestrator/core`, which the simulation runs, before any driver used them. The simulation gained backups of any
+age, wipes and power losses for all three groups, and clients that start throughout. Its checker keeps all released revisions as a tree. In 60% of the seeds
+only covered faults occur, and no override is allowed. In the others anything may be lost; then no revision may be reused, no seed may erase a released
+change, every promise must hold again after the next jump, and the operator may run only what `status` names.
+
+## Decisions
+
+**Who vouches.** Three options were considered for a restarted cluster.
+
+| Option | Result |
+|---|---|
+| The nodes compare positions with the other cluster | Unsafe on paper. A bridge can still hold the lost promote. The source resumes as primary, the target applies the promote, the source becomes unreachable and is detached: two primaries. A restored sync standby would also confirm for a target that a forgotten rollback had deposed. |
+| Only the orchestrator | Safe, but a source's power loss before the promote would block writes for as long as the orchestrator is down. |
+| The orchestrator, or a standby that applies the primary's jump | Chosen. The jump starts a new branch, so a standby that has applied it can apply nothing from the lost one. It needs no comparison code: the acknowledgement is the proof. |
+
+The design said that an async primary "has nobody to wait for". That is wrong once a link exists: its disks may predate a promote. It now waits for
+either party. The cost is an outage if the source restarts while both the orchestrator and the target are gone; `recover --without-orchestrator` ends it.
+A standalone primary really knows nobody. It waits 1 s, in which the orchestrator or a bridge can fence it. That is the only timer here, and the only hole left.
+
+**Sync mode after a restart of the source.** The first draft resumed the source in place with a "must reach sequence N" condition on forced rollbacks. A detach
+followed by the ordinary reattach proves the same thing with no new state: the source is current once it has applied the new sync epoch. It costs about 2 s without rollback.
+
+**The size of a jump.** A fixed distance collides when one backup is restored twice. Distance times elapsed time needs a stored clock, and margins add up
+over the restarts of a lost branch. The Unix time in microseconds needs no state, works for data of v0.1.0, and stays below 2^53 until the year 2255.
+
+**Erasure.** Positions cannot tell a prefix from a fork once the primary has passed the standby. Each jump starts a branch, a cluster keeps its last 32, and every
+change names its branch (9 bytes, and none before the first jump). One function, `Copy.FindLoss`, serves the state machine's guard, the gate and the alert.
+
+**The orchestrator's log.** Reading both clusters is not enough, because a forgotten command may still be in flight. Adoption goes through each cluster's log with a
+new ballot. That also removed the rule that adoption needs the leader's own status.
+
+## What the simulation found
+
+Each appeared within the first 8,000 seeds, after the rules looked right on paper.
+
+| Failure | Fix |
+|---|---|
+| A source was resumed before the detach was applied, still took itself for a sync standby, and answered a stale read. | A standby is resumed only after the decided epoch is applied. |
+| A detach was decided on a status 68 ms older than the target's wipe. Writes stopped for good, although the source held all of them. | A pending detach compares the copies if the target is unusable. |
+| A forced rollback reused the numbers of the target's unreleased tail, which was harmless until an override released that tail. | Every forced rollback jumps. This replaced two flags that had tried to jump only when needed. |
+| "The standby is ahead of a restored primary" fired after an ordinary restart, because the standby had applied the primary's own jump. It lost an acknowledged change. | Completeness compares one side's whole history with the other's released part. |
+| A seed's number was used again after restores, and nodes installed the image that they had staged under it long before. | An erased cluster keeps the number, and a pending seed is not repeated after a restart. |
+| A seed was completed from a count of staged nodes that predated their wipe. | Only a node that holds the image proposes the completion. |
+| Clients that had used a stale standalone source refused the real primary, whose revision was lower. | The primary jumps past a quarantined fork. |
+| A restored log continued a `run` whose moves had been undone. | The step is interrupted if the clusters are at a later epoch. A forgotten `pause` or group rollback is not detected; the gates still apply. |
+
+The scenario `source-restored-after-rollback` then showed a cost of following the design literally: 580 acknowledged revisions were quarantined although a healthy
+standby held all of them. A standby that answers and is strictly ahead now takes over. A *wiped* async primary still waits for the operator, since its disks may
+only be unmounted, and the standby may lack the last writes.
+
+## Each rule by itself
+
+`internal/mutation` removes one at a time. The first report is:
+
+| Removed | Report |
+|---|---|
+| the restart record | released state discarded |
+| the jump after a restart; at a takeover | a revision reused |
+| the comparison before a seed | a seed erases a revision that only that cluster holds |
+| the lossless mark of a forced rollback | no progress: an ordinary rollback is quarantined |
+| the branch check in the mirror | the standby diverges |
+| the orchestrator's restart record; the ballot | one epoch with two configurations |
