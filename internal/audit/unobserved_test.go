@@ -95,6 +95,7 @@ func (r *auditRun) connectUnobservedClient(index int) *actor {
 	silent, err := net.Listen("tcp", "127.0.0.1:0")
 	r.requireSuccess(err)
 	r.t.Cleanup(func() { _ = silent.Close() })
+	r.monitor.Orchestrator.ReplacePlan = true
 	planned := &r.testbed.Plan.Sites[0].Source
 	planned.Endpoints = slices.Clone(planned.Endpoints)
 	planned.Endpoints[index] = silent.Addr().String()
