@@ -63,7 +63,7 @@ which fails 10 of 10 runs on the old server and passed 192 of 192 on the new one
 | `client` MoveAttachesOnce…, FencedWrite… | After a slow first dial a client starts on the target, which the tests then made lag. Inferred from the code. | They wait for the source. A pause of `SilenceTimeout` permits one more attach. |
 | `client`, by reading | A wait of up to 16 s had a timeout of 20 s. Another test could take a killed node's port. | 60 s; the port stays reserved. |
 | `wire` HeldForwards… and others | The endpoint client's own timeouts of 1 s and 2 s fired. | Only those two errors are retried, at most twice. |
-| `gateway` Drain… | The source was primary again after a promote, which only an automatic rollback explains. | The steps are repeated after one; a second fails the test. |
+| `gateway` Drain… | The source was primary again after a promote, which only an automatic rollback explains. | The steps were repeated after one, which hid [a product fault](shared-disk-stall.md). |
 | `gcpace` UseHugePages… | The test's own `make` cleared 1,200 MiB if it began on used addresses. | It allocates without clearing. |
 | `bench` MigrationAndItsControlRun | A pause hit the only timeline sample before the promote. | Three samples. |
 | `matrix` LeaseAndLockAreRefused… | Most likely a cancelled grant that committed after the revocation. | The last attempts finish. |

@@ -27,9 +27,7 @@ type appender struct {
 	queue   *mailbox[appendTask]
 	// pendingCount and pendingBytes describe the tasks that are queued or being written.
 	pendingCount, pendingBytes atomic.Int64
-	// writeStart is when the write in progress began, or nil.
-	writeStart atomic.Pointer[time.Time]
-	slowWrites *slowStage
+	slowWrites                 *slowStage
 
 	// queuedTerm and queuedVote belong to the loop: the newest values enqueued.
 	queuedTerm, queuedVote uint64
@@ -89,7 +87,7 @@ func (a *appender) run(ctx context.Context) error {
 			return ctx.Err()
 		}
 		tasks = a.queue.take(tasks)
-		a.writeStart.Store(new(time.Now()))
+		a.node.logWriteStart.Store(new(time.Now()))
 		var byteCount int64
 		for _, task := range tasks {
 			byteCount += sumEntrySizes(task.message)
@@ -100,7 +98,7 @@ func (a *appender) run(ctx context.Context) error {
 		if err := a.write(); err != nil {
 			return err
 		}
-		a.slowWrites.recordDuration(time.Since(*a.writeStart.Swap(nil)))
+		a.slowWrites.recordDuration(time.Since(*a.node.logWriteStart.Swap(nil)))
 		a.pendingBytes.Add(-byteCount)
 		a.pendingCount.Add(-int64(len(tasks)))
 	}

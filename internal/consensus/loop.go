@@ -266,7 +266,7 @@ func (l *loop) startGeneration() {
 
 func (l *loop) tick(now time.Time) {
 	lastIndex, _ := l.node.storage.LastIndex() // MemoryStorage never fails here
-	l.stall.update(now, l.appender.writeStart.Load(), lastIndex, l.node.commitIndex.Load())
+	l.stall.update(now, l.node.logWriteStart.Load(), lastIndex, l.node.commitIndex.Load())
 	l.replica.isStalled = l.stall.isStalled()
 	l.node.isDiskStalled.Store(l.stall.isOutpaced)
 	l.isRefusing = false

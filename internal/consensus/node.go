@@ -45,6 +45,8 @@ type Node struct {
 	commitIndex   atomic.Uint64
 	recovery      *recoveryState
 	isDiskStalled atomic.Bool
+	// logWriteStart is when the log write in progress began, or nil.
+	logWriteStart atomic.Pointer[time.Time]
 	// unpacedUntil is the end of the latest SuspendPacing, or nil.
 	unpacedUntil atomic.Pointer[time.Time]
 	stopped      chan struct{}

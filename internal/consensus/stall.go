@@ -39,3 +39,11 @@ func (d *stallDetector) update(now time.Time, writeStart *time.Time, lastIndex, 
 func getTickDivisor(electionCount int) uint64 {
 	return 1 << min(max(electionCount-1, 0), maxElectionBackoffShift)
 }
+
+// GetLogWriteAge returns for how long the log write in progress has lasted, or 0 if there is none.
+func (n *Node) GetLogWriteAge() time.Duration {
+	if start := n.logWriteStart.Load(); start != nil {
+		return time.Since(*start)
+	}
+	return 0
+}

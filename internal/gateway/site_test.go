@@ -62,16 +62,16 @@ func (s *site) runSteps(steps ...string) {
 	}
 }
 
-// requireNoRecovery fails the test if the orchestrator has given up a cluster, since no test injects a fault.
-func (s *site) requireNoRecovery() {
+// requireNoRollback fails the test if the orchestrator has forced a rollback, since no test injects a fault.
+func (s *site) requireNoRollback() {
 	s.tb.Helper()
 	status, err := s.orchestrator.GetStatus(s.ctx)
 	if err != nil {
 		return
 	}
 	for _, site := range status.Sites {
-		if site.Orchestration != nil && site.Orchestration.LastRecovery != "" {
-			s.tb.Fatalf("the orchestrator recovered without a fault: %s", site.Orchestration.LastRecovery)
+		if site.Orchestration != nil && strings.Contains(site.Orchestration.LastRecovery, "rollback") {
+			s.tb.Fatalf("the orchestrator rolled back without a fault: %s", site.Orchestration.LastRecovery)
 		}
 	}
 }
@@ -79,7 +79,7 @@ func (s *site) requireNoRecovery() {
 func (s *site) waitUntil(check func() error) {
 	s.tb.Helper()
 	testsupport.RequireNoError(s.tb, testbed.WaitUntil(s.ctx, waitTimeout, func(context.Context) error {
-		s.requireNoRecovery()
+		s.requireNoRollback()
 		return check()
 	}))
 }

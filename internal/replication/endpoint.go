@@ -282,6 +282,8 @@ type Status struct {
 	// WriteLatency is the longest that a write took, or has been waiting, on this
 	// node in about the last second.
 	WriteLatency time.Duration `field:"17" json:"write_latency_ns"`
+	// LogWriteAge is for how long the node's log write in progress has lasted, or 0 if there is none.
+	LogWriteAge time.Duration `field:"58" json:"log_write_age_ns,omitempty"`
 	// BulkProgressAge is the time since this node or the other cluster was last seen to advance within one
 	// long write, such as a large delete, or 0 if that never happened. No stall is older than that.
 	BulkProgressAge time.Duration `field:"53" json:"bulk_progress_age_ns,omitempty"`

@@ -75,9 +75,11 @@ type Machine struct {
 	proposal      proposal
 
 	transitionSender, linkSender, routeSender sender
-	// restartSenders and probes are indexed by Role.
-	restartSenders [2]sender
-	probes         [2]probe
+	// restartSenders, diskProbeSenders and probes are indexed by Role.
+	restartSenders, diskProbeSenders [2]sender
+	probes                           [2]probe
+	// sharedStallAt is when the disks of both clusters were last seen stalled.
+	sharedStallAt time.Time
 	// ballot is that of the adoption in progress.
 	ballot replication.Ballot
 
@@ -120,7 +122,7 @@ type tick struct {
 // It makes at most one decision, in the order of urgency.
 func (m *Machine) Tick(input Input) Output {
 	t := m.beginTick(input)
-	for _, stage := range []func(){t.adoptClusters, t.confirmTransition, t.reconcileClusters, t.recoverWrites, t.sendDecided, t.quarantineFork, t.maintainLink, t.advanceOperation} {
+	for _, stage := range []func(){t.adoptClusters, t.confirmTransition, t.reconcileClusters, t.compareDisks, t.recoverWrites, t.sendDecided, t.quarantineFork, t.maintainLink, t.advanceOperation} {
 		if stage(); t.hasDecided() {
 			break
 		}
@@ -154,6 +156,7 @@ func (m *Machine) beginTick(input Input) *tick {
 		}
 		for role := range m.probes {
 			m.probes[role].receiveResult(result, t.now)
+			m.diskProbeSenders[role].receiveResult(result, t.now)
 		}
 		if m.verification != nil {
 			m.verification.receiveResult(result)

@@ -53,7 +53,7 @@ func (t *tick) detectRewind(cluster *clusterFacts) bool {
 
 // isOverdue reports whether stall, the time without progress, calls for recovery.
 func (t *tick) isOverdue(name string, stall time.Duration) bool {
-	timeout, stall := StallTimeout, t.discountBulkWrite(stall)
+	timeout, stall := StallTimeout, t.discountStall(stall)
 	if t.source.hasQuorum() != t.target.hasQuorum() {
 		timeout = lostQuorumStallTimeout
 		if t.source.isRefusing() || t.target.isRefusing() {
@@ -73,7 +73,7 @@ func (t *tick) isOverdue(name string, stall time.Duration) bool {
 // nothing, once that exceeds extendedStallTimeout. It detects a hung disk or apply loop.
 func (t *tick) measureWriteStall(cluster *clusterFacts) time.Duration {
 	unchanged := t.measureCondition("released position of "+string(cluster.Name), uint64(cluster.latest.Released.Sequence))
-	if stall := t.discountBulkWrite(min(unchanged, cluster.getWriteLatency())); stall >= extendedStallTimeout {
+	if stall := t.discountStall(min(unchanged, cluster.getWriteLatency())); stall >= extendedStallTimeout {
 		return stall
 	}
 	return 0
@@ -104,7 +104,7 @@ func (t *tick) recoverPromote() {
 		if !t.isSourceSufficient() {
 			return
 		}
-		if waited := t.measureCondition("unsealed promote", uint64(epoch)); t.discountBulkWrite(waited) >= extendedStallTimeout {
+		if waited := t.measureCondition("unsealed promote", uint64(epoch)); t.discountStall(waited) >= extendedStallTimeout {
 			t.forceRollback(epoch, fmt.Sprintf("cluster %s did not execute the promote in %s%s", t.source.Name, roundDuration(waited), t.transitionSender.describeError()))
 		}
 		return
@@ -162,7 +162,7 @@ func (t *tick) recoverSyncMode() {
 	reason := fmt.Sprintf("cluster %s has confirmed nothing for %s", t.source.Name, roundDuration(stall))
 	operation := t.record.Operation
 	isRollingBack := operation != nil && operation.Step.getPriority() >= Step{Action: ActionRollback, Group: plan.AllGroups}.getPriority()
-	if canForce && (isRollingBack || t.source.mayHaveClients()) {
+	if canForce && !t.isSourceDiskBlocking() && (isRollingBack || t.source.mayHaveClients()) {
 		t.forceRollback(epoch, reason+", and is healthy and still needed")
 		return
 	}

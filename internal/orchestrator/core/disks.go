@@ -1,0 +1,48 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/replication"
+)
+
+// A cluster whose disks have stalled keeps its leader and answers every poll, but commits nothing. Giving up
+// one cluster resumes writes only if the other can commit; see journal/shared-disk-stall.md.
+const (
+	// diskStallAge is the age from which a log write is stalled. It is detected on both clusters within StallTimeout.
+	diskStallAge = 400 * time.Millisecond
+	// diskProbeAge is the age of one cluster's log writes from which the other is made to write too.
+	diskProbeAge = diskStallAge / 2
+)
+
+// isWaitingForDisks reports whether every quorum includes a node whose log write has lasted minAge.
+func (c *clusterFacts) isWaitingForDisks(minAge time.Duration) bool {
+	return c.countNodes(func(status *replication.Status) bool { return status.LogWriteAge >= minAge }) > len(c.Endpoints)-c.getQuorumSize()
+}
+
+// compareDisks detects a stall that the clusters share. One that waits for the other has nothing to write, so it gets an empty command.
+func (t *tick) compareDisks() {
+	if t.configuration.Mode != replication.ModeSync && !t.isPending(replication.Rollback) {
+		return
+	}
+	clusters := []*clusterFacts{t.source, t.target}
+	for _, cluster := range clusters {
+		if !cluster.isWaitingForDisks(diskProbeAge) && t.getOtherCluster(cluster).isWaitingForDisks(diskProbeAge) {
+			t.executeCommand(&t.diskProbeSenders[cluster.role], 0, repeatInterval, cluster, replication.Command{})
+		}
+	}
+	if !slices.ContainsFunc(clusters, func(cluster *clusterFacts) bool { return !cluster.isWaitingForDisks(diskStallAge) }) {
+		t.sharedStallAt = t.now
+	}
+}
+
+// discountStall returns the part of stall that a recovery could end. A loss of contact always counts, because contact needs no disk.
+func (t *tick) discountStall(stall time.Duration) time.Duration {
+	return min(t.discountBulkWrite(stall), max(t.now.Sub(t.sharedStallAt), t.source.getContactAge(), t.target.getContactAge()))
+}
+
+// isSourceDiskBlocking reports whether the link works and the source's disks do not, so that a rollback would wait for them too.
+func (f *siteFacts) isSourceDiskBlocking() bool {
+	return f.source.isWaitingForDisks(diskStallAge) && f.target.getContactAge() < StallTimeout/2
+}
