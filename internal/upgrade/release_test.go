@@ -146,6 +146,8 @@ func TestReleasedMigrationRollsBack(t *testing.T) {
 func TestReleasedMigrationRetires(t *testing.T) {
 	t.Parallel()
 	s, fixture := openMigration(t)
+	// The release took 0 for the default. Without the field the plan equals the stored one, or the step would be refused.
+	replaceInFile(t, s.planPath, ", max_error_rate: 0", "")
 	s.runStep(t, "move", "all")
 	s.runStep(t, "retire", "--yes")
 	requireEqual(t, "the configuration", replication.Configuration{Epoch: 6, Primary: "target"}, s.target.waitUntilServing(t).Control.Configuration)
