@@ -91,7 +91,7 @@ The cost, from three alternating runs of `BenchmarkCodec` on the same busy machi
 | 100 changes | bitmap | 35,403 | 25, 35, 28 µs | 77, 73, 81 µs |
 | | tagged | 37,207 | 38, 27, 31 µs | 82, 84, 79 µs |
 
-**Old records.** The first idea was to rewrite a v2.1 directory when it is opened. That fails twice: log entries and chunks are opaque
+**Old records.** Rewriting a v2.1 directory when it is opened would fail twice: log entries and chunks are opaque
 bytes at the layer that opens the directory, and Raft sends them to other nodes as they are. So each record must name its own
 encoding. The old ones had no version byte, but every outermost stored struct had at most 7 fields, so their first byte is below
 `0x80`. New ones start with `0xf7`, which is also an invalid protobuf tag. The old reader stays (`v2_bitmap.go`); the old writer is gone.

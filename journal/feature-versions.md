@@ -33,7 +33,7 @@ Gateways are counted as part of their bridge. After a retire they are plain clie
 
 - An older bridge was at first only refused by the nodes. The test waited a minute for a line in its log, and none came: a refused
   call closes the connection, the status polls fail with it, and a bridge without statuses stays idle. It now exits with the cause.
-- The plan was to refuse every v0.1.0 client. On v1 its messages are still valid, and serving it costs one condition, an empty Accept.
+- The design allowed refusing every v0.1.0 client. But on v1 its messages are still valid, and serving it costs one condition, an empty Accept.
   The released binary's `kv put`, `get`, `watch` and `lock` were run against a new node, and work.
 - The v0.1.0 commands cannot be told from scripts that use the documented HTTP API, so the orchestrator does not refuse them. The nodes do.
 - The new preambles have the lengths of the old ones. v0.1.0 reads a fixed number of bytes and prints them, so that text is its whole error message.
