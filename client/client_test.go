@@ -147,6 +147,22 @@ func TestRangeReadsAllPagesAtOneRevision(t *testing.T) {
 	}
 }
 
+func TestRangeShrinksAPageThatIsTooLarge(t *testing.T) {
+	ctx, site, c := startSiteAndClient(t)
+	for i := range 25 {
+		site.Put(fmt.Sprintf("/r/%02d", i), "value")
+	}
+	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute executeFunc) (*kv.Response, error) {
+		if request.Op.Range != nil && request.Op.Range.Limit > 10 {
+			return nil, kv.ErrReplyTooLarge
+		}
+		return execute()
+	})
+	if keyValues, _, err := c.Range(ctx, kv.Prefix("/r/")); err != nil || len(keyValues) != 25 {
+		t.Fatalf("Range returned %d keys and %v, expected 25", len(keyValues), err)
+	}
+}
+
 func TestRequestsCarryTheFloorAndTheOldestPendingWrite(t *testing.T) {
 	ctx, site, c := startSiteAndClient(t)
 	var log requestLog

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/zorvanne/cutover/kv"
@@ -9,6 +10,9 @@ import (
 
 // DefaultPageSize is the number of keys that Range and RangePages read with one request.
 const DefaultPageSize = 1000
+
+// pageSizeDivisor shrinks a page that exceeds kv.MaxReadReplyBytes. One step suffices from DefaultPageSize.
+const pageSizeDivisor = 8
 
 type readOptions struct {
 	monotonic bool
@@ -112,6 +116,10 @@ func (c *Client) RangePages(ctx context.Context, keys kv.KeyRange, visit func(pa
 			limit = min(limit, settings.limit-readCount)
 		}
 		page, revision, err := c.readPage(ctx, keys, limit, settings)
+		if errors.Is(err, kv.ErrReplyTooLarge) && limit > 1 {
+			settings.pageSize = max(1, limit/pageSizeDivisor)
+			continue
+		}
 		if err != nil {
 			return 0, err
 		}

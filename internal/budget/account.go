@@ -60,7 +60,7 @@ func (a *Account) Close() {
 func (a *Account) addWithinAllowance(kind Kind, size int64) bool {
 	for {
 		held := a.held[kind].Load()
-		if max(held, held+size) > allowances[kind] {
+		if max(held, held+size) > a.budget.allowances[kind] {
 			return false
 		}
 		if a.held[kind].CompareAndSwap(held, held+size) {

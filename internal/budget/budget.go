@@ -39,8 +39,12 @@ type Limits [kindCount]int64
 // DefaultLimits leaves room for other connections beside the largest reply and the largest revision.
 var DefaultLimits = Limits{Requests: 512 << 20, Replies: kv.MaxReadReplyBytes * 3 / 2, Updates: kv.MaxWatchRevisionBytes * 3 / 2}
 
-// allowances is what each account may hold outside the pools.
-var allowances = Limits{Requests: 128 << 10, Updates: 32 << 10}
+// An allowance is what each account may hold outside the pools. Only nodes and
+// bridges forward, each over one connection that has hundreds of calls in flight.
+var (
+	clientAllowances    = Limits{Requests: 128 << 10, Updates: 32 << 10}
+	forwardedAllowances = Limits{Requests: 4 << 20}
+)
 
 const (
 	// An account that holds its pool's size over shareDivisor waits for its own bytes to be released.
@@ -51,7 +55,7 @@ const (
 
 // Budget is the pools of one group of connections.
 type Budget struct {
-	limits Limits
+	limits, allowances Limits
 
 	mutex sync.Mutex
 	// used sums what the accounts hold beyond their allowances.
@@ -72,7 +76,7 @@ type Budget struct {
 
 // New returns a budget with the given pools. It needs no Close: its timer stops when no account holds anything.
 func New(limits Limits) *Budget {
-	b := &Budget{limits: limits, holders: map[*Account]struct{}{}}
+	b := &Budget{limits: limits, allowances: clientAllowances, holders: map[*Account]struct{}{}}
 	b.scheduleCheck = func(check func()) { time.AfterFunc(checkInterval, check) }
 	for kind := range b.waiting {
 		b.waiting[kind] = map[*Account]struct{}{}
@@ -85,7 +89,11 @@ func New(limits Limits) *Budget {
 type Set struct{ Clients, Forwarded *Budget }
 
 // NewSet returns two budgets, each with the given pools.
-func NewSet(limits Limits) *Set { return &Set{Clients: New(limits), Forwarded: New(limits)} }
+func NewSet(limits Limits) *Set {
+	set := &Set{Clients: New(limits), Forwarded: New(limits)}
+	set.Forwarded.allowances = forwardedAllowances
+	return set
+}
 
 // ProcessSet is shared by the listeners of this process.
 var ProcessSet = NewSet(DefaultLimits)
@@ -124,14 +132,15 @@ func (b *Budget) unlock() {
 // addBytes changes what a holds by size, which may be negative.
 func (b *Budget) addBytes(a *Account, kind Kind, size int64) {
 	held := a.held[kind].Add(size)
-	change := max(0, held-allowances[kind]) - max(0, held-size-allowances[kind])
+	change := max(0, held-b.allowances[kind]) - max(0, held-size-b.allowances[kind])
+	wasHolder := a.pooled != Limits{}
 	b.used[kind] += change
 	a.pooled[kind] += change
 	switch {
 	case a.pooled == Limits{}:
 		delete(b.holders, a)
 		a.progress = progressWindow{}
-	case change > 0:
+	case !wasHolder:
 		b.holders[a] = struct{}{}
 		b.ensureCheckScheduled()
 	}

@@ -71,7 +71,7 @@ func TestHeavyAccountsLeaveRequestsForLightOnes(t *testing.T) {
 		t.Fatal("a new account's largest request was refused")
 	}
 	accounts[0].Charge(Requests, 100*mib)
-	if light := openAccount(b); !light.TryReserve(Requests, allowances[Requests]) || light.TryReserve(Requests, 1) {
+	if light := openAccount(b); !light.TryReserve(Requests, b.allowances[Requests]) || light.TryReserve(Requests, 1) {
 		t.Fatal("expected an exhausted pool to admit exactly the allowance")
 	}
 }

@@ -137,9 +137,12 @@ func forwardRequest(relay replication.Relay, call *serverCall, request *replicat
 		return nil, kv.NewError(kv.CodeInvalidRequest, "ForwardRequest.Request is not set")
 	}
 	return call.charge.Do(call.ctx, request.Request, func(ctx context.Context, limited *kv.Request) (*kv.Response, error) {
-		forwarded := *request
-		forwarded.Request = limited
-		return relay.Forward(ctx, &forwarded)
+		forwarded := request
+		if limited != request.Request {
+			forwarded = new(*request)
+			forwarded.Request = limited
+		}
+		return relay.Forward(ctx, forwarded)
 	})
 }
 
