@@ -13,8 +13,13 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// callOverheadBytes is charged for the goroutine and the stream of a call.
-const callOverheadBytes = 16 << 10
+const (
+	// callOverheadBytes is charged for the goroutine and the HTTP/2 stream of a unary call.
+	callOverheadBytes = 16 << 10
+	// streamOverheadBytes is less than a stream takes. Some clients open one for each watch, and a
+	// gateway's share of the planned watches must leave those clients their allowance for calls.
+	streamOverheadBytes = 4 << 10
+)
 
 // Registrar adds services whose calls are charged to their Connection. The server must use NewCodec.
 type Registrar struct{ grpc.ServiceRegistrar }
@@ -107,10 +112,10 @@ func wrapStreamHandler(handler grpc.StreamHandler) grpc.StreamHandler {
 		if c == nil {
 			return handler(service, stream)
 		}
-		if !c.account.TryReserve(budget.Requests, callOverheadBytes) {
+		if !c.account.TryReserve(budget.Requests, streamOverheadBytes) {
 			return rpctypes.ErrGRPCRequestTooManyRequests
 		}
-		defer c.account.Release(budget.Requests, callOverheadBytes)
+		defer c.account.Release(budget.Requests, streamOverheadBytes)
 		return handler(service, chargedStream{stream, c.account})
 	}
 }
