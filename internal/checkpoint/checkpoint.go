@@ -150,7 +150,7 @@ func Save(ctx context.Context, store *disk.Store, image *state.Image, candidates
 		trimmedGaps := slices.DeleteFunc(slices.Clone(previous.Header.Gaps), func(gap replication.Gap) bool {
 			return gap.To <= base.Header.HistoryFloor || gap.To > image.Header.HistoryFloor
 		})
-		writer.manifest.Header.Gaps = append(trimmedGaps, image.Header.Gaps...)
+		writer.manifest.Header.Gaps = slices.Concat(trimmedGaps, image.Header.Gaps)
 		writer.reuse(base, baseRoot, func(info chunkInfo) bool { return info.Section == state.SectionBase })
 	}
 	if err == nil {

@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// DefaultMinHistory and DefaultMaxHistory are the defaults of Policy's fields.
+	// DefaultMinHistory outlasts a move, a rollback and the resumption of a watch.
 	DefaultMinHistory = 30 * time.Second
+	// DefaultMaxHistory is far behind the compactions of a client that makes its own.
 	DefaultMaxHistory = time.Hour
 	// HoldDuration is how long one call of Hold protects its revision.
 	HoldDuration = 30 * time.Second

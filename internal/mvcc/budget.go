@@ -177,7 +177,7 @@ func (d *dryRun) measureRange(request *kv.RangeRequest) {
 	}
 	d.execution.store.visitKeys(request.Keys, revision, inIndexOrder && request.Descending, func(r *record) bool {
 		d.execution.countStep(1)
-		if passesFilters(r, request) && !(seesOverlay && d.hidesKey(r.getKey())) {
+		if passesFilters(r, request) && (!seesOverlay || !d.hidesKey(r.getKey())) {
 			matches = append(matches, r)
 		}
 		return int64(len(matches)) < maxCount

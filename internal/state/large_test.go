@@ -182,10 +182,10 @@ func TestStandbyDivergesIfAnOperationHasOtherEffects(t *testing.T) {
 }
 
 // applyUnversioned applies command as if it came from a log of release v0.1.0.
-func (c *testCluster) applyUnversioned(command state.Command) state.Result {
+func (c *testCluster) applyUnversioned(command state.Command) {
 	var decoded state.Command
 	requireEqual(c.t, "the error of DecodeCommand", state.DecodeCommand(codec.V1, codec.V1.Marshal(&command), &decoded), nil)
-	return c.Apply(&decoded)
+	c.Apply(&decoded)
 }
 
 func TestUnversionedWriteKeepsItsEffectsWithinBounds(t *testing.T) {

@@ -11,9 +11,9 @@ import (
 
 const maxRecordedReplyBytes = 256 << 20
 
-// newCreateElseGet returns a write that takes no revision, because key exists.
-func (c *testCluster) newCreateElseGet(key string, id kv.RequestID) state.Command {
-	keys, position := kv.SingleKey(key), c.getView().Position
+// newCreateElseGet returns a write that takes no revision, while "key" exists.
+func (c *testCluster) newCreateElseGet(id kv.RequestID) state.Command {
+	keys, position := kv.SingleKey("key"), c.getView().Position
 	return state.Command{Request: &kv.Request{
 		ID: id, OldestPending: 1, Floor: position.Revision, FloorSequence: kv.ChangeSequence(position.Sequence),
 		Op: kv.Op{Txn: &kv.TxnRequest{
@@ -55,10 +55,10 @@ func TestRecordedRepliesStayWithinTheirBudget(t *testing.T) {
 			s := newLargeSite(t, 1<<30)
 			bystander := s.newPut("key", string(make([]byte, test.valueBytes)))
 			expected := s.source.requireApply(bystander).Response.Revision
-			first := s.source.newCreateElseGet("key", test.getID(0))
+			first := s.source.newCreateElseGet(test.getID(0))
 			var last state.Command
 			for index := range test.writeCount {
-				last = s.source.newCreateElseGet("key", test.getID(index))
+				last = s.source.newCreateElseGet(test.getID(index))
 				s.source.requireApply(last)
 			}
 			_, replyBytes := s.source.measureReplies()
@@ -71,7 +71,7 @@ func TestRecordedRepliesStayWithinTheirBudget(t *testing.T) {
 			requireEqual(t, "whether the last write is repeated as failed", s.source.requireApply(last).Response.Result.Txn.Succeeded, false)
 			requireEqual(t, "the revision in a bystander's reply", s.source.requireApply(bystander).Response.Revision, expected)
 			requireEqual(t, "the key count", s.source.getView().Keys.GetStats().KeyCount, 0)
-			s.source.requireApply(s.source.newCreateElseGet("key", kv.RequestID{Writer: 99, Sequence: 1}))
+			s.source.requireApply(s.source.newCreateElseGet(kv.RequestID{Writer: 99, Sequence: 1}))
 		})
 	}
 }
@@ -80,10 +80,10 @@ func TestWritersAreEvictedWithoutRevisionsAndLockNobodyOut(t *testing.T) {
 	const maxWriterCount = 200_000
 	s := newLargeSite(t, 1<<30)
 	s.source.requireApply(s.newPut("key", "value"))
-	first := s.source.newCreateElseGet("key", kv.RequestID{Writer: 100, Sequence: 1})
+	first := s.source.newCreateElseGet(kv.RequestID{Writer: 100, Sequence: 1})
 	s.source.requireApply(first)
 	for index := range maxWriterCount + 1000 {
-		s.source.requireApply(s.source.newCreateElseGet("key", kv.RequestID{Writer: kv.WriterID(101 + index), Sequence: 1}))
+		s.source.requireApply(s.source.newCreateElseGet(kv.RequestID{Writer: kv.WriterID(101 + index), Sequence: 1}))
 	}
 	writerCount, _ := s.source.measureReplies()
 	requireAtMost(t, "the writer count", writerCount, maxWriterCount+1)
@@ -92,5 +92,5 @@ func TestWritersAreEvictedWithoutRevisionsAndLockNobodyOut(t *testing.T) {
 	s.mirrorEncoded()
 	s.target.restart()
 	requireCode(t, s.target.Apply(&first), kv.CodeUnknownOutcome)
-	s.target.requireApply(s.target.newCreateElseGet("key", kv.RequestID{Writer: 99, Sequence: 1}))
+	s.target.requireApply(s.target.newCreateElseGet(kv.RequestID{Writer: 99, Sequence: 1}))
 }
