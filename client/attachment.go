@@ -71,7 +71,7 @@ func (c *Client) addAttachment(w *Watch, s *session) {
 	s.outbox.Attach = append(s.outbox.Attach, kv.WatchRequest{
 		ID: a.id, Keys: w.keys, StartRevision: cursor + 1, Resume: w.accepted,
 		WithPrevious: w.options.WithPrevious, SkipPuts: w.options.SkipPuts, SkipDeletes: w.options.SkipDeletes,
-			MaxRevisionBytes: w.options.MaxRevisionBytes,
+		MaxRevisionBytes: w.options.MaxRevisionBytes,
 	})
 	c.flushOutbox(s)
 }

@@ -64,9 +64,7 @@ func newLargeRange(valueCount int) kv.Op {
 	return newRange(kv.KeyRange{Key: []byte(largePrefix), End: []byte(getLargeKey(largePrefix, valueCount))})
 }
 
-func newPut(key string, value []byte) kv.Op {
-	return kv.Op{Put: &kv.PutRequest{Key: []byte(key), Value: value}}
-}
+func newPut(key string) kv.Op { return kv.Op{Put: &kv.PutRequest{Key: []byte(key)}} }
 
 func newDelete(prefix string) kv.Op {
 	return kv.Op{Delete: &kv.DeleteRequest{Keys: kv.Prefix(prefix), ReturnPrevious: true}}
@@ -76,7 +74,7 @@ func newDelete(prefix string) kv.Op {
 func newFailedCompare() *kv.TxnRequest {
 	key := getLargeKey(largePrefix, 0)
 	keys := kv.KeyRange{Key: []byte(key)}
-	return &kv.TxnRequest{If: []kv.Compare{{Keys: keys, Field: kv.FieldCreateRevision}}, Then: []kv.Op{newPut(key, nil)}, Else: []kv.Op{newRange(keys)}}
+	return &kv.TxnRequest{If: []kv.Compare{{Keys: keys, Field: kv.FieldCreateRevision}}, Then: []kv.Op{newPut(key)}, Else: []kv.Op{newRange(keys)}}
 }
 
 // callRandomRoute calls use with a connection of either kind of client.
@@ -119,14 +117,14 @@ func (g *generator) expectRefusal(ops ...kv.Op) error {
 }
 
 func (g *generator) sendLargestRequest() error {
-	put := newPut("largest-request", nil)
+	put := newPut("largest-request")
 	request := kv.Request{Op: kv.Op{Txn: &kv.TxnRequest{Then: []kv.Op{put}}}, Group: kv.GatewayGroup}
 	put.Put.Value = make([]byte, kv.MaxRequestBytes-request.GetSize())
 	return g.expectLargeValues(0, put)
 }
 
 func (g *generator) requestLargestWriteReply() error {
-	return g.expectLargeValues(maxWriteReplyCount, newPut("largest-reply", nil), newLargeRange(maxWriteReplyCount))
+	return g.expectLargeValues(maxWriteReplyCount, newPut("largest-reply"), newLargeRange(maxWriteReplyCount))
 }
 
 // requestLargeReadReply asks for the largest reply in one of four calls.
@@ -141,7 +139,7 @@ func (g *generator) requestLargeReadReply() error {
 
 func (g *generator) sendPutWithRanges() error {
 	const key = "refused"
-	if err := g.expectRefusal(append([]kv.Op{newPut(key, nil)}, slices.Repeat([]kv.Op{newRange(kv.Prefix(""))}, kv.MaxTxnOps-1)...)...); err != nil {
+	if err := g.expectRefusal(append([]kv.Op{newPut(key)}, slices.Repeat([]kv.Op{newRange(kv.Prefix(""))}, kv.MaxTxnOps-1)...)...); err != nil {
 		return err
 	}
 	return g.expectLargeValues(0, newRange(kv.Prefix(key)))

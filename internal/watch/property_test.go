@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/budget"
 	"github.com/zorvanne/cutover/internal/mvcc"
 	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
@@ -336,10 +337,15 @@ func TestConcurrentClientsReceiveEveryEvent(t *testing.T) {
 	hub := NewHub(store)
 	hub.maxQueueBytes = 20_000
 	startHub(t, hub)
+	// The pool holds one addition at a time, so the streams that use it wait for each other.
+	shared := budget.New(budget.Limits{budget.Updates: 24})
 	var group sync.WaitGroup
-	for seed := range uint64(6) {
+	for seed := range uint64(9) {
 		group.Go(func() {
 			random, c := rand.New(rand.NewPCG(seed, 1)), newClient(t, hub, events)
+			if seed >= 6 {
+				c.stream.SetAccount(shared.OpenAccount(func() {}))
+			}
 			deadline := time.Now().Add(time.Minute)
 			for (c.lastID < 20 || !c.isComplete()) && !t.Failed() {
 				if c.lastID < 20 && c.progress >= kv.Revision(c.lastID)*50 {
@@ -374,4 +380,5 @@ func TestConcurrentClientsReceiveEveryEvent(t *testing.T) {
 		time.Sleep(100 * time.Microsecond)
 	}
 	group.Wait()
+	requireEqual(t, "usage", shared.GetUsage().Used, budget.Limits{})
 }

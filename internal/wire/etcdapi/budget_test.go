@@ -192,6 +192,12 @@ func TestRequestsBeyondAClientsShareAreRefused(t *testing.T) {
 		}
 	}
 	connectClient(t, f.Endpoints()[0]).get("key")
+	// The pool is now exhausted, and the first client is beyond its allowance.
+	other := f.budget.OpenAccount(func() {})
+	other.Charge(budget.Requests, poolBytes)
+	_, err := f.KeepAliveOnce(f.ctx, 1)
+	requireError(t, err, rpctypes.ErrLeaseNotFound)
+	other.Close()
 	cancel()
 	f.waitUntilUnused()
 }
@@ -239,7 +245,7 @@ func TestRefusedWatchLeavesTheOthersOfItsStream(t *testing.T) {
 	t.Parallel()
 	f := serveService(t, limitingService{startNode(t)}, newMember())
 	existing := f.Watch(f.ctx, "key", clientv3.WithRev(1))
-	for range f.Watch(f.ctx, "refused-late") { //nolint:revive // waits for the channel to close
+	for range f.Watch(f.ctx, "refused-late") {
 	}
 	revision := f.put("key", "value").Header.Revision
 	if response := <-existing; len(response.Events) != 1 || response.Events[0].Kv.ModRevision != revision {

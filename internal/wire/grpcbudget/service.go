@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -21,6 +22,11 @@ const (
 	streamOverheadBytes = 4 << 10
 )
 
+const renewalStreamName = "LeaseKeepAlive"
+
+// errNoRoomForStream has the code after which clientv3 reopens a watch stream instead of ending its watches.
+var errNoRoomForStream = status.Error(codes.Unavailable, "cutover: the connection's calls in progress exceed its share of the server's memory budget")
+
 // Registrar adds services whose calls are charged to their Connection. The server must use NewCodec.
 type Registrar struct{ grpc.ServiceRegistrar }
 
@@ -32,7 +38,7 @@ func (r Registrar) RegisterService(description *grpc.ServiceDesc, service any) {
 		wrapped.Methods[index].Handler = wrapUnaryHandler(method.Handler)
 	}
 	for index, stream := range wrapped.Streams {
-		wrapped.Streams[index].Handler = wrapStreamHandler(stream.Handler)
+		wrapped.Streams[index].Handler = wrapStreamHandler(stream.Handler, stream.StreamName == renewalStreamName)
 	}
 	r.ServiceRegistrar.RegisterService(&wrapped, service)
 }
@@ -106,14 +112,16 @@ func (c *Connection) receiveRequest(ctx context.Context, request proto.Message, 
 	return size, err
 }
 
-func wrapStreamHandler(handler grpc.StreamHandler) grpc.StreamHandler {
+func wrapStreamHandler(handler grpc.StreamHandler, isRenewal bool) grpc.StreamHandler {
 	return func(service any, stream grpc.ServerStream) error {
 		c := findConnection(stream.Context())
 		if c == nil {
 			return handler(service, stream)
 		}
-		if !c.account.TryReserve(budget.Requests, streamOverheadBytes) {
-			return rpctypes.ErrGRPCRequestTooManyRequests
+		if isRenewal {
+			c.account.Charge(budget.Requests, streamOverheadBytes)
+		} else if !c.account.TryReserve(budget.Requests, streamOverheadBytes) {
+			return errNoRoomForStream
 		}
 		defer c.account.Release(budget.Requests, streamOverheadBytes)
 		return handler(service, chargedStream{stream, c.account})
