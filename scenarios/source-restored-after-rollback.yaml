@@ -1,5 +1,5 @@
-# After a rollback the source returns from a backup in which it is the standby of sync mode. The arrivals stop
-# before it does, so the target has mirrored every acknowledged write, and none may be lost.
+# After a rollback the source returns from a backup in which it is the standby of sync mode. The clients pause
+# just before, so the target has mirrored every acknowledged write, and none may be lost.
 keyspaces:
   data: {key_count: 5000, prefix_count: 50, value_bytes: {200: 1}, zipf_exponent: 0.9}
   members: {key_count: 0, prefix_count: 10}
@@ -28,7 +28,7 @@ steps:
   - action: wait
     duration_s: 15
     events:
-      - {action: burst, target: workers, rate_multiplier: 0, offset_s: 1, duration_s: 2}
+      - {action: pause, target: workers, offset_s: 1, duration_s: 2}
       - {action: restore_backup, target: old_cluster, offset_s: 2.5, duration_s: 1}
   - {action: seed, timeout_s: 30}
   - {action: cutover, target: all, timeout_s: 30}

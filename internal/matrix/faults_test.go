@@ -27,7 +27,10 @@ const faultDurationMS = 4000
 
 func TestSeededPartOfTheMatrix(t *testing.T) {
 	const scale, coresPerCase = 0.01, 5
-	names := []string{"split-ownership", "retention-limit", "mirror-lag", "herd-unpaced", "herd-paced", "target-destroyed", "matrix-001", "matrix-002", "matrix-003"}
+	names := []string{
+		"split-ownership", "retention-limit", "mirror-lag", "herd-unpaced", "herd-paced", "target-destroyed",
+		"source-wiped", "source-restored", "matrix-001", "matrix-002", "matrix-003",
+	}
 	all, err := matrix.ListCases(scenarioDirectory, scale, *matrixSeed)
 	testsupport.RequireNoError(t, err)
 	var cases []matrix.Case
