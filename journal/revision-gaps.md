@@ -45,7 +45,8 @@ The etcd API and the gateway needed no change: neither reports progress for a wa
 ## The checkers
 
 Both infer gaps from the clients' record, since asking the store would let it excuse its own faults. Accepting any long distance would
-hide a wild revision, so a gap needs an earlier fault. The first checker's tables are indexed by spans, with one element for each whole gap. Mapping a
+hide a wild revision. We first required an earlier injected fault, which was wrong: a forced rollback jumps too, an overload alone can cause one,
+and on an existing topology the harness knows no faults. A gap must instead end near the time of the run. The first checker's tables are indexed by spans, with one element for each whole gap. Mapping a
 gap to the next revision instead would credit a lease's keys with the time of the revision that deleted them.
 
 We did not teach the checkers about forks. A scenario that declares a loss would need the exact fork point, which no client knows, and

@@ -6,24 +6,23 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 )
 
-// minJumpLength is the least by which a restarted primary raises its revision.
+// A primary that may have lost history jumps to its Unix time in microseconds, and by at least minJumpLength.
 const minJumpLength = 1 << 16
 
 // gap is one or more adjacent jumps from revision from, which has events, to revision to, which has none.
 type gap struct{ from, to int64 }
 
-// findGaps lists the revisions that have events, and requires that only a jump after a fault separates two of them.
+// findGaps lists the revisions that have events, and requires that only a jump to a recent time separates two of them.
 func (c *checker) findGaps() {
 	c.eventRevisions = slices.DeleteFunc(slices.Sorted(maps.Keys(c.revisions)), func(revision int64) bool {
 		return revision < c.FirstRevision || revision > c.FinalRevision
 	})
 	previous := c.FirstRevision - 1
 	for _, revision := range append(slices.Clip(c.eventRevisions), c.FinalRevision+1) {
-		seenAt, isSeen := c.firstSeenAt[revision]
-		followsFault := slices.ContainsFunc(c.Faults, func(fault faultRecord) bool { return !isSeen || fault.Start < seenAt })
-		if revision > previous+minJumpLength && followsFault {
+		if revision > previous+minJumpLength && time.Since(time.UnixMicro(revision)).Abs() < 24*time.Hour {
 			c.gaps = append(c.gaps, gap{previous, revision - 1})
 		} else {
 			c.require(revision == previous+1, "P1 no gap", "no watch received revisions %d to %d", previous+1, revision-1)
@@ -45,7 +44,7 @@ func (c *checker) isSkipped(revision int64) bool {
 }
 
 func TestCheckerJudgesRecordsWithGap(t *testing.T) {
-	const jumpEnd = 1_800_000_000_000_000
+	jumpEnd := time.Now().UnixMicro()
 	first, second := entry{rootPrefix + "kept/2", "", jumpEnd + 1, jumpEnd + 1, 1}, entry{rootPrefix + "kept/3", "", jumpEnd + 2, jumpEnd + 2, 1}
 	addWatch := func(r *record, start int64, isCompacted bool, batches ...eventBatch) {
 		r.Watches = append(r.Watches, watchRecord{Client: "late", Prefix: rootPrefix, StartRevision: start, IsCompacted: isCompacted, Batches: batches})
@@ -61,7 +60,7 @@ func TestCheckerJudgesRecordsWithGap(t *testing.T) {
 			addWatch(r, jumpEnd, false, batch)
 			r.Operations[compactedReadIndex].ReadRevision = nextRevision
 		}},
-		{"jump without a fault", "P1 no gap", func(r *record) { r.Faults = nil }},
+		{"jump to another time", "P1 no gap", func(r *record) { r.FinalRevision = 2 * jumpEnd }},
 		{"event missed after the gap", "P3 exactly once", func(r *record) { r.Watches[1].Batches[1].Events = []entry{second} }},
 		{"event missed before the gap", "P3 exactly once", func(r *record) { addWatch(r, nextRevision-1, false, batch) }},
 		{"watch continues from inside the gap", "P3 lost cursor", func(r *record) { addWatch(r, nextRevision+1, false, batch) }},
@@ -72,7 +71,7 @@ func TestCheckerJudgesRecordsWithGap(t *testing.T) {
 		}},
 	} {
 		r := createValidRecord()
-		r.Faults, r.FinalRevision, r.FinalEntries = []faultRecord{{Start: 150, End: 160}}, second.ModRevision, append(r.FinalEntries, first, second)
+		r.FinalRevision, r.FinalEntries = second.ModRevision, append(r.FinalEntries, first, second)
 		for index := range r.Watches {
 			r.Watches[index].Batches = append(r.Watches[index].Batches, batch)
 		}

@@ -84,7 +84,7 @@ func (s *shard) collectRecord(r *record) {
 		w := &s.watches[r.watch-1]
 		for i := range r.items {
 			w.through = max(w.through, r.items[i].ModRevision)
-			s.collectRevision(w.client.site, r.items[i].ModRevision, r.time)
+			s.collectRevision(w.client.site, r.items[i].ModRevision)
 		}
 	case recordEndWatch:
 		if w := &s.watches[r.watch-1]; r.reason == WatchDrained {
@@ -101,30 +101,30 @@ func (s *shard) collectRecord(r *record) {
 		s.addViolation(RuleAnomaly, subject{site: s.sites[r.site], time: r.time}, "%s", r.text)
 	case recordBeginScan:
 		s.scans = append(s.scans, &scan{Scan: Scan{r.site, kv.ClusterName(r.text), r.revision, r.flag}, started: r.time})
-		s.collectRevision(s.sites[r.site], r.revision, r.time)
+		s.collectRevision(s.sites[r.site], r.revision)
 	case recordScanItems:
-		s.collectItems(s.sites[s.scans[r.scan-1].Site], r.items, r.time)
+		s.collectItems(s.sites[s.scans[r.scan-1].Site], r.items)
 	}
 }
 
-func (s *shard) collectRevision(at *site, revision kv.Revision, now microseconds) {
+func (s *shard) collectRevision(at *site, revision kv.Revision) {
 	part := &s.parts[at.index]
 	part.highestRevision = max(part.highestRevision, revision)
-	part.addSeenRevision(revision, now)
+	part.addSeenRevision(revision)
 }
 
 // collectItems notes the revisions of items, which may be the only evidence of a write next to a gap.
-func (s *shard) collectItems(at *site, items []Item, now microseconds) {
+func (s *shard) collectItems(at *site, items []Item) {
 	for i := range items {
-		s.parts[at.index].addSeenRevision(items[i].ModRevision, now)
+		s.parts[at.index].addSeenRevision(items[i].ModRevision)
 	}
 }
 
 func (s *shard) collectOperation(op *operation) {
 	c := s.getClient(op.call.Client)
 	if op.showsRevision() {
-		s.collectRevision(c.site, op.reply.Revision, op.returned)
-		s.collectItems(c.site, op.reply.Items, op.returned)
+		s.collectRevision(c.site, op.reply.Revision)
+		s.collectItems(c.site, op.reply.Items)
 	}
 	if op.call.Type.isRead() {
 		return

@@ -7,13 +7,15 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// minJumpLength is the least by which a restarted primary raises its revision.
-const minJumpLength = 1 << 16
+const (
+	// A primary that may have lost history jumps to its Unix time in microseconds, and by at least minJumpLength.
+	minJumpLength       = 1 << 16
+	maxServerClockError = 24 * 3600 * second
+)
 
 // revisionSpan is a range of revisions without a gap. Clients saw both of its ends.
 type revisionSpan struct {
 	first, last kv.Revision
-	firstSeen   microseconds
 	// offset is the index of first in site.revisions. The element before it stands for the whole gap.
 	offset int
 }
@@ -23,17 +25,17 @@ type spanTable map[kv.Revision]*revisionSpan
 
 func (t spanTable) addSpan(added revisionSpan) {
 	if span := t[added.first/minJumpLength]; span != nil {
-		span.first, span.last, span.firstSeen = min(span.first, added.first), max(span.last, added.last), min(span.firstSeen, added.firstSeen)
+		span.first, span.last = min(span.first, added.first), max(span.last, added.last)
 	} else {
 		t[added.first/minJumpLength] = new(added)
 	}
 }
 
-func (p *sitePart) addSeenRevision(revision kv.Revision, now microseconds) {
+func (p *sitePart) addSeenRevision(revision kv.Revision) {
 	if p.seenSpans == nil {
 		p.seenSpans = spanTable{}
 	}
-	p.seenSpans.addSpan(revisionSpan{first: revision, last: revision, firstSeen: now})
+	p.seenSpans.addSpan(revisionSpan{first: revision, last: revision})
 }
 
 // findSpans divides the revisions from s.start to highest into spans, which hold at most
@@ -52,7 +54,7 @@ func (s *site) findSpans(highest kv.Revision, maxCount int) {
 		if next.first > highest {
 			break
 		}
-		if next.first > current.last && next.first-current.last >= minJumpLength && remainingCount > 0 && s.mayHaveRestarted(next.firstSeen) {
+		if next.first > current.last && next.first-current.last >= minJumpLength && remainingCount > 0 && s.isJumpTarget(next.first) {
 			s.spans = append(s.spans, revisionSpan{first: next.first, last: next.first, offset: current.offset + int(current.last-current.first) + 2})
 			current = &s.spans[len(s.spans)-1]
 		}
@@ -62,9 +64,9 @@ func (s *site) findSpans(highest kv.Revision, maxCount int) {
 	s.head = s.spans[len(s.spans)-1].last
 }
 
-// mayHaveRestarted reports whether a fault can have made the site's primary jump before the given time.
-func (s *site) mayHaveRestarted(time microseconds) bool {
-	return s.AllowsUnrecordedFaults || s.faultWindows.overlaps(period{s.load.start, time + s.clockError})
+// isJumpTarget reports whether a jump during the load can have led to revision.
+func (s *site) isJumpTarget(revision kv.Revision) bool {
+	return s.load.start-maxServerClockError <= microseconds(revision) && microseconds(revision) <= s.load.end+maxServerClockError
 }
 
 // findRevisionIndex returns the index in s.revisions of a revision from s.start to s.head+1,

@@ -33,8 +33,6 @@ type Manifest struct {
 	Steps  []Step  `json:"steps"`
 	Events []Event `json:"events"`
 	Limits Limits  `json:"limits"`
-	// AllowsUnrecordedFaults is true if the harness does not control the processes, so that a primary may restart without an Event.
-	AllowsUnrecordedFaults bool `json:"allows_unrecorded_faults,omitempty"`
 	// Violations are the failures that only the harness can see, such as a scan that
 	// it could not complete. They are part of the verdict.
 	Violations []Violation `json:"violations,omitempty"`
