@@ -49,7 +49,9 @@ func (f *initFixture) checkOutput(succeeds bool, pattern string, arguments ...st
 	command.SetArgs(arguments)
 	command.SetOut(&output)
 	command.SetErr(&output)
-	err := command.ExecuteContext(f.Context())
+	ctx, cancel := context.WithTimeout(f.Context(), 2*time.Minute)
+	defer cancel()
+	err := command.ExecuteContext(ctx)
 	if text := fmt.Sprint(output.String(), err); (err == nil) != succeeds || !regexp.MustCompile(pattern).MatchString(text) {
 		return fmt.Errorf("cutover %v printed %q; expected a match of %q and success: %t", arguments, text, pattern, succeeds)
 	}
@@ -111,6 +113,7 @@ func TestInitIsRefusedAfterASeed(t *testing.T) {
 	f.waitForOutput(false, `different keyspaces: cluster \w+ at \S+ holds keyspace \d+, but the client found keyspace \d+`, "kv", "get", "key", "--timeout=2s", f.planFlag)
 
 	f.bed.Select(0, testbed.RoleBridge).Terminate()
+	f.waitForOutput(false, `different keyspaces: .*\d+ and \d+|different keyspaces: .*keyspace \d+.*keyspace \d+`, "serve", "bridge", "--name=bridge-1", f.planFlag)
 	f.restartEmpty(append(f.source, f.target...))
 	f.requireOutput(false, "the orchestrator has recorded epoch", "init", "--assume-empty", "--timeout=1m", f.planFlag)
 }

@@ -5,6 +5,8 @@ package gateway
 
 import (
 	"context"
+	"fmt"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -32,20 +34,35 @@ type Service struct {
 }
 
 // Connect returns a Service once each client of its pool has reached a node that holds data.
-func Connect(ctx context.Context, clusters []client.Cluster, dial network.DialFunc) (*Service, error) {
+// It fails if they found different keyspaces. logger gets the later refusals of another keyspace.
+func Connect(ctx context.Context, clusters []client.Cluster, dial network.DialFunc, logger *slog.Logger) (*Service, error) {
 	s := &Service{pool: make([]*client.Client, poolSize)}
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range s.pool {
 		group.Go(func() (err error) {
-			s.pool[index], err = client.New(ctx, client.Config{Clusters: clusters, Group: kv.GatewayGroup, Dial: dial})
+			s.pool[index], err = client.New(ctx, client.Config{Clusters: clusters, Group: kv.GatewayGroup, Dial: dial, Logger: logger})
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil {
+	err := group.Wait()
+	if err == nil {
+		err = s.checkKeyspaces()
+	}
+	if err != nil {
 		s.Close()
 		return nil, err
 	}
 	return s, nil
+}
+
+func (s *Service) checkKeyspaces() error {
+	first := s.pool[0].GetStatus().Keyspace
+	for _, library := range s.pool[1:] {
+		if other := library.GetStatus().Keyspace; other != first {
+			return fmt.Errorf("%w: the gateway found the keyspaces %d and %d", client.ErrKeyspaceMismatch, first, other)
+		}
+	}
+	return nil
 }
 
 // Close ends the pool's connections, requests and watches.

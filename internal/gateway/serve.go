@@ -31,7 +31,7 @@ func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net
 	service, err := Connect(ctx, []client.Cluster{
 		{Protocol: site.Source.Version.String(), Endpoints: site.Source.Endpoints},
 		{Protocol: site.Target.Version.String(), Endpoints: site.Target.Endpoints},
-	}, dial)
+	}, dial, logger)
 	if err != nil {
 		if ctx.Err() != nil {
 			return nil
