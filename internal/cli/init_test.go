@@ -125,7 +125,9 @@ func TestPreflightFindsTwoPrimaries(t *testing.T) {
 	for _, step := range []string{"seed", "verify", "move web", "move etcd-gateway", "promote", "retire --yes"} {
 		f.waitForOutput(true, "", append(strings.Fields(step), f.planFlag)...)
 	}
+	// An orchestrator or a bridge would fence the restored source.
 	f.orchestrators.Kill()
+	f.bed.Select(0, testbed.RoleBridge).Kill()
 	restart := f.source.Kill()
 	testsupport.RequireNoError(t, restore())
 	restart()
