@@ -43,7 +43,7 @@ new ballot. That also removed the rule that adoption needs the leader's own stat
 
 ## What the simulation found
 
-Each appeared within the first 8,000 seeds, after the rules looked right on paper.
+All but one appeared within the first 8,000 seeds, after the rules looked right on paper.
 
 | Failure | Fix |
 |---|---|
@@ -54,6 +54,7 @@ Each appeared within the first 8,000 seeds, after the rules looked right on pape
 | A seed's number was used again after restores, and nodes installed the image that they had staged under it long before. | An erased cluster keeps the number, and a pending seed is not repeated after a restart. |
 | A seed was completed from a count of staged nodes that predated their wipe. | Only a node that holds the image proposes the completion. |
 | Clients that had used a stale standalone source refused the real primary, whose revision was lower. | The primary jumps past a quarantined fork. |
+| A restored log continued a `cancel` after a later promote, made the source standalone, and fenced the real primary (seed 31,543). | The task checks who is primary, and the log rejects a change of primary by any transition but a handover or a takeover. |
 | A restored log continued a `run` whose moves had been undone. | The step is interrupted if the clusters are at a later epoch. A forgotten `pause` or group rollback is not detected; the gates still apply. |
 
 The scenario `source-restored-after-rollback` then showed a cost of following the design literally: 580 acknowledged revisions were quarantined although a healthy

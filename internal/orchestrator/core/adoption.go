@@ -1,6 +1,8 @@
 package core
 
 import (
+	"cmp"
+
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
@@ -93,20 +95,27 @@ func (t *tick) adoptConfiguration(newest replication.Configuration, source, targ
 		return
 	}
 	if newest.Epoch >= decided.Epoch && newest != decided {
+		source, target = cmp.Or(source, &replication.Status{}), cmp.Or(target, &replication.Status{})
 		// A handover is still in the change stream if only its sender has reached it.
 		t.next.Transition, t.next.Applied = replication.Transition{To: newest}, true
 		switch {
 		case newest.Primary == t.target.Name && newest.Mode == replication.ModeSync && target.Control.Configuration != newest:
 			t.next.Transition.From, t.next.Transition.Kind, t.next.Applied = newest.Epoch-1, replication.Promote, false
-		case newest.Primary == t.source.Name && newest.Mode == replication.ModeAsync && source.Control.Configuration.Mode == replication.ModeSync:
-			t.next.Transition.From, t.next.Transition.Kind, t.next.Applied = source.Control.Configuration.Epoch, replication.Rollback, false
+		case newest.Primary == t.source.Name && newest.Mode == replication.ModeAsync && source.Control.Configuration != newest &&
+			(source.Control.Configuration.Mode == replication.ModeSync || isAwaitingRelease(target)):
+			t.next.Transition.From, t.next.Transition.Kind, t.next.Applied = newest.Epoch-1, replication.Rollback, false
 		}
 	}
 	t.endAdoption()
 	t.decide(DecisionAdopt, "the clusters are at epoch %d (%s, %s)", newest.Epoch, newest.Primary, newest.Mode)
-	if operation := t.record.Operation; operation != nil && decided.Epoch != 0 && newest.Epoch > decided.Epoch && operation.HasEffect {
+	if operation := t.record.Operation; operation != nil && decided.Epoch != 0 && newest.Epoch > decided.Epoch && (operation.TaskStarted || operation.TaskIndex > 0) {
 		t.endOperation(OutcomeInterrupted, "the orchestrator's log is older than the clusters, so this step may have ended or been undone since; next: "+commandStatus)
 	}
+}
+
+// isAwaitingRelease reports whether the other cluster has yet to acknowledge a change that status shows.
+func isAwaitingRelease(status *replication.Status) bool {
+	return status.Released.Sequence < status.GetCopy().History.Position.Sequence
 }
 
 func (t *tick) endAdoption() {

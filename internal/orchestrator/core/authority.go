@@ -136,8 +136,12 @@ func (f *siteFacts) isRetireWaitingForGateways() bool {
 		!slices.ContainsFunc(f.source.listActiveGroups(), func(group string) bool { return group != kv.GatewayGroup })
 }
 
-// runCloseLink follows taskReturnAuthority, so the source is the primary.
+// runCloseLink follows taskReturnAuthority.
 func (t *tick) runCloseLink() {
+	if t.primary != t.source {
+		t.blockTask(refusePermanently("cutover cancel", "cluster %s has taken over since the rollback", t.target.Name))
+		return
+	}
 	if t.isStandalone() {
 		t.finishTask("the migration is cancelled, and cluster %s is standalone", t.source.Name)
 		return

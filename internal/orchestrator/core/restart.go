@@ -88,7 +88,7 @@ func (t *tick) resumeStandby() {
 func (t *tick) resumePrimary() {
 	// After a restart, a pending seed may have been opened already, with another image.
 	canContinue := func(status *replication.Status) bool {
-		return t.isExpectedPrimary(t.primary, status) && !(status.Control.IsUnproven() && t.isSeedPending())
+		return t.isExpectedPrimary(t.primary, status) && (!status.Control.IsUnproven() || !t.isSeedPending())
 	}
 	latest := t.primary.latest
 	switch {

@@ -174,6 +174,8 @@ func (r Record) checkSuccessor(decision Decision) error {
 		return fmt.Errorf("epoch %d does not follow the decided epoch %d", next.To.Epoch, current.To.Epoch)
 	case next.Kind == replication.Takeover:
 		return nil
+	case next.To.Primary != current.To.Primary && !slices.Contains([]replication.TransitionKind{replication.Promote, replication.Rollback, replication.ForcedRollback}, next.Kind):
+		return fmt.Errorf("%s cannot move authority from %s to %s", next.Kind, current.To.Primary, next.To.Primary)
 	case next.Kind == replication.ForcedRollback && (current.Kind == replication.Promote || current.Kind == replication.Rollback):
 		return nil
 	case next.Kind == replication.ForcedRollback && current.To.Mode != replication.ModeSync:
