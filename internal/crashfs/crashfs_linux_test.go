@@ -22,12 +22,12 @@ func syncPath(path string) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-func writeAt(path string, data []byte, offset int64) error {
+func overwriteFile(path string, data []byte) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(data, offset)
+	_, err = file.WriteAt(data, 0)
 	return errors.Join(err, file.Close())
 }
 
@@ -49,7 +49,7 @@ func TestPowerLossKeepsWhatWasSyncedAndAnyOfTheRest(t *testing.T) {
 			run      func() error
 			expected []string
 		}{
-			{func() error { return writeAt(a, []byte("one"), 0) }, []string{"", "a=;", "a=one;"}},
+			{func() error { return overwriteFile(a, []byte("one")) }, []string{"", "a=;", "a=one;"}},
 			{func() error { return syncPath(a) }, []string{"", "a=one;"}},
 			{func() error { return syncPath(root) }, []string{"a=one;"}},
 			{func() error { return os.Rename(a, b) }, []string{"a=one;", "b=one;"}},
@@ -58,7 +58,7 @@ func TestPowerLossKeepsWhatWasSyncedAndAnyOfTheRest(t *testing.T) {
 			{func() error { return errors.Join(os.WriteFile(a, []byte("two"), 0o600), syncPath(a), syncPath(root)) }, []string{"a=two;"}},
 			{func() error {
 				f.SetSyncErrors(func(string) unix.Errno { return unix.EIO })
-				if err := errors.Join(writeAt(a, []byte("o"), 0), syncPath(a)); !errors.Is(err, unix.EIO) {
+				if err := errors.Join(overwriteFile(a, []byte("o")), syncPath(a)); !errors.Is(err, unix.EIO) {
 					return errors.Join(errors.New("expected EIO"), err)
 				}
 				f.SetSyncErrors(nil)
@@ -85,16 +85,16 @@ func TestWritesAreTornAndTakeSpace(t *testing.T) {
 	RunIsolated(t, func() {
 		f, data := New(t), bytes.Repeat([]byte{1}, 2*blockBytes)
 		f.SetFreeBytes(3 * blockBytes)
-		testsupport.RequireNoError(t, errors.Join(writeAt(f.GetPath("a"), data, 0), syncPath(f.GetPath(""))))
+		testsupport.RequireNoError(t, errors.Join(overwriteFile(f.GetPath("a"), data), syncPath(f.GetPath(""))))
 		isTorn := false
 		for seed := range uint64(20) {
 			actual, err := os.ReadFile(f.CutPower(f.GetPoint(), Loss{Seed: seed}).GetPath("a"))
 			testsupport.RequireNoError(t, err)
 			isTorn = isTorn || bytes.Contains(actual, []byte{0, 1})
 		}
-		if err := writeAt(f.GetPath("b"), data, 0); !isTorn || !errors.Is(err, unix.ENOSPC) {
+		if err := overwriteFile(f.GetPath("b"), data); !isTorn || !errors.Is(err, unix.ENOSPC) {
 			t.Fatalf("isTorn = %t and error = %v, expected true and ENOSPC", isTorn, err)
 		}
-		testsupport.RequireNoError(t, errors.Join(writeAt(f.GetPath("a"), data, 0), os.Remove(f.GetPath("a")), writeAt(f.GetPath("b"), data, 0)))
+		testsupport.RequireNoError(t, errors.Join(overwriteFile(f.GetPath("a"), data), os.Remove(f.GetPath("a")), overwriteFile(f.GetPath("b"), data)))
 	})
 }

@@ -2,7 +2,8 @@
 //
 // It records the system calls of its own process on a real directory, so it covers
 // libraries such as bbolt, and production code has no hook for it. A crash is a
-// new directory, built from the recorded operations that survive.
+// new directory, built from the recorded operations that survive. Code under test
+// overwrites with pwrite(2): of write(2), only what extends a file is recorded.
 package crashfs
 
 import (
@@ -64,7 +65,7 @@ func listUnsynced(trace []operation) (indexes []int) {
 		switch {
 		case op.kind == kindSync || op.kind == kindFailedSync:
 			isSynced[op.file] = op.kind == kindSync
-		case op.kind == kindEntry && !(isSynced[op.from.directory] && isSynced[op.to.directory]), op.kind != kindEntry && !isSynced[op.file]:
+		case op.kind == kindEntry && (!isSynced[op.from.directory] || !isSynced[op.to.directory]), op.kind != kindEntry && !isSynced[op.file]:
 			indexes = append(indexes, index)
 		}
 	}

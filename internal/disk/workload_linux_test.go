@@ -147,7 +147,7 @@ func newAppendStep(first, last, term uint64, sync bool) step {
 	return func(w *workload) (bool, error) {
 		entries := newEntries(first, last, term, 700)
 		kept := slices.DeleteFunc(slices.Clone(w.state.entries), func(entry *raftpb.Entry) bool { return entry.GetIndex() >= first })
-		w.state.term, w.state.entries = term, append(kept, entries...)
+		w.state.term, w.state.entries = term, slices.Concat(kept, entries)
 		return sync, w.store.AppendLog(newHardState(term, 0), entries, sync)
 	}
 }
