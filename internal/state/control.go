@@ -42,7 +42,13 @@ func (m *Machine) applyTransition(logged *Command) *kv.Error {
 	if err := m.control.CheckTransition(m.name, transition); err != nil {
 		return kv.ConvertError(err)
 	}
-	isTakeover, isCompared := transition.Kind == replication.Takeover, transition.Compared == m.getCopy().History.Position
+	isTakeover := transition.Kind == replication.Takeover
+	isSyncStandby := m.control.IsUsable() && m.control.Configuration.Mode == replication.ModeSync && !m.control.IsPrimary(m.name)
+	isLossless := isSyncStandby || transition.Compared == m.getCopy().History.Position
+	if transition.Kind == replication.Detach && transition.Compared != (replication.Position{}) {
+		// The source has restarted. It may have lost a forced rollback that the orchestrator has forgotten too.
+		m.jumpRevision(logged.UnixMicroseconds, false)
+	}
 	if isTakeover || !m.control.IsPrimary(m.name) {
 		// The other cluster may hold changes that this one will number differently, so it is cut off until it is seeded again.
 		m.breakLink()
@@ -50,7 +56,7 @@ func (m *Machine) applyTransition(logged *Command) *kv.Error {
 		m.control.Routes = replication.NewRoutes(m.name, transition.To.Epoch)
 		if !logged.isUnversioned {
 			// The other cluster's unreleased revisions are skipped too, since a later Takeover there would release them.
-			m.jumpRevision(logged.UnixMicroseconds, !isTakeover || isCompared)
+			m.jumpRevision(logged.UnixMicroseconds, isLossless)
 		}
 	}
 	m.emit(&replication.Change{Configuration: &transition.To})

@@ -27,11 +27,16 @@ func (t *tick) reconcileClusters() {
 // Either cluster may then be the only one that still holds an acknowledged write.
 func (f *siteFacts) dependsOnBothClusters() bool {
 	transition, target := f.record.Transition, f.target.latest
-	if f.isPending(replication.Detach) {
-		// The target may have lost writes after the status on which the detach was decided.
+	if f.isLeavingSource() {
+		// The target may have lost writes after the status on which that was decided.
 		return f.target.isHealthy() && !target.Control.IsUsable() && target.GetCopy().History.Position != transition.Compared
 	}
 	return transition.To.Mode == replication.ModeSync || f.isPending(replication.Rollback) || f.isPending(replication.ForcedRollback)
+}
+
+// isLeavingSource reports whether the target is about to stop depending on the source.
+func (f *siteFacts) isLeavingSource() bool {
+	return f.isPending(replication.Detach) || f.isPending(replication.Retire) && f.primary == f.target
 }
 
 // isExpectedPrimary reports whether status claims authority in the decided epoch, or in the one that a pending transition ends.
@@ -155,7 +160,7 @@ func (t *tick) chooseCopy() {
 // isSourceSufficient reports whether the source is certain to hold every acknowledged write, so that a forced rollback can use it.
 func (f *siteFacts) isSourceSufficient() bool {
 	transition := f.record.Transition
-	if f.isPending(replication.Detach) {
+	if f.isLeavingSource() {
 		return false
 	}
 	syncEpoch := transition.From
