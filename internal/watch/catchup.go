@@ -82,6 +82,7 @@ type catchUpWorker struct {
 func (c *catchUpWorker) runTurn() bool {
 	stream := c.hub.catchUpQueue.pop()
 	if stream == nil {
+		c.buffer = resetBuffer(c.buffer)
 		return false
 	}
 	for range scansPerTurn {
@@ -104,7 +105,9 @@ func (c *catchUpWorker) runScan(next scan) {
 	if err != nil {
 		w.stream.failScan(next, kv.ConvertError(err))
 	}
-	c.buffer = resetBuffer(changes)
+	// A large buffer is kept until the worker is idle, because other watches may be about to scan the same revision.
+	clear(changes)
+	c.buffer = changes[:0]
 }
 
 func (s *Stream) beginScan() (scan, bool) {

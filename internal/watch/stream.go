@@ -2,6 +2,7 @@ package watch
 
 import (
 	"container/list"
+	"slices"
 	"sync"
 
 	"github.com/zorvanne/cutover/internal/budget"
@@ -189,6 +190,9 @@ func (s *Stream) enqueue(w *watch, changes []mvcc.Change, maxMeasuredBytes int) 
 
 func (s *Stream) appendChanges(w *watch, changes []mvcc.Change) {
 	queued := s.getOutput(w)
+	if !w.skipPuts && !w.skipDeletes {
+		queued.changes = slices.Grow(queued.changes, len(changes))
+	}
 	for _, change := range changes {
 		if !w.isFiltered(change) {
 			size := change.GetSize(w.withPrevious)
