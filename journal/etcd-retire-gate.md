@@ -52,6 +52,11 @@ With it:
 exited. At v0.1.0 the retire succeeded; now it names all three. The audit's run with seed 1, whose stock clients share one address, list both or
 sync, and meet kills, pauses and partitions for a minute, retired with no false refusal. So did kube-apiserver, `etcdctl` and the npm client.
 
+The first rehearsal of `etcd-clients.yaml` (scale 0.004) was refused wrongly. A client was paused for 20 s during the drain, and redialed after the 10 s
+in which a new connection inherited the drained one's age, so its connections no longer paired. A drained or long-lived connection can now be replaced
+at any time, and the replacement reports both ages. Reading that code showed a second fault: two clients of a host that redial together can exchange
+their ages, and when one exits, the other has no pair. A host's connections are now drained one after another.
+
 ## Left open
 
 A node that restarts forgets its recent callers. Refusing for 5 minutes after any restart was rejected, because a retire after a fault would

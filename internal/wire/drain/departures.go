@@ -8,8 +8,11 @@ import (
 )
 
 const (
-	// redialPeriod is for how long the next connection of a host counts as the replacement of one that ended.
+	// redialPeriod is for how long the next connection of a host counts as the replacement of any that ended.
+	// Later it replaces only one that was drained or lasted longer than that, whose client may have been paused or cut off.
 	redialPeriod = 10 * time.Second
+	// promptRedialPeriod exceeds the time that a running client takes to replace a drained connection.
+	promptRedialPeriod = 250 * time.Millisecond
 	// closeAgeResolution is the least difference between two entries of HostClients.CloseAges.
 	closeAgeResolution = time.Second
 	// maxDepartureCount bounds a departureLog. A full log records nothing until entries expire.
@@ -46,13 +49,15 @@ func (l *departureLog) addDeparture(host string, entry departure) {
 // takeUsage returns the initial usage of a connection that host opens now.
 func (l *departureLog) takeUsage(host string, now time.Time) usage {
 	initial, entries := usage{dialedAt: now, firstDialedAt: now}, l.byHost[host]
-	for index := len(entries) - 1; index >= 0 && now.Sub(entries[index].time) < redialPeriod; index-- {
+	for index := len(entries) - 1; index >= 0; index-- {
 		entry := &entries[index]
+		isRecent := now.Sub(entry.time) < redialPeriod
 		// Another library does not redial, so the new connection would be some other client's.
-		if entry.isReplaced || !entry.getLibrary().CanMove() {
+		if entry.isReplaced || !entry.getLibrary().CanMove() || !isRecent && !entry.isDrained && entry.time.Sub(entry.dialedAt) < redialPeriod {
 			continue
 		}
-		if initial.firstDialedAt, initial.calledAt = entry.firstDialedAt, entry.calledAt; entry.isDrained {
+		initial.firstDialedAt, initial.calledAt, initial.wasRedirected = entry.firstDialedAt, entry.calledAt, entry.wasRedirected
+		if entry.isDrained && isRecent {
 			initial = entry.usage
 			initial.library = ""
 		}
@@ -65,6 +70,19 @@ func (l *departureLog) takeUsage(host string, now time.Time) usage {
 		break
 	}
 	return initial
+}
+
+// isRedialDue reports whether a client of host is about to replace a drained connection.
+func (l *departureLog) isRedialDue(host string, now time.Time) bool {
+	for _, entry := range slices.Backward(l.byHost[host]) {
+		if now.Sub(entry.time) >= promptRedialPeriod {
+			break
+		}
+		if entry.isDrained && !entry.isReplaced {
+			return true
+		}
+	}
+	return false
 }
 
 // expireDepartures makes at most one pass a second.

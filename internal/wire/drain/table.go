@@ -34,7 +34,9 @@ type Table struct {
 	startedAt   time.Time
 	state       replication.DrainState
 	connections map[*connection]struct{}
-	departures  departureLog
+	// hostCounts counts the connections by host.
+	hostCounts map[string]int
+	departures departureLog
 
 	summarizedAt time.Time
 	hosts        []replication.HostClients
@@ -156,6 +158,10 @@ func (t *Table) drainConnection(c *connection) {
 	library := used.getLibrary()
 	switch c.draining = true; {
 	case c.isClosing:
+	case !t.state.Retired && t.hostCounts[c.host] <= 2*replication.MaxListedConnectionCount && t.departures.isRedialDue(c.host, time.Now()):
+		// Two clients that redial together could exchange their usage. A host's count includes the closing connections.
+		t.scheduleDrain(c, pollInterval)
+		return
 	case t.state.Retired || library == replication.LibraryClientv3 || library.CanMove() && len(c.streams) > 0:
 		c.isClosing, used.wasRedirected = true, used.wasRedirected || len(c.streams) > 0
 		t.departures.addDeparture(c.host, departure{usage: used, time: time.Now(), isDrained: true})
@@ -176,13 +182,14 @@ func (t *Table) add(c *connection) bool {
 		return false
 	}
 	if t.connections == nil {
-		t.connections = map[*connection]struct{}{}
+		t.connections, t.hostCounts = map[*connection]struct{}{}, map[string]int{}
 	}
 	c.rank, c.draining, c.streams = rand.Uint32N(replication.FullAdmission), t.state.Admitted > 0, map[*Stream]struct{}{}
 	if c.usage = t.departures.takeUsage(c.host, time.Now()); c.draining {
 		t.scheduleNextDrain(c)
 	}
 	t.connections[c], t.summarizedAt = struct{}{}, time.Time{}
+	t.hostCounts[c.host]++
 	return true
 }
 
@@ -190,7 +197,13 @@ func (t *Table) add(c *connection) bool {
 func (t *Table) remove(c *connection) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if _, found := t.connections[c]; found && !c.isClosing {
+	if _, found := t.connections[c]; !found {
+		return
+	}
+	if t.hostCounts[c.host]--; t.hostCounts[c.host] == 0 {
+		delete(t.hostCounts, c.host)
+	}
+	if !c.isClosing {
 		t.departures.addDeparture(c.host, departure{usage: c.getUsage(), time: time.Now()})
 	}
 	c.cancelDrain()

@@ -224,3 +224,35 @@ func TestRedirectedClientIsServedOnItsThirdStream(t *testing.T) {
 		t.Errorf("TryRedirect returned %v, expected %v", results, expected)
 	}
 }
+
+func TestPausedClientKeepsItsOriginalAge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var table Table
+		c := addConnection(t, &table)
+		recordRange(t, c, "client-api-version", "3.7")
+		table.SetState(fullDrain)
+		table.remove(c)
+		time.Sleep(time.Minute)
+		addConnection(t, &table)
+		if hosts := listHosts(&table); hosts[0].DrainedCount != 0 || hosts[0].Connections[0].OriginalAge < time.Minute {
+			t.Fatalf("the hosts are %+v, expected one connection with the original age of the drained one", hosts)
+		}
+	})
+}
+
+func TestClientsOfOneHostAreDrainedInTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var table Table
+		closed := make(chan struct{}, 2)
+		for range cap(closed) {
+			table.add(&connection{host: "10.0.0.1", requestClose: func() { closed <- struct{}{} }})
+		}
+		table.SetState(fullDrain)
+		for expectedCount := 1; expectedCount <= cap(closed); expectedCount++ {
+			if time.Sleep(promptRedialPeriod / 4); len(closed) != expectedCount {
+				t.Fatalf("%d connections are closing after %d redials, expected %d", len(closed), expectedCount-1, expectedCount)
+			}
+			addConnection(t, &table)
+		}
+	})
+}
