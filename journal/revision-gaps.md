@@ -68,3 +68,16 @@ One run each, with the current harness on the released servers.
 | `orchestrators-restored` | 1,168 revisions claimed twice, 65 lock violations |
 | `retired-source-returns`, `retired-source-restored` | 13 and 35 leases lost |
 | `target-wiped`, `target-restored`, `orchestrators-wiped` | passed; they guard the recoveries that need no operator |
+
+## What the scenarios found in the new rules
+
+All thirteen pass now. The first runs, and the test of a restored sole primary, found these:
+
+| Case | Fault | Fix |
+|---|---|---|
+| `source-restored-after-rollback` | The restored source resumed although the target held all of its history and 580 more revisions, which were quarantined. | A reachable standby that is strictly ahead takes over. |
+| `retired-source-restored` | The old source resumed as a standalone primary. Its jump put it above every client's floor, so running clients accepted it too: 1,046 writes out of order, where v0.1.0 had only lost leases. | The bridges fence it, and the library refuses it. |
+| A `seed` ordered just before a quarantine | It reported copying for a minute. | It is refused with the quarantine's message. |
+
+Still open: with stock clients that list a retired source, a source that returns empty or fenced accepts their connections and fails their calls.
+In one run of each, 848 of 5,950 and 1,340 of 5,030 writes failed, and one lease was lost. No answer was wrong.

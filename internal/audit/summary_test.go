@@ -41,7 +41,7 @@ func summarizeRecord(r *record) string {
 			}
 		}
 	}
-	summary := fmt.Sprintf("requests %v, acknowledged %v, %d revisions, %d watches, %d lock holds, %d leases; longest waits:",
+	summary := fmt.Sprintf("requests %v, acknowledged %v, final revision %d, %d watches, %d lock holds, %d leases; longest waits:",
 		outcomeCounts, countAcknowledgedKinds(r), r.FinalRevision, len(r.Watches), len(r.Holds), len(r.Leases))
 	for _, name := range slices.Sorted(maps.Keys(longest)) {
 		o := longest[name]

@@ -24,13 +24,14 @@ func (t *backupTable) takeBackup(target string, processes testbed.Processes) (er
 	return err
 }
 
-// restoreBackup needs the processes of target to be down.
-func (t *backupTable) restoreBackup(target string) error {
+// restoreBackup kills the processes of target and restores their disks. end starts them again.
+func (t *backupTable) restoreBackup(target string, processes testbed.Processes) (end func() error, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	restore := t.restores[target]
 	if restore == nil {
-		return fmt.Errorf("restore_backup of %s started before its backup event", target)
+		return nil, fmt.Errorf("restore_backup of %s started before its backup event", target)
 	}
-	return restore()
+	restart := processes.Kill()
+	return func() error { restart(); return nil }, restore()
 }

@@ -127,8 +127,7 @@ func (r *run) startEvent(ctx, eventCtx context.Context, e *event, processes test
 	case e.Action == scenario.EventBackup:
 		err = r.backups.takeBackup(e.Target, processes)
 	case e.Action == scenario.EventRestoreBackup:
-		restart := processes.Kill()
-		end, err = func() error { restart(); return nil }, r.backups.restoreBackup(e.Target)
+		end, err = r.backups.restoreBackup(e.Target, processes)
 	case e.HitsProcesses():
 		end, err = e.injectFault(processes)
 	case e.Action == scenario.EventCompact:
