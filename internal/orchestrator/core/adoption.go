@@ -2,8 +2,10 @@ package core
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
 )
 
 // needsAdoption reports whether the log may be older than the clusters. Nothing is decided or sent meanwhile.
@@ -41,6 +43,9 @@ func (f *siteFacts) isSolePrimary(cluster *clusterFacts, status *replication.Sta
 
 // checkAdoption says why the site's current epoch cannot be determined, or returns nil if the clusters can tell.
 func (f *siteFacts) checkAdoption() *refusal {
+	if failed := f.checkNoLaterMigration(); failed != nil {
+		return failed
+	}
 	if f.isSolePrimary(f.source, f.source.latest) && f.source.isHealthy() || f.isSolePrimary(f.target, f.target.latest) && f.target.isHealthy() {
 		return nil
 	}
@@ -52,6 +57,24 @@ func (f *siteFacts) checkAdoption() *refusal {
 	if observed := f.getObservedConfiguration(); f.record.Transition.To.Epoch == 0 && observed.Primary != f.source.Name && observed.Primary != f.target.Name {
 		return refuseTemporarily("check whether the plan swaps source and target; a new source needs `cutover init`",
 			"cluster %s is %s with primary %q, expected it to be the primary", f.source.Name, f.source.getPhase(), observed.Primary)
+	}
+	return nil
+}
+
+// checkNoLaterMigration fails if the cluster at the newest epoch is linked to one that is not in the plan.
+// That epoch means something else under this plan, so a decision based on it would disrupt the other migration.
+func (f *siteFacts) checkNoLaterMigration() *refusal {
+	for _, cluster := range []*clusterFacts{f.source, f.target} {
+		control, other := &cluster.latest.Control, f.getOtherCluster(cluster)
+		peer := control.Configuration.Primary
+		if peer == cluster.Name && control.Link.State != replication.LinkNone {
+			peer = control.Link.GetPeer(cluster.Name).Name
+		}
+		isNewest := cluster.getEpoch() > max(other.getEpoch(), f.record.Transition.To.Epoch)
+		if isNewest && f.holdsCopy(cluster, cluster.latest) && !slices.Contains([]kv.ClusterName{"", cluster.Name, other.Name}, peer) {
+			return refuseTemporarily("use the plan of that migration; if the orchestrator refuses it, restart its replicas with empty data directories and run cutover resume",
+				"cluster %s is at epoch %d of a later migration, with cluster %s", cluster.Name, cluster.getEpoch(), peer)
+		}
 	}
 	return nil
 }

@@ -16,6 +16,9 @@ const overrideEpochStep = 100
 // checkProof fails while writes wait for evidence that only a missing party or the operator can give.
 // Its next command is the override.
 func (f *siteFacts) checkProof() *refusal {
+	if failed := f.checkNoLaterMigration(); failed != nil && f.needsAdoption() {
+		return failed
+	}
 	isNewSite := f.record.Transition.To.Epoch == 0 && !f.record.IsUnproven
 	for _, cluster := range []*clusterFacts{f.primary, f.standby} {
 		other := f.getOtherCluster(cluster)
@@ -28,8 +31,7 @@ func (f *siteFacts) checkProof() *refusal {
 		case other.isHealthy():
 			isPrimaryLost := !f.needsAdoption() && !f.dependsOnBothClusters() && other == f.primary && !f.holdsCopy(other, other.latest)
 			if isPrimaryLost || f.needsAdoption() && f.getObservedConfiguration().Epoch == 0 {
-				return refuseTemporarily(fmt.Sprintf("restore the disks of cluster %s; or %s, which continues without any write after revision %d",
-					other.Name, formatRecoverCommand(cluster.Name), cluster.latest.GetCopy().History.Position.Revision),
+				return refuseTemporarily(fmt.Sprintf("restore the disks of cluster %s; or %s", other.Name, describeOverride(cluster)),
 					"cluster %s has lost the keyspace, and the copy on cluster %s may be incomplete", other.Name, cluster.Name)
 			}
 		case f.needsAdoption() && !f.isSolePrimary(cluster, cluster.latest):
@@ -39,6 +41,16 @@ func (f *siteFacts) checkProof() *refusal {
 		}
 	}
 	return nil
+}
+
+func describeOverride(cluster *clusterFacts) string {
+	return fmt.Sprintf("%s, which continues without any write after revision %d", formatRecoverCommand(cluster.Name), cluster.latest.GetCopy().History.Position.Revision)
+}
+
+// isAsyncPrimaryLost reports whether writes wait for a primary that only the operator can give up, and none of whose nodes is starting.
+func (f *siteFacts) isAsyncPrimaryLost() bool {
+	return f.configuration.Mode == replication.ModeAsync && !f.primary.hasQuorum() && f.primary.countVoters() == len(f.primary.fresh) &&
+		f.standby.isHealthy() && f.holdsCopy(f.standby, f.standby.latest)
 }
 
 // checkVouching is checkProof, and also fails while a restarted cluster waits for an orchestrator that cannot answer it.

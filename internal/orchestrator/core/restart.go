@@ -66,6 +66,9 @@ func (t *tick) fenceStalePrimaries() {
 }
 
 func (t *tick) sendFence(cluster *clusterFacts) {
+	if t.isRetired() && t.record.Applied && cluster.getEpoch() > t.configuration.Epoch {
+		return // Later epochs belong to the next migration, which may return to this cluster.
+	}
 	t.executeCommand(&t.restartSenders[cluster.role], 0, repeatInterval, cluster, replication.Command{Fence: cluster.latest.Control.NewFence()})
 }
 

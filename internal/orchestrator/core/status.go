@@ -226,13 +226,15 @@ func DescribeSite(site plan.Site, settings plan.Settings, observation Observatio
 
 func (c *clusterFacts) describeCluster() ClusterStatus {
 	status := ClusterStatus{
-		Name: c.Name, Version: c.Version.String(), Healthy: c.isHealthy(), Phase: c.getPhase().String(), Epoch: c.getEpoch(),
+		Name: c.Name, Version: c.Version.String(), Healthy: c.isHealthy(), Phase: describePhase(c.latest), Epoch: c.getEpoch(),
 		ReadyNodeCount: c.countVoters(), NodeCount: len(c.Endpoints), WriteLatency: c.getWriteLatency(),
 		Revision: c.latest.Released.Revision, KeyCount: c.latest.KeyCount, LeaseCount: c.latest.LeaseCount,
 		Leader: c.leaderName, UnmanagedClients: c.listUnmanagedClients(),
 	}
 	if len(c.fresh) == 0 {
 		status.Phase = Unknown
+	} else if c.countVoters() == 0 {
+		status.Phase = "recovering" // A node looks empty until it has replayed its log.
 	}
 	for _, view := range c.views {
 		if problem := c.describeNodeProblem(view); problem != "" {
@@ -264,6 +266,8 @@ func (f *siteFacts) countUnacknowledgedRevisions() kv.Revision {
 
 func (f *siteFacts) suggestCommand(orchestration *Orchestration) string {
 	switch {
+	case f.isAsyncPrimaryLost():
+		return fmt.Sprintf("bring back cluster %s; only if it is lost for good, stop its nodes and run %s", f.primary.Name, describeOverride(f.standby))
 	case orchestration != nil && orchestration.Paused:
 		return "cutover resume"
 	case orchestration != nil && orchestration.Running != nil, f.checkPrimary() != nil:
