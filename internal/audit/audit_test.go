@@ -52,6 +52,7 @@ type auditRun struct {
 	binary string
 	// certsDirectory is empty without TLS.
 	certsDirectory string
+	planPath       string
 	testbed        *testbed.Testbed
 	monitor        *testbed.Monitor
 	recorder       *recorder
@@ -80,11 +81,14 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			r.connectActors()
 			r.recordMigration(bridgeRestarts)
 			t.Log(summarizeRecord(&r.recorder.record))
-			violations := checkRecord(&r.recorder.record)
-			for _, found := range violations[:min(20, len(violations))] {
-				t.Errorf("%s (of %d violations): %s", found.rule, len(violations), found.detail)
-			}
+			r.reportViolations(checkRecord(&r.recorder.record))
 		})
+	}
+}
+
+func (r *auditRun) reportViolations(violations []violation) {
+	for _, found := range violations[:min(20, len(violations))] {
+		r.t.Errorf("%s (of %d violations): %s", found.rule, len(violations), found.detail)
 	}
 }
 
@@ -124,6 +128,7 @@ func (r *auditRun) startTopology() {
 	settings := plan.Settings{Gates: plan.Gates{MaxLag: new(time.Second), MaxErrorRate: new(1e6), MaxLeaseExpiryRate: new(1e6)}}
 	r.testbed, err = testbed.Start(testbed.Config{Binary: r.binary, Directory: directory, SiteCount: 1, Groups: groups, Settings: settings, TLS: r.usesTLS()}, func(err error) { r.t.Error(err) })
 	r.requireSuccess(err)
+	r.planPath = filepath.Join(directory, testbed.PlanFile)
 	var operator *security.Credentials
 	if r.usesTLS() {
 		r.certsDirectory = filepath.Join(directory, testbed.CertsDirectory)

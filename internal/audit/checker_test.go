@@ -36,11 +36,15 @@ type checker struct {
 	firstSeenAt    map[int64]time.Duration
 }
 
-func checkRecord(r *record) []violation {
-	c := &checker{
+func newChecker(r *record) *checker {
+	return &checker{
 		record: r, revisions: map[int64][]entry{}, versions: map[string][]entry{},
 		valueRevisions: map[string][]int64{}, firstSeenAt: map[int64]time.Duration{},
 	}
+}
+
+func checkRecord(r *record) []violation {
+	c := newChecker(r)
 	c.mergeWatches()
 	c.findGaps()
 	c.replayRevisions()

@@ -19,7 +19,8 @@ func (f *siteFacts) checkProof() *refusal {
 	if failed := f.checkNoLaterMigration(); failed != nil && f.needsAdoption() {
 		return failed
 	}
-	isNewSite := f.record.Transition.To.Epoch == 0 && !f.record.IsUnproven
+	// A site that has no record yet waits for nothing, unless its writes need both clusters.
+	isNewSite := f.record.Transition.To.Epoch == 0 && !f.record.IsUnproven && f.configuration.Mode != replication.ModeSync
 	for _, cluster := range []*clusterFacts{f.primary, f.standby} {
 		other := f.getOtherCluster(cluster)
 		if !cluster.isHealthy() || !f.holdsCopy(cluster, cluster.latest) || isNewSite && cluster.latest.Control.IsUsable() {
@@ -55,6 +56,7 @@ func (f *siteFacts) isAsyncPrimaryLost() bool {
 
 // checkVouching is checkProof, and also fails while a restarted cluster waits for an orchestrator that cannot answer it.
 func (f *statusFacts) checkVouching() *refusal {
+	const resume = "cutover resume, which gives the orchestrator the plan"
 	for _, cluster := range []*clusterFacts{f.primary, f.standby} {
 		control := &cluster.latest.Control
 		if !control.IsUnproven() || control.Phase != replication.PhaseReady || control.CanResumeAlone(cluster.Name) {
@@ -66,10 +68,18 @@ func (f *statusFacts) checkVouching() *refusal {
 				"and continues without the writes that only %s holds, after you have stopped its nodes", formatRecoverCommand(cluster.Name), f.getOtherCluster(cluster).Name), reason, cluster.Name)
 		}
 		if f.orchestrator.Orchestration == nil {
-			return refuseTemporarily("cutover resume, which gives the orchestrator the plan", reason, cluster.Name)
+			return refuseTemporarily(resume, reason, cluster.Name)
 		}
 	}
-	return f.checkProof()
+	switch {
+	case f.orchestrator.Orchestration != nil || f.configuration.Mode != replication.ModeSync:
+		return f.checkProof()
+	case f.describeWriteBlock() == "":
+		return nil
+	case f.orchestrator.HasLeader:
+		return refuseTemporarily(resume, "writes are blocked, and no recovery runs because the orchestrator does not know the site")
+	}
+	return refuseTemporarily("start the orchestrator, with empty data directories if its disks are lost", "writes are blocked, and no recovery runs without an orchestrator")
 }
 
 // NewStandaloneTakeover returns the override for a site without an orchestrator: the unproven cluster

@@ -70,3 +70,17 @@ func TestRetiredSiteDoesNotFenceThePrimaryOfALaterMigration(t *testing.T) {
 		t.Errorf("the orchestrator sends %+v, expected no command", command.Execute)
 	}
 }
+
+func TestAlertsLeadAWipedOrchestratorPastALostSyncCluster(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.runSteps("run")
+	s.eraseLog()
+	s.source.down = true
+	for _, expected := range []string{"cutover resume", "cutover recover --primary new"} {
+		s.runFor(2 * time.Second)
+		if alerts := s.describeSite().Alerts; len(alerts) == 0 || !strings.Contains(alerts[0].Next, expected) {
+			t.Errorf("the alerts are %+v, expected the first to name %q", alerts, expected)
+		}
+		s.submitStep("resume")
+	}
+}
