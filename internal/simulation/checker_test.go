@@ -56,6 +56,16 @@ func newChecker(s *scheduler, source kv.ClusterName) *checker {
 	}
 }
 
+// checkDecision records next. Only a log that was replaced may have forgotten another decision for its epoch.
+func (c *checker) checkDecision(next replication.Configuration, isLogReplaced bool) {
+	for earlier := range c.decided {
+		if earlier.Epoch == next.Epoch && earlier != next && !isLogReplaced {
+			failf("epoch %d has two configurations: %+v and %+v", next.Epoch, earlier, next)
+		}
+	}
+	c.decided[next] = true
+}
+
 // allowRewind records a fault that may have destroyed the only copy of a released change.
 func (c *checker) allowRewind() {
 	c.hasLoss, c.mayRewind = true, true

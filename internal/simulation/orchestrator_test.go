@@ -111,7 +111,7 @@ func (o *orchestrator) commitDecision(decision *core.Decision) {
 	o.state = next
 	o.tracef("decision %s: %s %s", decision.Kind, decision.Reason, decision.Message)
 	o.coverage[string(decision.Kind)]++
-	o.checker.decided[decision.Record.Transition.To] = true
+	o.checker.checkDecision(decision.Record.Transition.To, o.logSerial > 0)
 	if operation := before.Operation; operation != nil && operation.Step.Primary != "" && decision.Kind == "takeover" {
 		// The previous primary may serve until its fence arrives, and its copy is abandoned.
 		o.checker.allowRewind()

@@ -73,8 +73,10 @@ func (s *site) replaceDisks(c *cluster, restored backup) {
 func (s *site) canLose(c *cluster) bool {
 	record := s.orchestrator.getRecord()
 	transition, peer := record.Transition, c.peer.committed
+	// A primary that has merely restarted still holds every write.
+	isPeerIntact := peer.IsReady() || peer.Control.ClaimsAuthority(c.peer.Name)
 	switch {
-	case s.orchestrator.uncommittedCount > 0 || transition.To.Epoch == 0 || record.IsUnproven || !peer.IsReady() || c.peer.isRestored || s.checker.mayRewind:
+	case s.orchestrator.uncommittedCount > 0 || transition.To.Epoch == 0 || record.IsUnproven || !isPeerIntact || c.peer.isRestored || s.checker.mayRewind:
 		return false
 	case c == s.source:
 		return transition.To.Primary == s.target.Name && record.Applied && peer.IsPrimary() && peer.Control.Configuration == transition.To

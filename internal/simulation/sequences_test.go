@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -28,7 +30,7 @@ func runSequence(t *testing.T, sequence func(s *site)) {
 func (s *site) requireSteps(actions ...core.Action) {
 	for _, action := range actions {
 		step := core.Step{Action: action}
-		if action == core.ActionRollback {
+		if action == core.ActionRollback || action == core.ActionMove {
 			step.Group = "all"
 		}
 		s.requireStep(step)
@@ -125,13 +127,37 @@ func TestSourceRestoredFromAnEarlierEpochIsSeededAgain(t *testing.T) {
 }
 
 func TestStandbyTakesOverFromARestoredPrimary(t *testing.T) {
+	for name, steps := range map[string]struct{ earlier, later []core.Action }{
+		"from before the migration": {nil, []core.Action{core.ActionSeed}},
+		"from the same epoch":       {[]core.Action{core.ActionSeed}, []core.Action{core.ActionMove}},
+		"from before the promote":   {[]core.Action{core.ActionSeed}, []core.Action{core.ActionPromote, core.ActionRollback}},
+		"from before the rollback":  {[]core.Action{core.ActionRun}, []core.Action{core.ActionRollback}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSequence(t, func(s *site) {
+				s.requireSteps(steps.earlier...)
+				old := s.saveDisks(s.source)
+				s.requireSteps(steps.later...)
+				s.runUntil("the target holds every change", func() bool { return s.target.committed.Position == s.source.committed.Position })
+				s.replaceDisks(s.source, old)
+				s.requireLossless()
+				s.source.restartAll()
+				s.runUntil("the target has taken over", func() bool { return s.target.committed.IsAuthoritative() })
+			})
+		})
+	}
+}
+
+func TestTargetRestoredInSyncModeIsRolledBack(t *testing.T) {
 	runSequence(t, func(s *site) {
+		// No client is on the source, so a stall would normally end in a detach.
 		s.requireSteps(core.ActionRun)
-		old := s.saveDisks(s.source)
-		s.requireSteps(core.ActionRollback)
-		s.runUntil("the target holds every change", func() bool { return s.target.committed.Position == s.source.committed.Position })
-		s.replaceDisks(s.source, old)
-		s.requireLossless()
+		s.replaceDisks(s.target, s.saveDisks(s.target))
+		s.target.restartAll()
+		s.runFor(5 * time.Second)
+		if record := s.orchestrator.getRecord(); record.Transition.Kind != replication.ForcedRollback || !record.Applied || s.checker.hasLoss {
+			failf("the record is %+v, expected an applied forced rollback without loss", record)
+		}
 	})
 }
 
@@ -151,6 +177,10 @@ func TestForkIsKeptUntilItsRevisionsAreNamed(t *testing.T) {
 			failf("the target is at %+v, expected it to keep its copy at %+v", s.target.committed.Position, held)
 		}
 		s.requireAlert(core.AlertQuarantined)
+		report := core.RunPreflight(s.plan.Sites[0], s.plan.Settings, s.orchestrator.observe(), core.Step{Action: core.ActionPreflight})
+		if !report.HasFailed() || !strings.Contains(fmt.Sprint(report), "is quarantined") {
+			failf("the preflight report is %v, expected it to name the quarantine", report)
+		}
 	})
 }
 

@@ -122,8 +122,10 @@ func (s *site) requireProgress() {
 	s.requireWrites()
 	s.requireStep(core.Step{Action: core.ActionResume})
 	s.requireStep(core.Step{Action: core.ActionRun})
-	// A restored orchestrator may have continued a run whose moves were undone since.
-	s.requireStep(core.Step{Action: core.ActionMove, Group: "all"})
+	if s.orchestrator.logSerial > 0 {
+		// A restored orchestrator may have continued a run whose moves were undone since.
+		s.requireStep(core.Step{Action: core.ActionMove, Group: "all"})
+	}
 	survivor, last := s.target, core.Step{Action: core.ActionRetire}
 	if s.orchestrator.getRecord().Transition.To.Mode == replication.ModeSync && !s.checker.mayRewind && s.drawChance(0.3) {
 		s.runUntil("the source was in sync mode", func() bool { return s.canLose(s.target) && s.canLose(s.source) })

@@ -97,6 +97,9 @@ func TestRestoredSyncTargetAcknowledgesNoWrite(t *testing.T) {
 	testsupport.WaitUntil(t, testTimeout, "the target knows that the source is ahead", func() bool {
 		return s.target.getStatus(0).Acknowledged == s.source.getStatus(0).Position
 	})
+	s.target.requireNoReply(newPut("key", "unproven"))
+	// The source's acknowledgement of the lost history releases nothing, even after a wrong decision to resume.
+	s.target.resume()
 	s.target.requireNoReply(newPut("key", "discarded"))
 	s.transition(s.source, replication.ForcedRollback, s.source, replication.ModeAsync)
 	s.target.requireValue("key", "lost9", lost)

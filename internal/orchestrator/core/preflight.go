@@ -98,7 +98,7 @@ func (f *siteFacts) listChecks() (checks []Check, firstFailure *refusal) {
 	}
 
 	addGate("primary", f.checkPrimary(), "cluster %s accepts writes at epoch %d (%s)", f.primary.Name, f.configuration.Epoch, f.configuration.Mode)
-	addGate("standby", f.checkOwnership(), "cluster %s is %s and holds no other keyspace", f.standby.Name, f.standby.getPhase())
+	addGate("standby", cmp.Or(f.checkOwnership(), f.checkQuarantineIsFinal()), "cluster %s is %s and holds no other keyspace", f.standby.Name, f.standby.getPhase())
 	addKeyspaceGate()
 	if f.isStandalone() && f.standby.getPhase() == replication.PhaseReady && f.checkOwnership() == nil {
 		addWarning("standby", "a seed erases the earlier copy on cluster %s, which is at revision %d; cluster %s is at revision %d",

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -82,5 +83,14 @@ func TestAlertsLeadAWipedOrchestratorPastALostSyncCluster(t *testing.T) {
 			t.Errorf("the alerts are %+v, expected the first to name %q", alerts, expected)
 		}
 		s.submitStep("resume")
+	}
+}
+
+func TestPreflightWarnsThatASeedErasesAnEarlierCopy(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.runSteps("seed", "cancel")
+	s.runFor(time.Second)
+	if report := fmt.Sprint(RunPreflight(s.Site, s.plan.Settings, s.views, Step{Action: ActionPreflight})); !strings.Contains(report, "warning a seed erases") {
+		t.Errorf("report is %s, expected a warning about the target's copy", report)
 	}
 }

@@ -132,6 +132,16 @@ func TestEmptyLogDoesNotAdoptTheEpochOfFollowers(t *testing.T) {
 	}
 }
 
+func TestLagOfFollowersIsNotTakenForARestore(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.runSteps("seed")
+	s.hideLeaders(RoleSource)
+	s.source.hung = true
+	s.source.modifyStatus = func(status *replication.Status) { status.Position.Sequence-- }
+	s.runFor(10 * time.Second)
+	s.expectTransitions("attach")
+}
+
 func TestLeaseExpiriesAreCountedWithAnUnobservedLeader(t *testing.T) {
 	s := newSimulation(t, 1)
 	s.runSteps("seed")
