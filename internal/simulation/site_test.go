@@ -118,6 +118,9 @@ func (s *site) requireProgress() {
 	}
 	if s.checker.hasLoss {
 		s.followAlertsUntilQuiet()
+		if !s.source.committed.Control.HoldsCopy() && !s.target.committed.Control.HoldsCopy() {
+			return // The primary was wiped while its seed was erasing the standby.
+		}
 	}
 	s.requireWrites()
 	s.requireStep(core.Step{Action: core.ActionResume})

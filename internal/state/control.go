@@ -140,6 +140,8 @@ func (m *Machine) releasePinnedSeed() {
 // A command of release v0.1.0 names no history, and is replayed without that comparison.
 func (m *Machine) beginSeed(command *replication.SeedCommand, isUnversioned bool) *kv.Error {
 	own, link, isFenced := m.control.Configuration, command.Link, m.control.Phase == replication.PhaseFenced
+	// A fenced copy, or an unfinished seed, may be of a later epoch that has been abandoned.
+	isEpochVoid := isFenced || m.control.Phase == replication.PhaseSeeding && !isUnversioned
 	switch {
 	case command.Configuration.Primary == m.name || link.GetMember(m.name).Name == "":
 		return kv.NewError(kv.CodeRefused, "cluster %s is not the standby of seed %d", m.name, link.SeedID)
@@ -147,7 +149,7 @@ func (m *Machine) beginSeed(command *replication.SeedCommand, isUnversioned bool
 		return kv.NewError(kv.CodeRefused, "cluster %s holds data that does not come from this migration; seeding would erase it", m.name)
 	case link.SeedID <= m.control.Link.SeedID:
 		return nil
-	case !isFenced && (own.Epoch > command.Configuration.Epoch || own.Epoch == command.Configuration.Epoch && own.Primary == m.name):
+	case !isEpochVoid && (own.Epoch > command.Configuration.Epoch || own.Epoch == command.Configuration.Epoch && own.Primary == m.name):
 		return kv.NewError(kv.CodeRefused, "seed %d comes from epoch %d, but cluster %s is at epoch %d with primary %s",
 			link.SeedID, command.Configuration.Epoch, m.name, own.Epoch, own.Primary)
 	}
