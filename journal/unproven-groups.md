@@ -63,6 +63,10 @@ The scenario `source-restored-after-rollback` then showed a cost of following th
 standby held all of them. A standby that answers and is strictly ahead now takes over. A *wiped* async primary still waits for the operator, since its disks may
 only be unmounted, and the standby may lack the last writes.
 
+On a slow machine `source-restored` failed. Copying the disks took 0.7 s, which moved the source's restore past the target's kill and a forced rollback. The source was
+then the decided async primary, back at a sync epoch, and took over while the target was down: 5 s of writes acknowledged in sync mode went into quarantine. A primary whose own
+disks give it no authority now waits for the standby. The event now counts the copy in its duration, as the scenario's description assumes.
+
 ## Each rule by itself
 
 `internal/mutation` removes one at a time. The first report is:

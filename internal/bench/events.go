@@ -145,8 +145,13 @@ func (r *run) startEvent(ctx, eventCtx context.Context, e *event, processes test
 		return
 	}
 	r.progress.printLine("event: %s", name)
+	endTime := time.Now().Add(e.Duration.Duration())
+	if e.Action == scenario.EventRestoreOldDisk {
+		// The duration is the age of the disks. Copying them must not move the restore past another event.
+		endTime = record.Start.Add(e.Duration.Duration())
+	}
 	r.events.Go(func() {
-		wakeup.Sleep(eventCtx, e.Duration.Duration())
+		wakeup.Sleep(eventCtx, time.Until(endTime))
 		if ctx.Err() != nil {
 			return
 		}

@@ -74,6 +74,24 @@ func TestRestoredSourceWaitsForTheIntactTarget(t *testing.T) {
 	})
 }
 
+func TestSourceRestoredFromBeforeAForcedRollbackWaitsForTheTarget(t *testing.T) {
+	runSequence(t, func(s *site) {
+		s.requireSteps(core.ActionRun)
+		old := s.saveDisks(s.source)
+		s.target.crashAll()
+		acknowledged := s.checker.head
+		s.runUntil("the source has taken over", func() bool { return s.orchestrator.getRecord().Applied && s.source.committed.IsAuthoritative() })
+		s.replaceDisks(s.source, old)
+		s.source.restartAll()
+		s.requireNoWrite(6 * time.Second)
+		s.requireAlert(core.AlertUnproven)
+		s.target.restartAll()
+		if s.requireWrites(); !s.checker.isAncestor(acknowledged, s.checker.head) {
+			failf("revision %d, which was acknowledged in sync mode, is lost", acknowledged)
+		}
+	})
+}
+
 func TestRestoredOrchestratorForgetsNoDetach(t *testing.T) {
 	runSequence(t, func(s *site) {
 		s.requireSteps(core.ActionRun)

@@ -37,7 +37,7 @@ func (f *siteFacts) checkProof() *refusal {
 			}
 		case f.needsAdoption() && !f.isSolePrimary(cluster, cluster.latest):
 			return refuseTemporarily(next, "the orchestrator's log may be old, and it decides nothing until it has heard from cluster %s", other.Name)
-		case f.dependsOnBothClusters() && !cluster.latest.Control.IsUsable():
+		case f.dependsOnBothClusters() && !cluster.latest.Control.IsUsable(), cluster == f.primary && f.awaitsStandby():
 			return refuseTemporarily(next, "cluster %s has restarted, and serves nothing until its disks have been compared with cluster %s", cluster.Name, other.Name)
 		}
 	}

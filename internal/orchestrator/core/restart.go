@@ -107,6 +107,7 @@ func (t *tick) resumePrimary() {
 			t.decideTakeover(t.standby, fmt.Sprintf("cluster %s is back at revision %d, as after a restore, and cluster %s holds its history up to revision %d",
 				t.primary.Name, primary.GetCopy().History.Position.Revision, t.standby.Name, standby.GetCopy().History.Position.Revision))
 		}
+	case t.awaitsStandby():
 	case !canContinue(latest):
 		if status := t.probeCluster(t.primary, t.record.Ballot); status != nil && t.holdsCopy(t.primary, status) && !canContinue(status) {
 			t.decideTakeover(t.primary, fmt.Sprintf("cluster %s is %s at epoch %d, expected the primary of epoch %d",
@@ -117,9 +118,17 @@ func (t *tick) resumePrimary() {
 	}
 }
 
+// awaitsStandby reports whether the primary is back at a state in which it had no authority of its own.
+// The standby may hold writes that were acknowledged in sync mode since, so it must be compared first.
+func (f *siteFacts) awaitsStandby() bool {
+	control := &f.primary.latest.Control
+	isSole := control.Configuration.Primary == f.primary.Name && control.Configuration.Mode != replication.ModeSync
+	return !f.standby.isHealthy() && !f.isStandalone() && f.record.Applied && !control.IsUsable() && !isSole
+}
+
 // isStandbyAhead reports whether standby holds all of primary's history and more.
 func (f *siteFacts) isStandbyAhead(primary, standby *replication.Status) bool {
-	return !f.isStandalone() && standby.Control.Phase == replication.PhaseReady && !f.isForeign(f.standby, standby) &&
+	return !f.isStandalone() && f.holdsCopy(f.standby, standby) &&
 		isComplete(standby, primary) && !isComplete(primary, standby)
 }
 
