@@ -49,6 +49,21 @@ With a compaction each second that keeps 5 s, on loopback, at load averages of 2
 
 The changes were measured only together. The rest is the client's round trip, so a stream of over 20,000 watches is left alone and listed.
 
+## A source that returns unusable
+
+After a retire the source came back empty or fenced, accepted connections and failed their calls. Round robin kept using it: 848 of 5,950 writes failed
+in one run and 1,340 of 5,030 in another, although the clients listed the gateways. A new site that lacks `cutover init` is in the same state, and should say so.
+
+| Option | Outcome |
+|---|---|
+| Refuse connections, as a retired node does | No error text reaches the client, and `cutover init` cannot pass a gRPC proxy. |
+| Only answer with the text that makes clientv3 repeat a write | No failure, but five of seven calls are repeated, each with a warning in the application's log. |
+| Give the real error once a call has come back several times | Concurrent round robin returns to the same node by chance, so some writes would still fail. |
+| Answer with a repeatable error, send GOAWAY, and delay the next handshake by 1.5 s | Chosen. A read's error has the reason; a write's cannot. |
+
+The first version still failed 2 writes of about 4,400. A node restored from a backup looks usable until it has applied its restart entry, so it
+accepted them, and was then fenced. A node that has not caught up now counts as unusable too.
+
 ## Delayed keepalives
 
 clientv3 starts a TTL when the answer arrives. An answer that waited 4 s for a release made a lock holder trust its lease 4 s too long. The

@@ -2,19 +2,23 @@ package gateway_test
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
 	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/gateway"
 	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/testbed"
 	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
@@ -113,5 +117,36 @@ func TestNextMigrationKeepsMembersAndClusterID(t *testing.T) {
 	testsupport.RequireNoError(t, s.checkMembers(s.connectEtcd(next.ListGateways()), next.ListGateways()))
 	if clusterIDs = append(clusterIDs, getClusterID(next.ListGateways()[0])); len(slices.Compact(slices.Clone(clusterIDs))) != 1 {
 		t.Errorf("two nodes, a gateway and a gateway of the next migration have the cluster IDs %x, expected one", clusterIDs)
+	}
+}
+
+func TestSourceThatReturnsEmptyFailsNoCall(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.runSteps("seed", "move all", "promote", "retire")
+	source := s.testbed.Select(0, testbed.RoleSource)
+	restart := source.Kill()
+	testsupport.RequireNoError(t, source.EraseDisks())
+	restart()
+	// A client that knows only the source is told why it is not served.
+	sourceOnly := pb.NewKVClient(s.connectEtcd(s.Source.Endpoints).ActiveConnection())
+	s.waitUntil(func() error {
+		if _, err := sourceOnly.Range(s.ctx, &pb.RangeRequest{Key: []byte("key")}); !strings.Contains(fmt.Sprint(err), "cutover init") {
+			return fmt.Errorf("a read returned %w, expected an error that names cutover init", err)
+		}
+		return nil
+	})
+
+	// This client first learns of the gateways when it is connected to every node.
+	etcd := s.connectEtcd(s.Source.Endpoints)
+	for range 3 * len(s.Source.Endpoints) {
+		_, err := pb.NewMaintenanceClient(etcd.ActiveConnection()).Status(s.ctx, &pb.StatusRequest{}, grpc.WaitForReady(true))
+		testsupport.RequireNoError(t, err)
+	}
+	etcd.SetEndpoints(slices.Concat(s.Source.Endpoints, s.ListGateways())...)
+	revision := s.putKey(etcd, "key", "")
+	watch := etcd.Watch(s.ctx, "key", clientv3.WithRev(revision+1))
+	for range 50 {
+		s.expectEvent(watch, s.putKey(etcd, "key", ""))
 	}
 }

@@ -38,6 +38,8 @@ type DrainState struct {
 	Admitted uint32
 	// Retired is true once the node is about to be stopped, and must serve none.
 	Retired bool
+	// UnusableReason is set while the node can neither answer nor forward a call.
+	UnusableReason string
 }
 
 // GetDrainState returns the state of the cluster named self, given the route of kv.GatewayGroup.

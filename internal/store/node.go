@@ -192,7 +192,16 @@ func (n *Node) GetView() *state.View { return n.current.Load().View }
 func (n *Node) GetDrainState() replication.DrainState {
 	v := n.current.Load()
 	isRetired := v.IsSuperseded() && v.Peer.Confirmation.Configuration.Mode == replication.ModeStandalone
-	return v.Control.Routes.Get(kv.GatewayGroup).GetDrainState(v.Name, isRetired)
+	drain := v.Control.Routes.Get(kv.GatewayGroup).GetDrainState(v.Name, isRetired)
+	switch canForward := v.Control.Link.State != replication.LinkNone && !n.health.disconnected.Load(); {
+	case n.raft.GetState().Recovering:
+		drain.UnusableReason = "node " + n.config.Name + " has not caught up with its cluster"
+	case v.Control.Phase == replication.PhaseEmpty:
+		drain.UnusableReason = kv.NewEmptyClusterError(v.Name).Message
+	case !v.Control.IsUsable() && !canForward:
+		drain.UnusableReason = "cluster " + string(v.Name) + " has no copy that is known to be current, and reaches no other cluster; see `cutover status`"
+	}
+	return drain
 }
 
 // localOrigin is the sender epoch of a request that came straight from a client.

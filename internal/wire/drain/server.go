@@ -68,12 +68,13 @@ func (s *Server) serveConnection(ctx context.Context, conn net.Conn) {
 			cancel()
 		}()
 	})
+	s.table.delayHandshake(ctx)
 	// The connection is refused before the HTTP/2 handshake, so the client sends no call on it.
 	if !s.table.add(c) {
 		return
 	}
 	defer s.table.remove(c)
-	server = s.newGRPCServer(grpc.ChainUnaryInterceptor(c.interceptCall), grpc.ChainStreamInterceptor(s.newStreamInterceptor(c)))
+	server = s.newGRPCServer(grpc.ChainUnaryInterceptor(s.newUnaryInterceptor(c)), grpc.ChainStreamInterceptor(s.newStreamInterceptor(c)))
 	close(created)
 	// Serve returns when it has handed over the connection, which the server continues to serve.
 	_ = server.Serve(&singleListener{conn: &watchedConnection{Conn: conn, onClose: cancel}})
@@ -82,9 +83,13 @@ func (s *Server) serveConnection(ctx context.Context, conn net.Conn) {
 	server.Stop()
 }
 
-func (c *connection) interceptCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	c.recordCall(ctx, info.FullMethod)
-	return handler(ctx, request)
+func (s *Server) newUnaryInterceptor(c *connection) grpc.UnaryServerInterceptor {
+	return func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+		if err := s.table.refuseIfUnusable(c, c.recordCall(ctx, info.FullMethod), info.FullMethod); err != nil {
+			return nil, err
+		}
+		return handler(ctx, request)
+	}
 }
 
 // recordCall returns the library of the connection, which its first call determines.
@@ -108,7 +113,11 @@ func (s *Server) newStreamInterceptor(c *connection) grpc.StreamServerIntercepto
 			s.table.remove(c)
 			return handler(service, serverStream)
 		}
-		tracked := s.table.addStream(c, c.recordCall(serverStream.Context(), info.FullMethod))
+		library := c.recordCall(serverStream.Context(), info.FullMethod)
+		if err := s.table.refuseIfUnusable(c, library, info.FullMethod); err != nil {
+			return err
+		}
+		tracked := s.table.addStream(c, library)
 		defer s.table.removeStream(tracked)
 		return handler(service, contextStream{serverStream, context.WithValue(serverStream.Context(), streamKey{}, tracked)})
 	}

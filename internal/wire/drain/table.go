@@ -4,12 +4,14 @@
 // refuses no connection and fails no call. If the client's library is known to continue elsewhere, it closes
 // the connection gracefully, about once a minute, and keeps ending long-lived streams, which the client reopens
 // on the next of its endpoints. It only reports the clients of other libraries.
+// A node that can serve no call at all sends clientv3 to its other endpoints.
 package drain
 
 import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/replication"
@@ -29,6 +31,9 @@ const (
 type Table struct {
 	// IsGateway makes the status list every closed connection, for comparison with a node's recent callers.
 	IsGateway bool
+
+	// isUnusable spares each call the mutex.
+	isUnusable atomic.Bool
 
 	mutex       sync.Mutex
 	startedAt   time.Time
@@ -97,6 +102,7 @@ func (t *Table) SetState(state replication.DrainState) {
 		return
 	}
 	t.state = state
+	t.isUnusable.Store(state.UnusableReason != "")
 	for c := range t.connections {
 		switch {
 		case state.Retired:
