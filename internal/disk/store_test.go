@@ -232,6 +232,9 @@ func TestDamagedChunksAndRootsAreCorruption(t *testing.T) {
 
 // TestFailedWritesDamageNothing makes writes fail partway, as on a full disk, with a file size limit.
 func TestFailedWritesDamageNothing(t *testing.T) {
+	if !isChildProcess(t) {
+		return
+	}
 	runForEachBackend(t, func(t *testing.T, backend disk.Backend) {
 		directory, entries := t.TempDir(), newEntries(1, 2, 1, 100)
 		store := openStore(t, backend, directory)
@@ -261,14 +264,7 @@ func TestFailedWritesDamageNothing(t *testing.T) {
 }
 
 func TestFailedCreationIsNotCorruption(t *testing.T) {
-	// The limits are below the size of the log that go test has this process write.
-	const childVariable = "CUTOVER_TEST_FILE_SIZE_CHILD"
-	if os.Getenv(childVariable) == "" {
-		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-		child.Env = append(os.Environ(), childVariable+"=1")
-		if output, err := child.CombinedOutput(); err != nil {
-			t.Fatalf("child process: %v\n%s", err, output)
-		}
+	if !isChildProcess(t) {
 		return
 	}
 	runForEachBackend(t, func(t *testing.T, backend disk.Backend) {
@@ -287,6 +283,21 @@ func TestFailedCreationIsNotCorruption(t *testing.T) {
 			closeStore(t, store)
 		}
 	})
+}
+
+// isChildProcess runs the test again in a child process, unless this is one. A file size
+// limit would otherwise apply to the log that go test has this process write.
+func isChildProcess(t *testing.T) bool {
+	const childVariable = "CUTOVER_TEST_FILE_SIZE_CHILD"
+	if os.Getenv(childVariable) != "" {
+		return true
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), childVariable+"=1")
+	if output, err := child.CombinedOutput(); err != nil {
+		t.Fatalf("child process: %v\n%s", err, output)
+	}
+	return false
 }
 
 // limitFileSize makes the process's writes past limitBytes fail, until the result is called.

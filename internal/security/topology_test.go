@@ -21,6 +21,7 @@ import (
 	"github.com/zorvanne/cutover/internal/cli"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
+	"github.com/zorvanne/cutover/internal/quote"
 	"github.com/zorvanne/cutover/internal/security"
 	"github.com/zorvanne/cutover/internal/security/certs"
 	"github.com/zorvanne/cutover/internal/security/securitytest"
@@ -184,7 +185,7 @@ func (p topology) testMigration(t *testing.T) {
 		lines = append(lines, fmt.Sprintf("%s %s: %s", record.Identity, record.Outcome, record.Step))
 	}
 	for _, expected := range []string{
-		"operator/alice refused: move " + forgedRow, "operator/alice done: promote",
+		"operator/alice refused: move " + quote.FormatShellWord(forgedRow), "operator/alice done: promote",
 		"orchestrator decided: promote: epoch 3, primary target, sync", "operator/default done: rollback all",
 	} {
 		if !slices.Contains(lines, expected) {

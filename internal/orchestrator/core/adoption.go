@@ -15,7 +15,10 @@ func (f *siteFacts) needsAdoption() bool {
 		return true
 	}
 	if f.isRetired() && f.record.Applied {
-		return false // Later epochs and ballots belong to the next migration.
+		// Other later epochs, and later ballots, belong to the next migration.
+		control := &f.target.latest.Control
+		return control.IsPrimary(f.target.Name) && control.Configuration.Mode == replication.ModeStandalone && control.Configuration.Epoch > decided &&
+			!f.isTargetForeign()
 	}
 	for _, cluster := range []*clusterFacts{f.source, f.target} {
 		// An unproven cluster at a later epoch was restored from a history that has been abandoned since.

@@ -171,6 +171,9 @@ func (t *tick) recoverSyncMode() {
 
 func (t *tick) detachSource(reason string) {
 	t.decideTransition(replication.Detach, t.configuration.Epoch, t.target, replication.ModeAsync, reason)
+	if t.source.isHealthy() && !t.source.latest.Control.IsUsable() {
+		t.next.Transition.Compared = t.target.latest.GetCopy().History.Position
+	}
 	t.next.LastRecovery = fmt.Sprintf("detach at epoch %d: %s", t.next.Transition.To.Epoch, reason)
 	if operation := t.record.Operation; operation != nil && operation.Step.Action == ActionRun {
 		t.endOperation(OutcomeInterrupted, fmt.Sprintf("%s; cluster %s accepts writes alone, and rollback is unavailable until %s follows again; next: %s",
