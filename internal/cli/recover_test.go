@@ -17,7 +17,7 @@ func (f *initFixture) restartTargetAlone(lost testbed.Processes) (startLost func
 	startLost = lost.Kill()
 	f.target.Kill()()
 	resume()
-	f.waitForOutput(true, `target +v2 +unproven`, "status", f.planFlag)
+	f.waitForOutput(true, `(?s)BLOCKED: cluster target has restarted.*target +v2 +unproven`, "status", f.planFlag)
 	f.requireOutput(false, "", "kv", "put", "key", "refused", "--timeout=300ms", f.planFlag)
 	return startLost
 }

@@ -67,7 +67,10 @@ func (f *siteFacts) checkPrimary() *refusal {
 		return failed
 	}
 	control := f.primary.latest.Control
-	if !control.IsPrimary(f.primary.Name) || control.Configuration != f.configuration || f.isForeign(f.primary, f.primary.latest) {
+	switch isExpected := control.Configuration == f.configuration && !f.isForeign(f.primary, f.primary.latest); {
+	case isExpected && control.ClaimsAuthority(f.primary.Name) && control.IsUnproven():
+		return refuseTemporarily(commandStatus, "cluster %s has restarted, and is unproven until another party vouches for its disks", f.primary.Name)
+	case !isExpected || !control.IsPrimary(f.primary.Name):
 		return refuseTemporarily(commandStatus, "cluster %s is %s at epoch %d with primary %q, expected it to be the primary of epoch %d",
 			f.primary.Name, describePhase(f.primary.latest), control.Configuration.Epoch, control.Configuration.Primary, max(1, f.configuration.Epoch))
 	}
