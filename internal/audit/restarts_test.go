@@ -200,6 +200,9 @@ var restartCases = []restartCase{
 	{name: "target and orchestrator are restored from before the rollback", state: promoted, inject: restoreRoles("rollback all", target, orchestrators)},
 	{name: "clusters are restored from before the promote", state: async, inject: restoreRoles("promote", source, target), isLossy: true},
 	{name: "site is restored from before the promote", state: async, inject: restoreRoles("promote", source, target, orchestrators), isLossy: true},
+	{name: "site forgets a move and its rollback", state: async, isLossy: true, inject: restoreRoles("move all,rollback all,move all,rollback all", source, target, orchestrators)},
+	{name: "clusters forget a move and its rollback", state: async, isLossy: true, inject: restoreRoles("move all,rollback all,move all,rollback all", source, target)},
+	{name: "site forgets the migration", state: standalone, isLossy: true, inject: restoreRoles("seed,move all,promote", source, target, orchestrators)},
 	{name: "source is restored from before the migration", state: standalone, inject: restoreRoles(promoted, source)},
 	{name: "source and orchestrator are restored from before the migration", state: standalone, inject: func(r *auditRun) {
 		restoreRoles(promoted, source, orchestrators)(r)
@@ -359,6 +362,7 @@ func (r *auditRun) recordRestart(c restartCase) {
 	c.inject(r)
 	r.waitForWrites()
 	r.reachState("seed,verify,move all,promote")
+	r.waitForStatus(`group_1 +0 +[1-9].*\n +group_2 +0 +[1-9].*\n +etcd-gateway +0 `)
 	if output, _ := r.runCommand(r.t.Context(), "status"); strings.Contains(output, "ALERT") {
 		r.t.Errorf("an alert remains:\n%s", output)
 	}
