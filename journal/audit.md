@@ -256,3 +256,62 @@ Left for a maintainer:
 - `hasUnplannedNode` and `detectUncountedNodes` each match peer names to endpoints in their own way. "Unobserved", "uncounted" and the tests' "hidden" overlap.
 - `Format.Marshal` replaces `Append(nil, ...)`, which three callers still use.
 - `discardInput` can read the socket under a running grpc-go server, so other streams on that connection lose input until it closes.
+
+## Restarts, restores and overrides
+
+A model that wrote none of [these mechanisms](unproven-groups.md) checked them on real processes, because the simulation only models the drivers.
+
+```sh
+go test -tags faults -timeout 30m ./internal/audit -run RestartsAndRestores -audit-all-restarts -parallel 6 -v
+```
+
+Each of 51 cases runs fifteen processes with six library and four etcd clients, on the recorder above. About half use TLS. A case acts only through the binary,
+and runs an override only as `cutover status` prints it. Afterwards every client must write and the migration must complete. Where the manual promises no loss,
+the whole checker applies. Elsewhere only revisions inside a gap may be missing, no watch may continue after a lost event, revisions and tokens must still rise in
+real time, a lease that is kept alive must survive, and the whole checker applies to the rest. Planted violations test that variant too.
+
+| Promise | Cases | Result |
+|---|---|---|
+| An ordinary restart needs no operator and loses nothing | each cluster, both, and the whole site, in each mode; without the orchestrator; without the standby; at random moments of seed, move, promote, rollback and cancel | held; the longest library write in the async and sync cases was 1.7 s |
+| In sync mode a restore loses only what both clusters have lost | each cluster restored or wiped; one restored while the other restarts; both restored | held |
+| A standby that holds more takes over; otherwise the fork is quarantined | the async source restored with the target up, and down | held |
+| An old orchestrator adopts the newest epoch | restored with the source from before the migration, the promote and the retire; with the target from before a rollback; wiped | held; findings 2 and 3 |
+| A copy from an earlier epoch is fenced | the source restored after a promote and after a retire, with and without an orchestrator that knows the site | held |
+| No revision or token is reused; a cursor in a gap is compacted | every case with loss, up to all three groups restored | held; finding 7 |
+| Overrides | `--discard`; `--primary` for either cluster, after a quarantine, a wipe, a loss and a retire; `--without-orchestrator` for either, whose peers then return | held; findings 1 and 5 |
+| The same in a second migration | restarts during each step; either cluster restored | held; findings 3 and 4 |
+| Leases and locks survive a restart | ten renewed leases in each case. By hand with TLS: a held lock, a waiter and a watch through one restart of the source and three of the site | held: one holder, tokens 2 then 3, every event once |
+| Only `init` creates a keyspace, and clients pin it | by hand: the source wiped after a cancel, then `init` with the plan and with `--endpoints` | the first was refused; after the second a running client refused the source and a new one named both ids |
+
+No case lost a covered write, reused a revision, skipped an event or had two primaries. Not checked: the `restore` command of the design, which does not exist, a clock
+that is set back, and a source from before its migration that neither an orchestrator nor a bridge reaches.
+
+| | Finding | Outcome |
+|---|---|---|
+| 1 | With the async primary lost for good, `status` said only `cutover status --watch`, although the help says to run no override that it does not name. | It names the repair, and then `recover --primary`. |
+| 2 | With a wiped orchestrator and a lost cluster in sync mode, writes waited for good. Nothing named `cutover resume`, nor afterwards the override. | The alert `unproven` names each in turn. |
+| 3 | A log from before a retire adopted the next migration's epochs under the old plan. It took the new source for a detached target and decided to reattach the retired source. Found by reading, shown in the core's model. | It adopts nothing from a cluster that is linked to one outside the plan, and says so. |
+| 4 | A retired site's record fenced its old source even at a later epoch, as when the site has migrated back to it. Found and shown likewise. | Later epochs are left alone. |
+| 5 | `preflight` passed with a quarantined standby, and `seed` was then refused. The test of its warning had been deleted. | It fails and names the revisions. |
+| 6 | `PHASE` was `ready` for an unproven cluster, and `empty` for one that was replaying its log. | `unproven` and `recovering`. |
+| 7 | After all three groups were restored from before a forced rollback, running clients ignored every move: their group epoch, 4 << 32, outranked all later ones. Writes worked, and the move ended as interrupted. | **Left**, and in the manual; its case is not in the test. Group epochs taken from the clock would make every forced rollback depend on the skew between the clusters. Better: raise a route above the highest epoch that its clients report. |
+| 8 | After a cluster's restart, a move toward it took up to 10 s instead of 0.4 s. Requests were served meanwhile. | Left. Probably the client's background dial interval of up to 8 s; not traced. |
+
+Two failures were the test's own. It expected no quarantine after `--primary source` in sync mode, and none after a restore of the retired site's target. Both are
+right: nobody can show that the other copy's tail was never released. Its first checker also rejected a watch that was compacted inside a gap which an override later filled.
+
+The code has no hot loop that this reading found. A target that waited unproven used 11% of a core for each node, against 14% when idle in sync mode, and no process had
+gained goroutines beyond a few after three restarts of the site. The identity checks add a few comparisons to a request, and a scan of at most 32 branches to a confirmation; this was read, not measured.
+`recover --without-orchestrator` does not check that no orchestrator runs. One that returns adopts its result.
+
+| Replaced test | As strict? |
+|---|---|
+| Source restored as the primary; from before the migration | No: only a backup from sync mode was left. The three async backups are back, and require a takeover without loss. So is the warning of `preflight`. |
+| Target restored in sync mode | No: no test required the forced rollback, without which a detach would pass. Restored. |
+| Lagging followers cancel the migration only after 3 s | The cancel is gone, and so was the check that lag causes nothing. Restored, for 10 s. |
+| Empty log and an unobserved leader | Yes: it now requires the right epoch. |
+| Restored sync target acknowledges no write | No: being unproven was enough to pass. It is now also resumed wrongly, and must still acknowledge nothing. |
+| The other tests in `store` | Yes, with more assertions. |
+| The simulation's checker | No, in three ways, all restored. Two decisions for one epoch passed unless both were applied, even with an intact log. An extra `move all` hid a `run` that did not move. A standby was never lost while its primary was unproven. 8,000 seeds pass. |
+| Gaps in `history` and `audit` | Yes for lost writes and events, which planted cases show. Both accept a jump without asking for its cause, so a needless jump would pass. Left: a forced rollback needs no injected fault. |
+| Serializable reads and the last retire in `audit` | Stricter: every such read must be linearizable, and the retire abandons one named host. |
