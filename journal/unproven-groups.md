@@ -57,6 +57,7 @@ Those without a seed number appeared within the first 8,000, after the rules loo
 | A restored log continued a `cancel` after a later promote, made the source standalone, and fenced the real primary (seed 31,543). | The task checks who is primary, and the log rejects a change of primary by any transition but a handover or a takeover. |
 | The orchestrator forgot a forced rollback and the source was wiped. The target, still running, was detached and continued below revisions that clients had seen (seed 39,303). | A detach from a restarted source jumps. |
 | A retire was decided on a status from before the target's restore (seed 46,161). | It compares the copies, as a pending detach does. |
+| A jump raised group epochs by a fixed 4,096. After two restores a client held the same epoch with another cluster, and a move waited for it for good (seed 97,169). | They rise to the clock's seconds. |
 | A restored log continued a `run` whose moves had been undone. | The step is interrupted if the clusters are at a later epoch. A forgotten `pause` or group rollback is not detected; the gates still apply. |
 
 The scenario `source-restored-after-rollback` then showed a cost of following the design literally: 580 acknowledged revisions were quarantined although a healthy

@@ -126,15 +126,19 @@ func (r Routes) With(route Route) Routes {
 	return r
 }
 
-// jumpGroupEpochStep exceeds the number of times that a group is moved between a backup and its restore.
-const jumpGroupEpochStep = 1 << 12
+// minGroupEpochJump applies if the clock is behind, or has not advanced since the previous jump.
+const minGroupEpochJump = 16
 
-// Jump returns the same routes with group epochs that outrank those of a lost history.
-func (r Routes) Jump() Routes {
-	r.Default.Epoch += jumpGroupEpochStep
+// Jump returns the same routes with group epochs that outrank those of a lost history, also one that has jumped itself.
+// revision is the end of the jump, a Unix time in microseconds. Its seconds fit below the cluster epoch in a group epoch.
+func (r Routes) Jump(revision kv.Revision) Routes {
+	raise := func(route *Route) {
+		route.Epoch = max(route.Epoch+minGroupEpochJump, route.Epoch>>32<<32+kv.GroupEpoch(uint32(revision/1_000_000)))
+	}
+	raise(&r.Default)
 	r.Groups = slices.Clone(r.Groups)
 	for index := range r.Groups {
-		r.Groups[index].Epoch += jumpGroupEpochStep
+		raise(&r.Groups[index])
 	}
 	return r
 }

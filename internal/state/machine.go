@@ -197,7 +197,7 @@ func (m *Machine) applyEffects(change *replication.Change) {
 		m.control.Lineage = m.control.Lineage.With(*change.NewBranch)
 	}
 	if change.Jump != 0 {
-		m.control.Routes = m.control.Routes.Jump()
+		m.control.Routes = m.control.Routes.Jump(change.Jump)
 	}
 	m.control.FeatureVersion = max(m.control.FeatureVersion, change.FeatureVersion)
 	if change.Route != nil {

@@ -112,7 +112,7 @@ func openMigration(t *testing.T) (site, string) {
 		routes := expected.Control.Routes
 		if actual.Position.Revision > expected.Position.Revision {
 			// The restarted primary's jump raises the group epochs too.
-			routes = routes.Jump()
+			routes = routes.Jump(actual.Position.Revision)
 		}
 		requireEqual(t, "the routes", routes, actual.Control.Routes)
 		requireEqual(t, "the digest", expected.Digest, actual.Digest)
