@@ -36,6 +36,7 @@ groups:
   group_4: *default_group
 steps:
   - {action: wait, duration_s: 10}
+  - {action: start_target, timeout_s: 30}
   - {action: seed, timeout_s: 360}
   - action: cutover
     target: group_1

@@ -90,8 +90,13 @@ groups:
     operations: [{type: put, keyspace: state, rate_per_s: 100}, {type: get, keyspace: state, rate_per_s: 100}]
     watches: [{keyspace: state, scope: prefix, watch_count: 4}]
 `
+	return writeFile(t, load+stepsAndLimits)
+}
+
+func writeFile(t *testing.T, text string) string {
+	t.Helper()
 	path := filepath.Join(t.TempDir(), "scenario.yaml")
-	if err := os.WriteFile(path, []byte(load+stepsAndLimits), 0o600); err != nil {
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	return path
@@ -111,7 +116,7 @@ limits: {max_write_latency_ms: 60000}
 
 func TestEveryFieldEndToEnd(t *testing.T) {
 	report := runBench(t, 0, "testdata/every-field.yaml")
-	if len(report.Steps) != 10 || len(report.Groups) != 4 || report.CompactionCount == 0 || report.UnresolvedRevisionCount != 0 {
+	if len(report.Steps) != 12 || len(report.Groups) != 4 || report.CompactionCount == 0 || report.UnresolvedRevisionCount != 0 {
 		t.Errorf("got %d steps, %d groups, %d compactions and %d unresolved revisions",
 			len(report.Steps), len(report.Groups), report.CompactionCount, report.UnresolvedRevisionCount)
 	}

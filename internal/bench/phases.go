@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -56,13 +57,13 @@ func (r *run) startTopology(ctx context.Context) (err error) {
 		}
 		r.testbed, err = testbed.Start(testbed.Config{
 			Binary: r.options.Binary, Directory: r.directory, SiteCount: int(r.scenario.SiteCount),
-			Groups: r.scenario.GroupNames, Settings: r.scenario.Plan, TLS: r.options.TLS,
+			Groups: r.scenario.GroupNames, Settings: r.scenario.Plan, TLS: r.options.TLS, DefersTarget: r.scenario.DefersTarget(),
 		}, r.abort)
 		if err != nil {
 			return err
 		}
 		r.plan = r.testbed.Plan
-		r.progress.printLine("started %d processes in %s", len(r.testbed.Processes), r.directory)
+		r.progress.printLine("started %d processes in %s", len(r.listStartedProcesses()), r.directory)
 	}
 	if r.policy.Credentials, err = certs.Load(r.plan.Certs, certs.DefaultOperator); err != nil {
 		return err
@@ -80,7 +81,18 @@ func (r *run) startTopology(ctx context.Context) (err error) {
 	if err := r.startGenerators(ctx); err != nil {
 		return err
 	}
+	if r.scenario.DefersTarget() {
+		return r.monitor.WaitForSources(ctx)
+	}
 	return r.monitor.WaitUntilReady(ctx)
+}
+
+// listStartedProcesses returns the local servers, except those that wait for a start_target step.
+func (r *run) listStartedProcesses() testbed.Processes {
+	if r.testbed == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(r.testbed.Processes), (*testbed.Process).IsDeferred)
 }
 
 // runOnSites runs task for all sites concurrently, and returns the first error.

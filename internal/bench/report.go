@@ -84,10 +84,8 @@ func (r *run) recordUsage(add func(*RoleUsage, testbed.Usage)) {
 	for _, child := range r.generators.children {
 		addProcess(testbed.RoleGenerator, child.GetUsage())
 	}
-	if r.testbed != nil {
-		for _, process := range r.testbed.Processes {
-			addProcess(process.Role, process.GetUsage())
-		}
+	for _, process := range r.listStartedProcesses() {
+		addProcess(process.Role, process.GetUsage())
 	}
 }
 

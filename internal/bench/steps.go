@@ -68,15 +68,25 @@ func (r *run) runStep(ctx, eventCtx context.Context, index int, step scenario.St
 	}
 	r.progress.setPhase(name)
 	record := history.Step{Action: string(step.Action), Target: step.Target, Timeout: step.Timeout.Duration()}
+	if step.Action == scenario.StepStartTarget {
+		// The step's own events need its processes.
+		record.Start = time.Now()
+		r.launchTarget()
+	}
 	r.armEvents(ctx, eventCtx, step.Events)
-	record.Start = time.Now()
+	if record.Start.IsZero() {
+		record.Start = time.Now()
+	}
 	r.scheduleEvents(ctx, eventCtx, step.Events)
 
 	var err error
-	if step.Action == scenario.StepWait {
+	switch step.Action {
+	case scenario.StepWait:
 		wakeup.Sleep(ctx, time.Until(record.Start.Add(step.Duration.Duration())))
 		err = ctx.Err()
-	} else {
+	case scenario.StepStartTarget:
+		err = r.waitForTarget(ctx, time.Until(record.Start.Add(record.Timeout)).Round(time.Millisecond))
+	default:
 		stepCtx, cancel := context.WithDeadline(ctx, record.Start.Add(record.Timeout))
 		err = r.runOnSites(func(s *site) error { return r.completeStep(stepCtx, s, step) })
 		cancel()

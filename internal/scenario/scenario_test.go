@@ -122,6 +122,31 @@ func TestParseNamesTheLineOfAnError(t *testing.T) {
 	}
 }
 
+func TestStartTargetRefusesWhatNeedsItsProcessesEarlier(t *testing.T) {
+	const start = "{action: start_target, timeout_s: 5}"
+	waitWith := func(event string) string {
+		return "{action: wait, duration_s: 2, events: [" + event + "]}, {action: wait, duration_s: 1}, " + start
+	}
+	for steps, expected := range map[string]string{
+		waitWith("{action: kill, target: old_leader, duration_s: 9}, {action: compact}"):                            "",
+		waitWith("{action: pause, target: all_processes, duration_s: 1}"):                                           "",
+		waitWith("{action: kill, target: new_leader, offset_s: 3.5, duration_s: 1}"):                                "",
+		"{action: start_target, timeout_s: 5, events: [{action: kill, target: mirror, duration_s: 1}]}":             "",
+		waitWith("{action: kill, target: new_leader, offset_s: [3, 9], duration_s: 1}"):                             "line 2: steps[0].events[0] needs new_leader, which does not run until steps[2] (start_target), 3 s after",
+		waitWith("{action: delay, target: cluster_link, delay_ms: 1, duration_s: 9}"):                               "needs cluster_link",
+		waitWith("{action: kill, target: old_leader, at_point: a.b, at_point_target: orchestrator, duration_s: 1}"): "needs orchestrator",
+		"{action: seed, timeout_s: 5}, " + start:                                                                    "steps[0] is seed, which needs the orchestrators",
+		start + ", " + start:                                                                                        "steps[1] repeats start_target",
+		"{action: start_target}":                                                                                    "timeout_s is required",
+		"{action: start_target, timeout_s: 5, expect_refusal: true}":                                                "expect_refusal does not apply to start_target",
+	} {
+		parsed, err := Parse([]byte("groups: {web: {client_count: 1}}\nsteps: [" + steps + "]"))
+		if expected == "" && (err != nil || !parsed.DefersTarget()) || expected != "" && (err == nil || !strings.Contains(err.Error(), expected)) {
+			t.Errorf("with steps %s: error is %v, expected %q", steps, err, expected)
+		}
+	}
+}
+
 func TestScaleRoundsCountsUpAndKeepsTheOriginal(t *testing.T) {
 	original := parseText(t, validText)
 	scaled, err := original.Scale(0.07)

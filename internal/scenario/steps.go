@@ -19,12 +19,14 @@ const (
 	StepRetire   StepAction = "retire"
 	StepPause    StepAction = "pause"
 	StepResume   StepAction = "resume"
+	// StepStartTarget starts the target, the bridges and the orchestrators under load.
+	StepStartTarget StepAction = "start_target"
 )
 
 // AllGroups is the step target that selects every group.
 const AllGroups = "all"
 
-// Step is one command to the orchestrator, or a wait.
+// Step is one command to the orchestrator, a wait, or the start of the target.
 type Step struct {
 	Action   StepAction `yaml:"action"`
 	Target   string     `yaml:"target"`

@@ -54,6 +54,7 @@ func (s *Scenario) validate(root cursor) {
 		s.validateStep(at, &s.Steps[i])
 	}
 	s.checkBackups(steps)
+	s.checkStartTarget(steps)
 	root.getField("plan").getField("promote_first").checkUnused(!s.Plan.PromoteFirst, "a scenario, whose steps set the order")
 	err := s.Plan.Validate()
 	root.getField("plan").check(err == nil, "is invalid: %v", err)
@@ -154,7 +155,7 @@ func (s *Scenario) validateStep(at cursor, step *Step) {
 	}
 	action := step.Action
 	if !checkOneOf(at.getField("action"), action,
-		StepWait, StepSeed, StepVerify, StepCutover, StepPromote, StepRollback, StepRetire, StepPause, StepResume) {
+		StepWait, StepStartTarget, StepSeed, StepVerify, StepCutover, StepPromote, StepRollback, StepRetire, StepPause, StepResume) {
 		return
 	}
 	if target := at.getField("target"); action == StepCutover || action == StepRollback {
@@ -168,6 +169,7 @@ func (s *Scenario) validateStep(at cursor, step *Step) {
 		pattern.check(err == nil, "must be a regular expression: %v", err)
 	}
 	at.getField("keep_processes").checkUnused(!step.KeepProcesses || action == StepRetire, action)
+	at.getField("expect_refusal").checkUnused(!step.ExpectRefusal || action != StepWait && action != StepStartTarget, action)
 	duration, timeout := at.getField("duration_s"), at.getField("timeout_s")
 	if action != StepWait {
 		timeout.checkPositive(float64(step.Timeout))
@@ -180,7 +182,6 @@ func (s *Scenario) validateStep(at cursor, step *Step) {
 	if timeout.isPresent() {
 		timeout.checkPositive(float64(step.Timeout))
 	}
-	at.getField("expect_refusal").checkUnused(!step.ExpectRefusal, action)
 }
 
 // checkBackups checks that an earlier step takes the backup that each restore_backup event needs.

@@ -59,25 +59,57 @@ func (m *Monitor) Close() {
 // WaitUntilReady waits until every node has joined a cluster that has a leader,
 // every bridge listens and the orchestrator has a leader.
 func (m *Monitor) WaitUntilReady(ctx context.Context) error {
-	if err := WaitUntil(ctx, readyTimeout, m.checkReady); err != nil {
+	return waitUntilReady(ctx, func(ctx context.Context) error {
+		if err := m.checkSources(ctx); err != nil {
+			return err
+		}
+		return m.CheckTargets(ctx, ExpectAll)
+	})
+}
+
+// WaitForSources is WaitUntilReady for the source nodes alone.
+func (m *Monitor) WaitForSources(ctx context.Context) error {
+	return waitUntilReady(ctx, m.checkSources)
+}
+
+func waitUntilReady(ctx context.Context, check func(context.Context) error) error {
+	if err := WaitUntil(ctx, readyTimeout, check); err != nil {
 		return fmt.Errorf("the topology is not ready: %w", err)
 	}
 	return nil
 }
 
-func (m *Monitor) checkReady(ctx context.Context) error {
-	for index, site := range m.plan.Sites {
-		for _, client := range []*cluster.Client{m.Sites[index].Source, m.Sites[index].Target} {
-			for _, node := range client.GetView().Nodes {
-				if node.Err != nil {
-					return fmt.Errorf("node %s: %w", node.Address, node.Err)
-				}
-				if node.Status == nil || node.Status.Leader == "" || node.Status.Recovering {
-					return fmt.Errorf("node %s has not joined a cluster with a leader", node.Address)
-				}
+func (m *Monitor) checkSources(context.Context) error {
+	for _, site := range m.Sites {
+		for _, node := range site.Source.GetView().Nodes {
+			if err := checkNode(node); err != nil {
+				return err
 			}
 		}
-		for _, bridge := range site.Bridges {
+	}
+	return nil
+}
+
+// ExpectAll makes CheckTargets check every process.
+func ExpectAll(int, Role, int) bool { return true }
+
+// CheckTargets returns nil if the orchestrator and each target have a leader, and each target node
+// and bridge answers for which isExpected is true. index is its position in the plan's list.
+func (m *Monitor) CheckTargets(ctx context.Context, isExpected func(siteIndex int, role Role, index int) bool) error {
+	for siteIndex, site := range m.plan.Sites {
+		view := m.Sites[siteIndex].Target.GetView()
+		for index, node := range view.Nodes {
+			if err := checkNode(node); err != nil && isExpected(siteIndex, RoleTarget, index) {
+				return err
+			}
+		}
+		if _, found := view.GetLeader(); !found {
+			return fmt.Errorf("%s of %s has no leader", site.Target.Name, site.Name)
+		}
+		for index, bridge := range site.Bridges {
+			if !isExpected(siteIndex, RoleBridge, index) {
+				continue
+			}
 			connection, err := network.DialTCP(ctx, bridge.SourceRelay)
 			if err != nil {
 				return fmt.Errorf("%s of %s: %w", bridge.Name, site.Name, err)
@@ -87,6 +119,16 @@ func (m *Monitor) checkReady(ctx context.Context) error {
 	}
 	_, _, err := m.Orchestrator.FindLeader(ctx)
 	return err
+}
+
+func checkNode(node cluster.NodeView) error {
+	if node.Err != nil {
+		return fmt.Errorf("node %s: %w", node.Address, node.Err)
+	}
+	if node.Status == nil || node.Status.Leader == "" || node.Status.Recovering {
+		return fmt.Errorf("node %s has not joined a cluster with a leader", node.Address)
+	}
+	return nil
 }
 
 // WaitUntil calls check until it returns nil. After timeout it returns check's

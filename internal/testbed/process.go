@@ -27,6 +27,7 @@ type Process struct {
 	killCount   int
 	pauseCount  int
 	terminated  bool
+	isDeferred  bool
 	network     map[fault.Class]networkFault
 	armedPoints map[string][]*Trigger
 }
@@ -64,6 +65,16 @@ func (p *Process) start() error {
 		child.SendSignal(syscall.SIGSTOP)
 	}
 	return nil
+}
+
+// startUnlessDown starts the child unless it is killed, terminated or deferred. The caller holds the mutex.
+func (p *Process) startUnlessDown() {
+	if p.killCount > 0 || p.terminated || p.isDeferred {
+		return
+	}
+	if err := p.start(); err != nil {
+		p.reportFailure(err)
+	}
 }
 
 // stop kills the child, if any. The caller holds the mutex.
@@ -131,6 +142,13 @@ func (p *Process) IsTerminated() bool {
 	return p.terminated
 }
 
+// IsDeferred reports whether the process still waits for Testbed.StartDeferred.
+func (p *Process) IsDeferred() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.isDeferred
+}
+
 // Processes is a set of processes that a fault hits together.
 type Processes []*Process
 
@@ -163,12 +181,8 @@ func (processes Processes) Kill() (restart func()) {
 	})
 	return func() {
 		processes.updateAll(func(p *Process) {
-			if p.killCount--; p.killCount > 0 || p.terminated {
-				return
-			}
-			if err := p.start(); err != nil {
-				p.reportFailure(err)
-			}
+			p.killCount--
+			p.startUnlessDown()
 		})
 	}
 }

@@ -47,7 +47,7 @@ func (t *Testbed) ResolveTarget(ctx context.Context, monitor *Monitor, target st
 	case scenario.TargetClusterLink:
 		selected = t.Select(0, RoleBridge)
 	case scenario.TargetAllProcesses:
-		selected = t.Select(0, RoleSource, RoleTarget, RoleBridge, RoleOrchestrator)
+		selected = slices.DeleteFunc(t.Select(0, RoleSource, RoleTarget, RoleBridge, RoleOrchestrator), (*Process).IsDeferred)
 	}
 	return slices.DeleteFunc(selected, (*Process).IsTerminated)
 }

@@ -25,6 +25,8 @@ type Config struct {
 	Settings  plan.Settings
 	// TLS issues certificates into CertsDirectory, and makes every process use them.
 	TLS bool
+	// DefersTarget makes Start leave all processes but the sources to StartDeferred.
+	DefersTarget bool
 }
 
 // Testbed is a running topology whose processes end with this one.
@@ -61,10 +63,13 @@ func startProcesses(config Config, reportFailure func(error)) (*Testbed, error) 
 	t := &Testbed{Plan: &layout.plan, layout: layout}
 	for _, spec := range layout.specs {
 		process := &Process{
-			Spec: spec, binary: config.Binary, reportFailure: reportFailure,
+			Spec: spec, binary: config.Binary, reportFailure: reportFailure, isDeferred: config.DefersTarget && spec.Role != RoleSource,
 			network: map[fault.Class]networkFault{}, armedPoints: map[string][]*Trigger{},
 		}
 		t.Processes = append(t.Processes, process)
+		if process.isDeferred {
+			continue
+		}
 		process.mutex.Lock()
 		err := process.start()
 		process.mutex.Unlock()
@@ -73,6 +78,16 @@ func startProcesses(config Config, reportFailure func(error)) (*Testbed, error) 
 		}
 	}
 	return t, nil
+}
+
+// StartDeferred starts the processes that Config.DefersTarget left out. One that a fault has killed starts when that fault ends.
+func (t *Testbed) StartDeferred() {
+	t.Processes.updateAll(func(p *Process) {
+		if p.isDeferred {
+			p.isDeferred = false
+			p.startUnlessDown()
+		}
+	})
 }
 
 // Select returns one site's processes of the given roles. The orchestrators belong to site 0.

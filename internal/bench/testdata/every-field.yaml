@@ -28,6 +28,8 @@ groups:
       - {keyspace: services, lease_count: 4, ttl_s: 5}
   batch: *group
 steps:
+  - {action: wait, duration_s: 2.5}
+  - {action: start_target, timeout_s: 60, events: [{action: kill, target: new_follower, duration_s: 0.5}]}
   - {action: promote, timeout_s: 60, expect_refusal: true}
   - action: wait
     duration_s: 1
