@@ -21,6 +21,7 @@ import (
 	"github.com/zorvanne/cutover/internal/scenario"
 	"github.com/zorvanne/cutover/internal/security"
 	"github.com/zorvanne/cutover/internal/testbed"
+	"github.com/zorvanne/cutover/internal/workload"
 )
 
 // HistoryDirectory is the subdirectory of a run's directory that holds its history.
@@ -131,8 +132,10 @@ func (o *Options) validate() error {
 	if o.ControlReport != nil && len(o.ControlReport.Steps) != len(steps) {
 		return fmt.Errorf("the report to match has %d steps, but the scenario has %d", len(o.ControlReport.Steps), len(steps))
 	}
-	if siteCount := int(o.Scenario.SiteCount); o.RemoteGeneratorCount != 0 && o.RemoteGeneratorCount < siteCount {
-		return fmt.Errorf("%d remote generators are too few for %d sites", o.RemoteGeneratorCount, siteCount)
+	siteCount, minShardCount := int(o.Scenario.SiteCount), workload.GetMinShardCount(o.Scenario)
+	if o.RemoteGeneratorCount != 0 && o.RemoteGeneratorCount < siteCount*minShardCount {
+		return fmt.Errorf("%d remote generators are too few for %d sites: each site needs %d, and a group with an overload shares none",
+			o.RemoteGeneratorCount, siteCount, minShardCount)
 	}
 	if o.TLS && o.Plan != nil && o.Plan.Certs == "" {
 		return errors.New("--tls needs a plan that sets certs")

@@ -125,6 +125,9 @@ func TestEveryFieldEndToEnd(t *testing.T) {
 			t.Errorf("a group had no load: %+v", group)
 		}
 	}
+	if len(report.Overloads) != 1 || report.Overloads[0].CompletedPerS[1] == 0 || report.Roles["generator"].ProcessCount != 4 {
+		t.Errorf("got overloads %+v and %+v, expected one overload and a generator for each group and site", report.Overloads, report.Roles["generator"])
+	}
 	if usage := report.Roles["source"]; usage.ProcessCount != 10 || usage.CPUSeconds <= 0 || usage.PeakMemoryBytes <= 0 {
 		t.Errorf("usage of the source nodes = %+v", usage)
 	}

@@ -117,7 +117,7 @@ func (r *run) startEvent(ctx, eventCtx context.Context, e *event, processes test
 	if len(processes) == 1 {
 		name += " (" + processes[0].Name + ")"
 	}
-	record := history.Event{Action: string(e.Action), Target: e.Target, Start: time.Now(), OpensFaultWindow: e.HitsProcesses()}
+	record := history.Event{Action: string(e.Action), Target: e.Target, Start: time.Now(), OpensFaultWindow: e.HitsProcesses(), IsOverload: e.Overload}
 	if e.Target == scenario.TargetOrchestratorCluster {
 		record.Target = scenario.TargetOrchestrator
 	}
@@ -135,7 +135,7 @@ func (r *run) startEvent(ctx, eventCtx context.Context, e *event, processes test
 	default:
 		groupEvent := workload.GroupEvent{
 			ID: e.id, Action: e.Action, Group: e.Target, Fraction: e.Fraction, Seed: e.random.Uint64(),
-			RateMultiplier: e.RateMultiplier, Delay: e.getDelay(),
+			RateMultiplier: e.RateMultiplier, IsOverload: e.Overload, Delay: e.getDelay(),
 		}
 		err = r.sites[0].generators.StartEvent(ctx, groupEvent)
 		end = func() error { return r.sites[0].generators.EndEvent(ctx, groupEvent) }

@@ -30,10 +30,12 @@ type generatorPool struct {
 
 // startGenerators starts or accepts the generators and assigns them to the sites round-robin.
 func (r *run) startGenerators(ctx context.Context) (err error) {
+	var shares []workload.Share
 	if r.options.RemoteGeneratorCount > 0 {
 		err = r.acceptGenerators(ctx)
 	} else {
-		err = r.startLocalGenerators()
+		shares = workload.PlanShares(r.scenario, runtime.GOMAXPROCS(0)/len(r.sites))
+		err = r.startLocalGenerators(shares)
 	}
 	if err != nil {
 		return err
@@ -43,10 +45,13 @@ func (r *run) startGenerators(ctx context.Context) (err error) {
 		s.generators = append(s.generators, controller)
 	}
 	for _, s := range r.sites {
+		if r.options.RemoteGeneratorCount > 0 {
+			shares = workload.DivideShares(r.scenario, len(s.generators))
+		}
 		for index, controller := range s.generators {
 			err := controller.Configure(ctx, workload.ShardConfig{
 				Scenario: r.scenario, Site: s.Site, SiteIndex: s.index, Index: index, Count: len(s.generators),
-				HistoryShard: 1 + index*len(r.sites) + s.index, Seed: r.random.Uint64(),
+				HistoryShard: 1 + index*len(r.sites) + s.index, Share: shares[index], Seed: r.random.Uint64(),
 			})
 			if err != nil {
 				return err
@@ -56,9 +61,9 @@ func (r *run) startGenerators(ctx context.Context) (err error) {
 	return nil
 }
 
-func (r *run) startLocalGenerators() error {
-	shardCount, threadCount := workload.CountShards(r.scenario, runtime.GOMAXPROCS(0)/len(r.sites))
-	count := shardCount * len(r.sites)
+// startLocalGenerators starts a process for each of shares at each site.
+func (r *run) startLocalGenerators(shares []workload.Share) error {
+	count := len(shares) * len(r.sites)
 	if count >= history.MaxShardCount {
 		return fmt.Errorf("the load needs %d generator processes; the limit is %d", count, history.MaxShardCount-1)
 	}
@@ -69,7 +74,7 @@ func (r *run) startLocalGenerators() error {
 	pool := &r.generators
 	for index := range count {
 		name := fmt.Sprintf("generator-%d", index+1)
-		arguments := []string{"generator", "--dir", r.getHistoryDirectory(), "--threads", fmt.Sprint(threadCount)}
+		arguments := []string{"generator", "--dir", r.getHistoryDirectory(), "--threads", fmt.Sprint(shares[index/len(r.sites)].ThreadCount)}
 		if r.plan.Certs != "" {
 			arguments = append(arguments, "--identity", certs.GetDirectory(r.plan.Certs, certs.GetDefaultClient(r.sites[index%len(r.sites)].Name)))
 		}

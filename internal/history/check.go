@@ -21,6 +21,7 @@ type run struct {
 	// clockError is the most by which the times of two shards can disagree.
 	clockError microseconds
 	steps      []period
+	overloads  intervalSet[microseconds]
 	shards     []*shard
 	sites      []*site
 	groups     []*group
@@ -71,6 +72,8 @@ type group struct {
 	index int
 	site  *site
 	name  string
+	// overloadWindows exclude the group from the latency and failed-read limits.
+	overloadWindows intervalSet[microseconds]
 }
 
 // Check reads the whole history in directory and judges it. A violation is part of the
@@ -110,6 +113,7 @@ func newRun(directory string, manifest *Manifest) *run {
 		load:       period{convertTime(manifest.LoadStart), convertTime(manifest.LoadEnd)},
 		clockError: microseconds(manifest.ClockError.Microseconds()) + sameMachineClockError,
 	}
+	r.overloads = manifest.mergeOverloads(0, func(Event) bool { return true })
 	r.timeline = make([]secondTally, (r.load.end-r.load.start)/second+1)
 	for _, step := range manifest.Steps {
 		r.steps = append(r.steps, period{convertTime(step.Start), convertTime(step.End)})
@@ -175,6 +179,7 @@ func (r *run) assignGroups() {
 	slices.SortFunc(r.groups, func(a, b *group) int { return cmp.Or(a.site.index-b.site.index, cmp.Compare(a.name, b.name)) })
 	for index, g := range r.groups {
 		g.index = index
+		g.overloadWindows = r.mergeOverloads(recoveryTime, func(event Event) bool { return g.site.index == 0 && event.Target == g.name })
 	}
 }
 

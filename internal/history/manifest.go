@@ -68,6 +68,9 @@ type Event struct {
 	// checker adds the 5 s after End. The window is on the first site, or on all
 	// sites if Target is "orchestrator".
 	OpensFaultWindow bool `json:"opens_fault_window"`
+	// IsOverload is true for a burst that is meant to exceed capacity. Until 5 s after End, the latency
+	// and failed-read limits leave out the group Target at the first site.
+	IsOverload bool `json:"is_overload,omitempty"`
 }
 
 // Limits are a scenario's pass criteria. A nil field sets no limit.

@@ -28,6 +28,8 @@ type meter struct {
 	byGroup, byStep   []tally
 	slowestWrites     []SlowWrite
 	acknowledgedCount int64
+	// overloadCounts is parallel to run.overloads.
+	overloadCounts [][overloadPartCount]int64
 	// handoverAcknowledgements holds, by site, the times of the write replies during promote and rollback steps.
 	handoverAcknowledgements [][]microseconds
 	firstCompaction          *watch
@@ -38,6 +40,7 @@ func newMeter(log *violationLog) *meter {
 	return &meter{
 		violationLog: log, byGroup: make([]tally, len(log.groups)), byStep: make([]tally, len(log.steps)),
 		handoverAcknowledgements: make([][]microseconds, len(log.sites)), firstCompactionTime: never,
+		overloadCounts: make([][overloadPartCount]int64, len(log.overloads)),
 	}
 }
 
@@ -82,18 +85,24 @@ func (m *meter) measureOperation(op *operation, c *client) {
 	if isAnswered && kind == metricWrite {
 		m.countAcknowledgement(c.site, op.returned)
 	}
-	during, latency := period{op.scheduled, op.returned}, op.returned-op.scheduled
+	if isAnswered {
+		m.countCompletion(kind, c.site, op.returned)
+	}
+	during := period{op.scheduled, op.returned}
 	if op.returned >= c.crashed || c.isExcluded(during) {
 		return
 	}
-	if !isAnswered {
-		latency = never
+	switch {
+	case c.group.overloadWindows.overlaps(during):
+	case isAnswered:
+		m.addLatency(kind, op, c, during, op.returned-op.scheduled)
+	default:
 		m.updateTallies(c, during, func(t *tally) { t.failedCounts[kind]++ })
 		if kind == metricRead {
 			m.addViolation(RuleFailedRead, getReadSubject(op, c, op.call.Scope.Key), "%v failed", m.describeOperation(op, c))
 		}
+		m.addLatency(kind, op, c, during, never)
 	}
-	m.addLatency(kind, op, c, during, latency)
 	if isAnswered && kind == metricRead && c.site.hasRevision(op.reply.Revision) {
 		// The read lacks every write after its revision.
 		stale := period{c.site.getFacts(op.reply.Revision+1).firstAcknowledged + m.clockError, op.invoked}
@@ -224,6 +233,11 @@ func (m *meter) addMeter(other *meter) {
 	}
 	for i, times := range other.handoverAcknowledgements {
 		m.handoverAcknowledgements[i] = append(m.handoverAcknowledgements[i], times...)
+	}
+	for i, counts := range other.overloadCounts {
+		for part, count := range counts {
+			m.overloadCounts[i][part] += count
+		}
 	}
 	m.addSlowWrites(other.slowestWrites...)
 	m.acknowledgedCount += other.acknowledgedCount

@@ -30,6 +30,7 @@ type Result struct {
 	Steps         []StepResult  `json:"steps"`
 	SlowestWrites []SlowWrite   `json:"slowest_writes"`
 	Timeline      []Second      `json:"timeline"`
+	Overloads     []Overload    `json:"overloads"`
 
 	RecordCount         int64 `json:"record_count"`
 	RevisionCount       int64 `json:"revision_count"`
@@ -106,6 +107,9 @@ type Second struct {
 	ReadCount         int64   `json:"read_count"`
 	P99ReadLatencyMS  float64 `json:"p99_read_latency_ms"`
 	MaxReadLatencyMS  float64 `json:"max_read_latency_ms"`
+	// CompletedWriteCount and CompletedReadCount count the requests answered in this second instead, with no exclusions.
+	CompletedWriteCount int64 `json:"completed_write_count"`
+	CompletedReadCount  int64 `json:"completed_read_count"`
 }
 
 // Violation is one broken rule. Message names the operations involved.

@@ -70,7 +70,7 @@ func (s *script) addStep(action string, start, end microseconds) *Step {
 }
 
 func (s *script) addFaultWindow(target string, start, end microseconds) {
-	s.manifest.Events = append(s.manifest.Events, Event{"kill", target, getTestTime(start), getTestTime(end), true})
+	s.manifest.Events = append(s.manifest.Events, Event{Action: "kill", Target: target, Start: getTestTime(start), End: getTestTime(end), OpensFaultWindow: true})
 }
 
 func (s *script) recordScan(scan Scan, items ...Item) {

@@ -27,6 +27,7 @@ func (r *run) buildResult() *Result {
 	for offset := range r.timeline {
 		result.Timeline = append(result.Timeline, r.timeline[offset].getSecond(offset))
 	}
+	result.Overloads = total.summarizeOverloads()
 	result.SlowestWrites = append([]SlowWrite{}, total.slowestWrites...)
 	if r.load.start < r.load.end {
 		result.AchievedWritesPerS = float64(total.acknowledgedCount) / r.getOffset(r.load.end)

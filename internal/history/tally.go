@@ -3,6 +3,7 @@ package history
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 )
@@ -125,6 +126,8 @@ func (t *tally) getFigures() Figures {
 
 // secondTally is one second of the timeline, which all shards share.
 type secondTally struct {
+	completedCounts [metricStaleness]atomic.Int64
+
 	mutex     sync.Mutex
 	latencies [metricStaleness]distribution
 }
@@ -141,5 +144,6 @@ func (t *secondTally) getSecond(offset int) Second {
 		OffsetS:    offset,
 		WriteCount: writes.count, P99WriteLatencyMS: writes.getQuantileMS(990), MaxWriteLatencyMS: writes.maximum.getMilliseconds(),
 		ReadCount: reads.count, P99ReadLatencyMS: reads.getQuantileMS(990), MaxReadLatencyMS: reads.maximum.getMilliseconds(),
+		CompletedWriteCount: t.completedCounts[metricWrite].Load(), CompletedReadCount: t.completedCounts[metricRead].Load(),
 	}
 }

@@ -28,6 +28,11 @@ func (r *Result) WriteText(output io.Writer) error {
 	fmt.Fprintf(table, "rollback write gap\t%s\n", formatMilliseconds(r.RollbackWriteGapMS))
 	fmt.Fprintf(table, "lease expiry delay\t%s\n", formatMilliseconds(r.MaxLeaseExpiryDelayMS))
 	fmt.Fprintf(table, "throughput\t%.0f writes/s\n", r.AchievedWritesPerS)
+	for _, overload := range r.Overloads {
+		rates := overload.CompletedPerS
+		fmt.Fprintf(table, "overload at %.1f s\t%.0f, %.0f and %.0f requests/s completed in the thirds of %.1f s\n",
+			overload.OffsetS, rates[0], rates[1], rates[2], overload.DurationS)
+	}
 	fmt.Fprintf(table, "failures\t%d failed writes, %d failed reads, %d lost leases, %d compacted watches\n",
 		r.FailedWriteCount, r.FailedReadCount, r.LostLeaseCount, r.CompactedWatchCount)
 	fmt.Fprintf(table, "checked\t%d records, %d revisions (%d unresolved, %d gaps), %d unknown outcomes, %d expired leases\n",

@@ -102,6 +102,7 @@ func TestParseNamesTheLineOfAnError(t *testing.T) {
 		{"target: old_leader", "target: cluster_link", "line 19: steps[0].events[0].target must be one of"},
 		{"[0, 0.1]", "[2, 1]", "line 19: steps[0].events[0].offset_s must satisfy"},
 		{"[0, 0.1]", "[1, 2, 3]", "line 19: offset_s must be a number or [min, max]"},
+		{"action: kill", "action: kill, overload: true", "line 19: steps[0].events[0].overload does not apply to kill"},
 		{"action: kill", "action: delay", "line 19: steps[0].events[0].delay_ms is required"},
 		{"action: kill, target: old_leader", "action: backup, target: old_leader", "line 19: steps[0].events[0].target must be one of"},
 		{"action: kill, target: old_leader", "action: restore_backup, target: old_cluster", "line 19: steps[0].events[0] restores old_cluster, but no earlier step"},

@@ -96,7 +96,9 @@ type Event struct {
 	// Fraction is the share of the target group's clients that the event affects.
 	Fraction       float64 `yaml:"fraction"`
 	RateMultiplier float64 `yaml:"rate_multiplier"`
-	DelayMS        float64 `yaml:"delay_ms"`
+	// Overload marks a burst that is meant to exceed capacity.
+	Overload bool    `yaml:"overload"`
+	DelayMS  float64 `yaml:"delay_ms"`
 	// AtPoint names a fault point. The event starts when a process of AtPointTarget
 	// (by default Target) reaches it.
 	AtPoint       string `yaml:"at_point"`
@@ -106,6 +108,18 @@ type Event struct {
 // HitsProcesses reports whether the event's target is a process or the cluster link.
 func (e *Event) HitsProcesses() bool {
 	return e.Target == TargetClusterLink || slices.Contains(processTargets, e.Target)
+}
+
+// GetOverloadMultiplier returns the highest rate multiplier of the bursts with overload on group, and whether there is one.
+func (s *Scenario) GetOverloadMultiplier(group string) (multiplier float64, found bool) {
+	for _, step := range s.Steps {
+		for _, event := range step.Events {
+			if event.Overload && event.Target == group {
+				multiplier, found = max(multiplier, event.RateMultiplier), true
+			}
+		}
+	}
+	return multiplier, found
 }
 
 // Offset is a range of seconds. In a file it is a number or [min, max].

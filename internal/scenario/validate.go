@@ -252,6 +252,7 @@ func (s *Scenario) validateEvent(at cursor, event *Event) {
 	}
 	checkParameter("rate_multiplier", event.RateMultiplier, EventBurst)
 	checkParameter("delay_ms", event.DelayMS, EventDelay)
+	at.getField("overload").checkUnused(!event.Overload || action == EventBurst, action)
 	pointTarget := at.getField("at_point_target")
 	if point := at.getField("at_point"); point.isPresent() {
 		point.check(event.AtPoint != "" && !strings.ContainsFunc(event.AtPoint, unicode.IsSpace), "must be a name without spaces")

@@ -136,7 +136,7 @@ func (a *actor) recordCall(call *history.Invocation, send func(id history.Operat
 		a.counters.readCount.Add(1)
 	default:
 		a.counters.writeCount.Add(1)
-		if !a.faults.isExcused(start) {
+		if !a.faults.isExcused(start) && !a.overload.isExcused(start) {
 			raiseMaximum(&a.counters.maxWriteLatency, time.Since(start))
 		}
 	}

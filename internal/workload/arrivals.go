@@ -153,9 +153,11 @@ func (s *Shard) dispatchArrival(load context.Context, arrival *stream, scheduled
 	s.outstandingCount.Add(1)
 	s.workers.runTask(load, func() {
 		defer s.outstandingCount.Add(-1)
-		lateness := time.Since(scheduled)
-		s.lateness.recordLateness(lateness)
-		raiseMaximum(&s.counters.maxLateness, lateness)
+		if !s.overload.isExcused(scheduled) {
+			lateness := time.Since(scheduled)
+			s.lateness.recordLateness(lateness)
+			raiseMaximum(&s.counters.maxLateness, lateness)
+		}
 		a.runOperation(load, arrival.keyspace, arrival.operation, scheduled, newRandom(seed))
 	})
 }

@@ -3,6 +3,7 @@ package workload
 import (
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/history"
@@ -19,6 +20,7 @@ type GroupEvent struct {
 	// Seed selects the clients. Every shard derives the same selection from it.
 	Seed           uint64
 	RateMultiplier float64
+	IsOverload     bool
 	Delay          time.Duration
 }
 
@@ -42,6 +44,12 @@ func (s *Shard) startEvent(event *GroupEvent) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	group := s.groups[event.Group]
+	if len(group.slots) == 0 {
+		return
+	}
+	if event.IsOverload {
+		s.overload.beginOverload()
+	}
 	selected := event.selectClients(group.clientCount)
 	kind, isFault := clientFaults[event.Action]
 	for _, slot := range group.slots {
@@ -65,8 +73,15 @@ func (s *Shard) startEvent(event *GroupEvent) {
 func (s *Shard) endEvent(event *GroupEvent) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	group := s.groups[event.Group]
+	if len(group.slots) == 0 {
+		return
+	}
+	if event.IsOverload {
+		s.overload.endOverload()
+	}
 	kind, isFault := clientFaults[event.Action]
-	for _, slot := range s.groups[event.Group].slots {
+	for _, slot := range group.slots {
 		index := slices.IndexFunc(slot.events, func(active *GroupEvent) bool { return active.ID == event.ID })
 		if index < 0 {
 			continue
@@ -127,4 +142,23 @@ func (s *slot) getRateMultiplier() float64 {
 		}
 	}
 	return multiplier
+}
+
+// overloadState leaves a shard's requests out of the progress figures and the lateness, as the limits do.
+// A shard with an overload runs only that group.
+type overloadState struct {
+	activeCount atomic.Int64
+	// excusedUntil is in Unix nanoseconds.
+	excusedUntil atomic.Int64
+}
+
+func (o *overloadState) beginOverload() { o.activeCount.Add(1) }
+
+func (o *overloadState) endOverload() {
+	o.excusedUntil.Store(time.Now().Add(faultExclusion).UnixNano())
+	o.activeCount.Add(-1)
+}
+
+func (o *overloadState) isExcused(at time.Time) bool {
+	return o.activeCount.Load() > 0 || at.UnixNano() < o.excusedUntil.Load()
 }

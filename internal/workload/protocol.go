@@ -17,7 +17,7 @@ import (
 
 // The harness sends a generator one JSON command at a time, and each gets one reply.
 const (
-	protocolVersion   = 1
+	protocolVersion   = 2
 	historyChunkBytes = 4 << 20
 )
 

@@ -34,6 +34,7 @@ type siteRecorder struct {
 	// keyspaces is parallel to shapes.
 	keyspaces []*keyspace
 	counters  counters
+	overload  overloadState
 }
 
 func newSiteRecorder(load *scenario.Scenario, site plan.Site, siteIndex int, writer *history.Writer, credentials *client.Credentials) *siteRecorder {

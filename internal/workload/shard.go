@@ -3,7 +3,7 @@ package workload
 import (
 	"context"
 	"log/slog"
-	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,52 +17,12 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// MaxShardThreadCount is the most threads that a generator process should run Go code on.
-const MaxShardThreadCount = 4
-
 const (
-	// With one thread, a collection during a burst of connections saturates a shard.
-	minShardThreadCount      = 2
-	preferredClientsPerShard = 500
-	// A client may hold four sockets during a move, an etcd client twice as many, and a process 20,000 descriptors.
-	clientsPerShard  = 4000
-	clientsPerThread = 1250
-	watchesPerShard  = 50_000
-	ratePerThread    = 2000
-	ratePerShard     = MaxShardThreadCount * ratePerThread
 	// shardSetupConcurrency is how many clients a shard establishes at a time.
 	shardSetupConcurrency = 32
 	// drainTimeout bounds the wait for outstanding requests, and that for the watches.
 	drainTimeout = history.DrainTimeout
 )
-
-// CountShards returns how many generator processes one site of load needs. If the site's
-// coreCount allows, they are smaller, so that a herd of clients is not limited by one process.
-// The threads of all shards take about half of coreCount unless the rate needs more, because
-// idle threads cost wake-ups.
-func CountShards(load *scenario.Scenario, coreCount int) (shardCount, threadCount int) {
-	var clientCount, etcdClientCount, watchCount, rate float64
-	for _, group := range load.Groups {
-		clientCount += float64(group.ClientCount)
-		if group.Client == scenario.ClientEtcd {
-			etcdClientCount += float64(group.ClientCount)
-		}
-		for _, watch := range group.Watches {
-			watchCount += float64(watch.WatchCount)
-		}
-		for _, operation := range group.Operations {
-			rate += operation.Rate
-		}
-	}
-	required := max((clientCount+etcdClientCount)/clientsPerShard, watchCount/watchesPerShard, rate/ratePerShard)
-	preferred := min(clientCount/preferredClientsPerShard, float64(coreCount/MaxShardThreadCount))
-	shardCount = int(math.Ceil(min(max(required, preferred), clientCount)))
-	if coreCount/2/shardCount <= minShardThreadCount && max(rate/ratePerThread, clientCount/clientsPerThread) <= float64(shardCount*minShardThreadCount) {
-		return shardCount, minShardThreadCount
-	}
-	// With three threads the collector has none of its own, and interrupts all of them.
-	return shardCount, MaxShardThreadCount
-}
 
 // ShardConfig describes one shard's share of a site's load.
 type ShardConfig struct {
@@ -73,6 +33,7 @@ type ShardConfig struct {
 	// Index and Count number the shards of the site, and HistoryShard all shards of the run.
 	Index, Count int
 	HistoryShard int
+	Share        Share
 	Seed         uint64
 	// credentials are the generator's own, or nil for plaintext.
 	credentials *client.Credentials
@@ -117,20 +78,22 @@ func newShard(ctx context.Context, config ShardConfig, historyDirectory string) 
 	s.lateness.histogram = NewLatenessHistogram()
 	serials := &serialSource{shardIndex: uint64(config.Index), shardCount: uint64(config.Count)}
 	random := newRandom(config.Seed)
-	// The clients of all groups are numbered in sequence, and assigned to shards round-robin.
 	clientNumber := 0
 	for _, name := range config.Scenario.GroupNames {
 		description := config.Scenario.Groups[name]
 		group := &group{name: name, isEtcd: description.Client == scenario.ClientEtcd, clientCount: int(description.ClientCount)}
+		s.groups[name] = group
+		if !slices.Contains(config.Share.Groups, name) {
+			continue
+		}
 		for index := range group.clientCount {
-			if clientNumber%config.Count == config.Index {
+			if clientNumber%config.Share.Count == config.Share.Index {
 				slot := &slot{group: group, index: index, random: newRandom(random.Uint64())}
 				s.configureSlot(slot, description, serials)
 				group.slots = append(group.slots, slot)
 			}
 			clientNumber++
 		}
-		s.groups[name] = group
 		s.slots = append(s.slots, group.slots...)
 	}
 	s.rebuildStreams()

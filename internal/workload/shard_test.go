@@ -34,8 +34,8 @@ steps: [{action: wait, duration_s: 1}]`))
 		t.Fatal(err)
 	}
 	var shards []*Shard
-	for index := range testShardCount {
-		shard, err := newShard(t.Context(), ShardConfig{Scenario: load, Index: index, Count: testShardCount}, t.TempDir())
+	for index, share := range DivideShares(load, testShardCount) {
+		shard, err := newShard(t.Context(), ShardConfig{Scenario: load, Index: index, Count: testShardCount, Share: share}, t.TempDir())
 		if err != nil {
 			t.Fatal(err)
 		}

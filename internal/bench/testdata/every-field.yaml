@@ -35,7 +35,7 @@ steps:
     duration_s: 1
     events:
       - {action: pause, target: web, fraction: 0.3, duration_s: 7}
-      - {action: burst, target: batch, rate_multiplier: 2, duration_s: 1}
+      - {action: burst, target: batch, rate_multiplier: 2, overload: true, duration_s: 1}
   - action: seed
     timeout_s: 60
     events:
