@@ -82,6 +82,8 @@ type run struct {
 	eventCount  int
 	armedEvents []armedEvent
 	backups     backupTable
+	// stepResources is parallel to manifest.Steps.
+	stepResources []Resources
 
 	// mutex guards manifest.Events, manifest.Violations and report.CatchUps.
 	mutex    sync.Mutex
@@ -228,6 +230,9 @@ func (r *run) checkHistory(ctx context.Context) error {
 		return fmt.Errorf("check the history: %w", err)
 	}
 	r.report.Result = *result
+	for index, step := range result.Steps {
+		r.report.Steps = append(r.report.Steps, StepReport{StepResult: step, Resources: r.stepResources[index]})
+	}
 	return nil
 }
 

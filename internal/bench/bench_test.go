@@ -153,6 +153,11 @@ func TestMigrationAndItsControlRun(t *testing.T) {
 	if lag := migration.MirrorLags["target_to_source"]; lag.ChangeCount == 0 || lag.P99MS < 1 || len(control.MirrorLags) != 0 {
 		t.Errorf("the mirror lags are %+v, and %+v in the control run", migration.MirrorLags, control.MirrorLags)
 	}
+	// Each of the 200 requests a second takes at least two segments at each end, and only the long waits enclose samples.
+	before, after := migration.Steps[0].PacketsPerS, migration.Steps[4].PacketsPerS
+	if min(before["source"], before["generator"], after["target"], after["bridge"]) < 200 || after["orchestrator"] == 0 || len(migration.Hosts) != 1 {
+		t.Errorf("packets a second are %v before the seed and %v in sync mode, on hosts %+v", before, after, migration.Hosts)
+	}
 	hasData := func(sample bench.MemorySample) bool { return sample.ResidentBytes > 0 && sample.DataBytes > 0 }
 	if nodes := migration.Nodes; len(nodes) != 10 || !slices.ContainsFunc(nodes[0].Samples, hasData) {
 		t.Errorf("the nodes' memory is %+v, expected 10 nodes and a sample with data", nodes)
@@ -229,6 +234,9 @@ func TestRemoteGeneratorsOnABackgroundTopology(t *testing.T) {
 	}
 	scenarioPath, planPath := writeScenario(t, migrationSteps), filepath.Join(directory, "plan.yaml")
 	report := runBench(t, 0, scenarioPath, "--plan", planPath, "--generators", "2", "--listen", address, "--clock-error", "1ms")
+	if hosts := report.Steps[0].Hosts; len(hosts) != 2 || !strings.HasSuffix(hosts[1].Name, " 127.0.0.1") || hosts[1].PacketsPerS == 0 || len(report.PacketsPerS) != 0 {
+		t.Errorf("the hosts are %+v and the packets by role %v, expected the harness's host, the generators' and no roles", hosts, report.PacketsPerS)
+	}
 	if report.WriteCount == 0 || slices.ContainsFunc(generators, func(generator *exec.Cmd) bool { return generator.Wait() != nil }) {
 		t.Errorf("the run has %d writes, or a generator failed", report.WriteCount)
 	}

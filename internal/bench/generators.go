@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -23,6 +24,8 @@ import (
 type generatorPool struct {
 	controllers workload.Controllers
 	children    []*testbed.Child
+	// hostControllers has one remote generator for each address that they connected from.
+	hostControllers []hostController
 	// streams holds each generator's reply stream.
 	streams []io.Closer
 	closing atomic.Bool
@@ -127,9 +130,17 @@ func (r *run) acceptGenerators(ctx context.Context) error {
 		network.MarkInUse(connection)
 		pool.streams = append(pool.streams, connection)
 		controllers[index] = workload.NewController("generator at "+connection.RemoteAddr().String(), connection, connection)
+		pool.addHost(connection, controllers[index])
 	}
 	pool.controllers = controllers
 	return nil
+}
+
+func (p *generatorPool) addHost(connection net.Conn, controller *workload.Controller) {
+	peer, err := netip.ParseAddrPort(connection.RemoteAddr().String())
+	if err == nil && !slices.ContainsFunc(p.hostControllers, func(host hostController) bool { return host.address == peer.Addr() }) {
+		p.hostControllers = append(p.hostControllers, hostController{address: peer.Addr(), controller: controller})
+	}
 }
 
 // findGeneratorIndex returns a free index of controllers. With TLS it belongs to the site of the generator's certificate.

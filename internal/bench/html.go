@@ -78,6 +78,7 @@ func (r *Report) SaveHTML(path string) error {
 			{Label: "p99 write", Value: formatMilliseconds(r.P99WriteLatencyMS), Note: "of the worst group"},
 			{Label: "Writes per second", Value: fmt.Sprintf("%.0f", r.AchievedWritesPerS), Note: fmt.Sprintf("%d failed", r.FailedWriteCount)},
 			{Label: "Migration steps", Value: formatMilliseconds(1000 * r.MigrationDurationS), Note: "without the waits between them"},
+			{Label: "Stolen CPU", Value: fmt.Sprintf("%.1f%%", 100*r.StolenCPUShare), Note: "of the host that ran bench"},
 		},
 	}
 	if len(r.Violations) > 0 {

@@ -157,6 +157,8 @@ func (r *run) runLoad(ctx context.Context) error {
 		background.Go(func() { r.recordTimeline(backgroundCtx, s) })
 		background.Go(func() { r.recordCatchUps(backgroundCtx, s) })
 	}
+	var resources resourceSamples
+	background.Go(func() { resources = r.sampleResources(ctx, backgroundCtx) })
 	var lagSamples []lagSample
 	if r.testbed != nil {
 		background.Go(func() { r.report.Nodes = r.sampleNodeMemory(backgroundCtx) })
@@ -177,6 +179,10 @@ func (r *run) runLoad(ctx context.Context) error {
 	r.progress.beginPhase("waiting for outstanding requests")
 	r.manifest.LoadEnd = time.Now()
 	r.report.LoadDurationS = r.manifest.LoadEnd.Sub(r.manifest.LoadStart).Seconds()
+	r.report.Resources = resources.summarize(r.manifest.LoadStart, r.manifest.LoadEnd)
+	for _, step := range r.manifest.Steps {
+		r.stepResources = append(r.stepResources, resources.summarize(step.Start, step.End))
+	}
 	lateness, err := r.generators.controllers.StopLoad(ctx)
 	r.report.GeneratorLateness = Lateness{
 		P50MS: float64(lateness.ValueAtQuantile(50)) / 1000, P99MS: float64(lateness.ValueAtQuantile(99)) / 1000, MaxMS: float64(lateness.Max()) / 1000,

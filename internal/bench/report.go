@@ -34,7 +34,10 @@ type Report struct {
 	// Directory holds the logs and the history, unless it was removed.
 	Directory string `json:"directory,omitempty"`
 	history.Result
-	LoadDurationS float64 `json:"load_duration_s"`
+	Resources
+	// Steps extends Result.Steps, and replaces it in the JSON form.
+	Steps         []StepReport `json:"steps"`
+	LoadDurationS float64      `json:"load_duration_s"`
 	// LeaderChangeCount counts the elections that any cluster completed during the load.
 	LeaderChangeCount int64                       `json:"leader_change_count"`
 	CompactionCount   int64                       `json:"compaction_count"`
@@ -117,11 +120,16 @@ func (r *Report) Save(path string) error {
 // WriteSummary writes the resource usage, the main figures and the verdict.
 func (r *Report) WriteSummary(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\nROLE\tPROCESSES\tCORES UNDER LOAD\tPEAK MEMORY")
+	fmt.Fprintln(table, "\nROLE\tPROCESSES\tCORES UNDER LOAD\tPEAK MEMORY\tPACKETS/S")
 	for _, role := range slices.Sorted(maps.Keys(r.Roles)) {
 		usage := r.Roles[role]
-		fmt.Fprintf(table, "%s\t%d\t%.2f\t%d MiB\n", role, usage.ProcessCount, usage.LoadCPUSeconds/r.LoadDurationS, usage.PeakMemoryBytes>>20)
+		packets := "-"
+		if rate, isCounted := r.PacketsPerS[role]; isCounted {
+			packets = fmt.Sprintf("%.0f", rate)
+		}
+		fmt.Fprintf(table, "%s\t%d\t%.2f\t%d MiB\t%s\n", role, usage.ProcessCount, usage.LoadCPUSeconds/r.LoadDurationS, usage.PeakMemoryBytes>>20, packets)
 	}
+	r.writeResources(table)
 	r.writeNodeMemory(table)
 	r.writeMirrorFigures(table)
 	fmt.Fprintf(table, "\ngenerator lateness p99 %.1f ms, max %.1f ms; %d leader changes; %d compactions\n\n",

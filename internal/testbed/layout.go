@@ -3,6 +3,7 @@ package testbed
 import (
 	"encoding/json"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -66,6 +67,8 @@ type layout struct {
 	specs     []Spec
 	// debugAddresses maps a process name to its --debug-listen address.
 	debugAddresses map[string]string
+	// addressRoles gives the role that listens at each address of a server.
+	addressRoles map[netip.AddrPort]Role
 }
 
 // createLayout reserves ports and writes the topology's files. The caller releases the ports.
@@ -81,7 +84,7 @@ func createLayout(config Config) (*layout, error) {
 	if err := os.Mkdir(filepath.Join(directory, DataDirectory), 0o700); err != nil {
 		return nil, err
 	}
-	l := &layout{directory: directory, plan: plan.Plan{Settings: config.Settings}, debugAddresses: map[string]string{}}
+	l := &layout{directory: directory, plan: plan.Plan{Settings: config.Settings}, debugAddresses: map[string]string{}, addressRoles: map[netip.AddrPort]Role{}}
 	processCount := orchestratorCount + config.SiteCount*(2*nodesPerCluster+bridgesPerSite)
 	if err = l.ports.reserveAddresses(processCount*addressesPerProcess + config.SiteCount*bridgesPerSite); err == nil {
 		l.plan.Orchestrators = l.addRaftGroup("orchestrator", RoleOrchestrator, 0, orchestratorCount, "orchestrator")
@@ -103,6 +106,12 @@ func createLayout(config Config) (*layout, error) {
 	return l, nil
 }
 
+func (l *layout) takeAddress(role Role) string {
+	address := l.ports.takeAddress()
+	l.addressRoles[netip.MustParseAddrPort(address)] = role
+	return address
+}
+
 func (l *layout) addSite(siteIndex int, groups []string) {
 	site := plan.Site{Name: fmt.Sprintf("site-%d", siteIndex+1), Groups: groups}
 	addCluster := func(role Role, version codec.Format) plan.Cluster {
@@ -113,7 +122,7 @@ func (l *layout) addSite(siteIndex int, groups []string) {
 	site.Source = addCluster(RoleSource, codec.V1)
 	site.Target = addCluster(RoleTarget, codec.V2)
 	for index := range bridgesPerSite {
-		bridge := plan.Bridge{Name: fmt.Sprintf("bridge-%d", index+1), SourceRelay: l.ports.takeAddress(), TargetRelay: l.ports.takeAddress(), Gateway: l.ports.takeAddress()}
+		bridge := plan.Bridge{Name: fmt.Sprintf("bridge-%d", index+1), SourceRelay: l.takeAddress(RoleBridge), TargetRelay: l.takeAddress(RoleBridge), Gateway: l.takeAddress(RoleBridge)}
 		site.Bridges = append(site.Bridges, bridge)
 		l.addSpec(Spec{Name: site.Name + "-" + bridge.Name, Role: RoleBridge, SiteIndex: siteIndex},
 			"bridge", "--plan", filepath.Join(l.directory, PlanFile), "--site", site.Name, "--name", bridge.Name)
@@ -132,8 +141,8 @@ func (l *layout) addRaftGroup(namePrefix string, role Role, siteIndex, count int
 	var names, peers, endpoints []string
 	for index := range count {
 		names = append(names, fmt.Sprintf("%s-%d", namePrefix, index+1))
-		endpoints = append(endpoints, l.ports.takeAddress())
-		peers = append(peers, names[index]+"="+l.ports.takeAddress())
+		endpoints = append(endpoints, l.takeAddress(role))
+		peers = append(peers, names[index]+"="+l.takeAddress(role))
 	}
 	for index, name := range names {
 		dataDirectory := filepath.Join(l.directory, DataDirectory, name)
@@ -145,7 +154,7 @@ func (l *layout) addRaftGroup(namePrefix string, role Role, siteIndex, count int
 }
 
 func (l *layout) addSpec(spec Spec, arguments ...string) {
-	l.debugAddresses[spec.Name] = l.ports.takeAddress()
+	l.debugAddresses[spec.Name] = l.takeAddress(spec.Role)
 	spec.LogPath = filepath.Join(l.directory, LogDirectory, spec.Name+".log")
 	spec.Arguments = append(append([]string{"serve"}, arguments...), "--debug-listen", l.debugAddresses[spec.Name])
 	l.specs = append(l.specs, spec)

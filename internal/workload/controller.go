@@ -12,6 +12,7 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zorvanne/cutover/internal/hoststat"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -65,6 +66,15 @@ func (c *Controller) call(ctx context.Context, request command) (*reply, error) 
 func (c *Controller) Configure(ctx context.Context, config ShardConfig) error {
 	_, err := c.call(ctx, command{Verb: verbConfigure, Config: &config})
 	return err
+}
+
+// ReadHostCounters returns the counters of the generator's host.
+func (c *Controller) ReadHostCounters(ctx context.Context) (hoststat.Counters, error) {
+	answer, err := c.call(ctx, command{Verb: verbReadHost})
+	if err != nil {
+		return hoststat.Counters{}, err
+	}
+	return answer.Host, nil
 }
 
 // FetchHistory copies the file of a closed generator on another machine into directory.

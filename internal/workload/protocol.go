@@ -12,6 +12,7 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 
 	"github.com/zorvanne/cutover/client"
+	"github.com/zorvanne/cutover/internal/hoststat"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -31,6 +32,7 @@ const (
 	verbStartEvent       verb = "start_event"
 	verbEndEvent         verb = "end_event"
 	verbTakeProgress     verb = "take_progress"
+	verbReadHost         verb = "read_host"
 	verbCountMisplaced   verb = "count_misplaced"
 	verbStopLoad         verb = "stop_load"
 	verbDrainWatches     verb = "drain_watches"
@@ -52,6 +54,7 @@ type command struct {
 type reply struct {
 	Error          string                 `json:",omitempty"`
 	Progress       Progress               `json:",omitzero"`
+	Host           hoststat.Counters      `json:",omitzero"`
 	MisplacedCount int                    `json:",omitempty"`
 	Lateness       *hdrhistogram.Snapshot `json:",omitempty"`
 	HistoryName    string                 `json:",omitempty"`
@@ -128,6 +131,8 @@ func (s *server) execute(ctx context.Context, next *command, answer *reply) (err
 		s.shard.endEvent(next.Event)
 	case verbTakeProgress:
 		answer.Progress = s.shard.takeProgress()
+	case verbReadHost:
+		answer.Host, err = hoststat.ReadCounters()
 	case verbCountMisplaced:
 		answer.MisplacedCount = s.shard.countMisplaced(next.Groups, next.ClusterIndex)
 	case verbStopLoad:

@@ -1,0 +1,45 @@
+// Package hoststat reads the Linux kernel's counters of CPU time and TCP segments.
+package hoststat
+
+import (
+	"errors"
+	"os"
+
+	"github.com/prometheus/procfs"
+)
+
+// Counters are a host's totals since it booted.
+type Counters struct {
+	Hostname string
+	// CPUSeconds is the time of all cores, idle and stolen time included.
+	CPUSeconds, StolenSeconds float64
+	// SegmentCount counts the TCP segments received, sent and retransmitted in this network namespace.
+	SegmentCount float64
+}
+
+// ReadCounters returns the counters of this host.
+func ReadCounters() (Counters, error) {
+	filesystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return Counters{}, err
+	}
+	self, err := filesystem.Self()
+	if err != nil {
+		return Counters{}, err
+	}
+	hostname, hostnameErr := os.Hostname()
+	statistics, statisticsErr := filesystem.Stat()
+	snmp, snmpErr := self.Snmp()
+	// User and Nice already include the guest times.
+	cpu := statistics.CPUTotal
+	counters := Counters{
+		Hostname: hostname, StolenSeconds: cpu.Steal,
+		CPUSeconds: cpu.User + cpu.Nice + cpu.System + cpu.Idle + cpu.Iowait + cpu.IRQ + cpu.SoftIRQ + cpu.Steal,
+	}
+	for _, count := range []*float64{snmp.InSegs, snmp.OutSegs, snmp.RetransSegs} {
+		if count != nil {
+			counters.SegmentCount += *count
+		}
+	}
+	return counters, errors.Join(hostnameErr, statisticsErr, snmpErr)
+}
