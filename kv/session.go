@@ -10,6 +10,7 @@ const (
 	// session carries no reply and no Update. The transport fills the gaps with empty Updates.
 	ActiveHeartbeatInterval = 600 * time.Millisecond
 	// ProgressInterval is the longest time between two Updates with Progress on an active session.
+	// The transport adds up to one heartbeat interval; see Update.IsPeriodic.
 	ProgressInterval = 3 * time.Second
 	// IdleHeartbeatInterval is the longest time between two Updates of a session that is not active.
 	IdleHeartbeatInterval = 5 * time.Second
@@ -144,4 +145,7 @@ type Update struct {
 	Progress Revision `field:"5"`
 	// Sequence, unless 0, is a change at which the store had revision Progress. See Request.FloorSequence.
 	Sequence ChangeSequence `field:"20"`
+	// IsPeriodic marks an Update of an active session that has only progress, and that nobody has asked for.
+	// The transport sends it with the next reply or as the next heartbeat, unless a later Update replaces it.
+	IsPeriodic bool `field:"21"`
 }

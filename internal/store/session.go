@@ -19,11 +19,12 @@ type session struct {
 	group  *sessionGroup
 	stream *watch.Stream
 	// ready wakes Receive to poll the stream and the notice.
-	ready       wakeup.Signal
-	isUpdateDue atomic.Bool
-	closeOnce   sync.Once
-	// heartbeat calls requestUpdate. Each update resets it.
-	heartbeat *time.Timer
+	ready wakeup.Signal
+	// isUpdateDue is true if the client awaits an update, and isTimerDue if progressTimer has fired.
+	isUpdateDue, isTimerDue atomic.Bool
+	closeOnce               sync.Once
+	// progressTimer is reset by each update.
+	progressTimer *time.Timer
 	// isWakeQueued belongs to the health checks.
 	isWakeQueued bool
 
@@ -48,7 +49,10 @@ func (n *Node) Open(hello kv.Hello) (kv.Session, error) {
 	s := &session{node: n, hello: hello, heardAt: time.Now()}
 	s.ready.Initialize()
 	s.isUpdateDue.Store(true)
-	s.heartbeat = time.AfterFunc(kv.IdleHeartbeatInterval, s.requestUpdate)
+	s.progressTimer = time.AfterFunc(kv.IdleHeartbeatInterval, func() {
+		s.isTimerDue.Store(true)
+		s.wake()
+	})
 	s.stream = n.hub.NewStream(s.wake)
 	if hello.Group == kv.GatewayGroup {
 		// A gateway applies the limit to each of its clients.
@@ -116,7 +120,7 @@ func (s *session) requestUpdate() {
 
 // poll returns nil, nil if there is nothing to send and no update is due.
 func (s *session) poll() (*kv.Update, error) {
-	due := s.isUpdateDue.Swap(false)
+	isRequested, isTimerDue := s.isUpdateDue.Swap(false), s.isTimerDue.Swap(false)
 	notice := s.node.getNoticeInputs(s.node.current.Load()).getNotice(&s.hello)
 	s.mutex.Lock()
 	if s.isClosed {
@@ -134,8 +138,11 @@ func (s *session) poll() (*kv.Update, error) {
 	s.mutex.Unlock()
 
 	update := s.stream.Poll()
-	if !due && !noticeChanged && len(update.Watches)+len(update.CaughtUp)+len(update.Ended) == 0 {
-		return nil, nil
+	if !isRequested && !noticeChanged && len(update.Watches)+len(update.CaughtUp)+len(update.Ended) == 0 {
+		if !isTimerDue {
+			return nil, nil
+		}
+		update.IsPeriodic = active
 	}
 	if noticeChanged {
 		update.Notice = new(notice)
@@ -145,9 +152,9 @@ func (s *session) poll() (*kv.Update, error) {
 		update.Sequence = kv.ChangeSequence(released.Sequence)
 	}
 	if active {
-		s.heartbeat.Reset(kv.ProgressInterval)
+		s.progressTimer.Reset(kv.ProgressInterval)
 	} else {
-		s.heartbeat.Reset(kv.IdleHeartbeatInterval)
+		s.progressTimer.Reset(kv.IdleHeartbeatInterval)
 	}
 	return &update, nil
 }
@@ -161,7 +168,7 @@ func (s *session) Close() {
 		s.mutex.Unlock()
 		s.node.sessions.remove(s)
 		s.stream.Close()
-		s.heartbeat.Stop()
+		s.progressTimer.Stop()
 		s.wake()
 	})
 }

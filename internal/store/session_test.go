@@ -34,17 +34,22 @@ func TestParkedSessionResumesForProgressHeartbeatAndClose(t *testing.T) {
 	for _, step := range []struct {
 		name        string
 		trigger     func()
+		isPeriodic  bool
 		expectedErr error
 	}{
-		{"RequestProgress", func() { testsupport.RequireNoError(t, session.Send(&kv.SessionMessage{RequestProgress: true})) }, nil},
-		{"the heartbeat", func() {}, nil},
-		{"Close", session.Close, kv.ErrUnavailable},
+		{"RequestProgress", func() { testsupport.RequireNoError(t, session.Send(&kv.SessionMessage{RequestProgress: true})) }, false, nil},
+		{"the heartbeat", func() {}, true, nil},
+		{"Close", session.Close, false, kv.ErrUnavailable},
 	} {
 		isResumed := parkReceiver(t, session)
 		step.trigger()
 		testsupport.WaitUntil(t, testTimeout, step.name+" resumes the receiver", isResumed)
-		if _, err := session.Receive(c.newContext()); !errors.Is(err, step.expectedErr) {
+		update, err := session.Receive(c.newContext())
+		if !errors.Is(err, step.expectedErr) {
 			t.Fatalf("Receive after %s returned %v; expected %v", step.name, err, step.expectedErr)
+		}
+		if err == nil && update.Notice == nil && update.IsPeriodic != step.isPeriodic {
+			t.Fatalf("the update after %s has IsPeriodic %t", step.name, update.IsPeriodic)
 		}
 	}
 }

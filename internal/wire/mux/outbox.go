@@ -30,6 +30,16 @@ func (o *outbox) initialize(transport Transport, onSent func(message)) {
 	o.scheduler = scheduler{appendFrame: transport.AppendFrame, onSent: onSent}
 }
 
+// queueMessage queues a small message for the write of the sendMessage call that must follow.
+func (o *outbox) queueMessage(next message) {
+	next.trimPayload()
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if !o.closed {
+		o.scheduler.addMessage(next)
+	}
+}
+
 // sendMessage queues next. It never blocks, and drops next if the outbox is closed.
 func (o *outbox) sendMessage(next message) {
 	isLarge := next.getSize() > MaxFragmentBytes

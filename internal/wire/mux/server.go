@@ -357,6 +357,9 @@ func (call *serverCall) runTask() {
 		if call.header.Method.isBudgeted() {
 			reply.charge = call.charge.Finish(reply.getSize() + queuedOverheadBytes)
 		}
+		if c.session != nil {
+			c.session.queuePeriodicUpdate()
+		}
 		c.outbox.sendMessage(reply)
 	}
 }

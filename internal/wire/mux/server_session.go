@@ -1,6 +1,7 @@
 package mux
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -34,8 +35,11 @@ type serverSession struct {
 	window     sendWindow
 	messages   inbox
 	heartbeat  heartbeatState
-	// sendMutex keeps a heartbeat from following an update that closed the window.
+	// sendMutex keeps a heartbeat or periodicUpdate from following an update that closed the window.
 	sendMutex sync.Mutex
+	// periodicUpdate waits for a packet that is sent anyway. It is set without sendMutex, because
+	// a heartbeat that finds sendMutex locked relies on the holder to send something.
+	periodicUpdate atomic.Pointer[kv.Update]
 	// isProbed is true from a request for progress until the backend's next update. It
 	// stops the heartbeats, which would otherwise hide a backend that has hung.
 	isProbed atomic.Bool
@@ -77,9 +81,14 @@ func (s *serverSession) sendUpdates(resume func()) (isParked bool) {
 		if update == nil {
 			return true
 		}
-		s.isProbed.Store(false)
+		if wasProbed := s.isProbed.Swap(false); update.IsPeriodic && !wasProbed {
+			s.periodicUpdate.Store(update)
+			continue
+		}
 		s.sendMutex.Lock()
-		s.sendUpdate(update)
+		// Earlier progress must not follow update.
+		s.periodicUpdate.Store(nil)
+		s.connection.outbox.sendMessage(s.encodeUpdate(update))
 		s.sendMutex.Unlock()
 	}
 	return false
@@ -94,23 +103,36 @@ func (s *serverSession) waitForWindow() bool {
 	return s.window.waitUntilOpen(s.ctx.Done())
 }
 
-func (s *serverSession) sendUpdate(update *kv.Update) {
+// encodeUpdate charges the account and the window for update. The caller holds sendMutex.
+func (s *serverSession) encodeUpdate(update *kv.Update) message {
 	next := encodeMessage(s.connection.server.format, Header{Type: FrameSession}, update)
 	// A larger update closes the window, so the backend's charge for it lasts until the client has consumed it.
 	next.charge = s.connection.account.ChargeUnsent(budget.Updates, min(next.getSize(), updateWindowBytes))
 	s.window.recordQueued(next.getSize())
-	s.connection.outbox.sendMessage(next)
+	return next
 }
 
-// sendHeartbeat leaves half the window alone, so that sendUpdates, which may
-// have just found it open, cannot overrun it because of a heartbeat.
+// hasSpareWindow leaves half the window to sendUpdates, which may have just found it open, and must not overrun it.
+func (s *serverSession) hasSpareWindow() bool { return s.window.available.Load() > updateWindowBytes/2 }
+
 func (s *serverSession) sendHeartbeat() {
 	if s.isProbed.Load() || !s.sendMutex.TryLock() {
 		return
 	}
 	defer s.sendMutex.Unlock()
-	if s.window.available.Load() > updateWindowBytes/2 {
-		s.sendUpdate(&kv.Update{})
+	if s.hasSpareWindow() {
+		s.connection.outbox.sendMessage(s.encodeUpdate(cmp.Or(s.periodicUpdate.Swap(nil), &kv.Update{})))
+	}
+}
+
+// queuePeriodicUpdate puts periodicUpdate, if any, into the write of the reply that the caller sends next.
+func (s *serverSession) queuePeriodicUpdate() {
+	if s.periodicUpdate.Load() == nil || !s.hasSpareWindow() || !s.sendMutex.TryLock() {
+		return
+	}
+	defer s.sendMutex.Unlock()
+	if update := s.periodicUpdate.Swap(nil); update != nil && s.hasSpareWindow() {
+		s.connection.outbox.queueMessage(s.encodeUpdate(update))
 	}
 }
 
