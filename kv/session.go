@@ -14,7 +14,7 @@ const (
 	ProgressInterval = 3 * time.Second
 	// IdleHeartbeatInterval is the longest time between two Updates of a session that is not active.
 	IdleHeartbeatInterval = 5 * time.Second
-	// ReportInterval is the longest time between two Reports of an active session.
+	// ReportInterval is the longest time for which an active session carries no Report and no request.
 	ReportInterval = 10 * time.Second
 )
 
@@ -81,7 +81,7 @@ type Notice struct {
 }
 
 // Report describes a client to a node. A client sends it when Active changes, in
-// answer to each Notice on an active session, and every ReportInterval while active.
+// answer to each Notice on an active session, and as ReportInterval requires.
 type Report struct {
 	// Active is true if the client depends on this session.
 	Active bool `field:"1"`

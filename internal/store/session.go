@@ -25,13 +25,15 @@ type session struct {
 	closeOnce               sync.Once
 	// progressTimer is reset by each update.
 	progressTimer *time.Timer
+	// hasRequest is true if a request has arrived since the last updateTally.
+	hasRequest atomic.Bool
 	// isWakeQueued belongs to the health checks.
 	isWakeQueued bool
 
 	mutex  sync.Mutex
 	notice kv.Notice
 	active bool
-	// heardAt is the time of the last message, and unansweredSince that of the first notice after it.
+	// heardAt is the time of the last message or request, and unansweredSince that of the first notice after the last message.
 	heardAt, unansweredSince time.Time
 	watchCount               int
 	isClosed                 bool
@@ -69,6 +71,9 @@ func (s *session) SetAccount(account *budget.Account) { s.stream.SetAccount(acco
 func (s *session) CheckWatchLimits(keys kv.KeyRange) *kv.Error {
 	return s.stream.CheckWatchLimits(keys)
 }
+
+// RecordRequest implements mux.RequestRecorder.
+func (s *session) RecordRequest() { s.hasRequest.Store(true) }
 
 func (s *session) wake() { s.ready.Send() }
 
@@ -144,6 +149,11 @@ func (s *session) poll() (*kv.Update, error) {
 		}
 		update.IsPeriodic = active
 	}
+	if len(update.Ended) > 0 {
+		s.mutex.Lock()
+		s.watchCount = s.stream.GetWatchCount()
+		s.mutex.Unlock()
+	}
 	if noticeChanged {
 		update.Notice = new(notice)
 	}
@@ -175,6 +185,9 @@ func (s *session) Close() {
 
 // updateTally brings the counts of the session's group up to date. The caller holds s.mutex.
 func (s *session) updateTally(now time.Time) {
+	if s.hasRequest.Swap(false) {
+		s.heardAt = now
+	}
 	next := tally{tallyWatches: int64(s.watchCount)}
 	switch {
 	case s.isClosed || s.hello.Unmanaged:

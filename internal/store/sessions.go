@@ -16,7 +16,7 @@ import (
 
 const (
 	// A client is unresponsive if it leaves a notice unanswered for noticeTimeout,
-	// or misses two periodic reports.
+	// or sends neither a report nor a request for two report intervals.
 	noticeTimeout  = 1500 * time.Millisecond
 	silenceTimeout = 2*kv.ReportInterval + noticeTimeout
 	// sweepInterval is how often the sessions are checked for those timeouts.

@@ -162,6 +162,10 @@ func (r *Router) HandleMessage(now time.Time, id SessionID) {
 func (r *Router) HandleReply(now time.Time, id SessionID, sentAt time.Time) {
 	r.latency.recordSample(now, now.Sub(sentAt))
 	r.HandleMessage(now, id)
+	// The node takes a request as it does a periodic report.
+	if s := r.findSession(id); s != nil && sentAt.After(s.reportedAt) {
+		s.reportedAt = sentAt
+	}
 }
 
 // HandleNotice records a session's Notice. The first one opens the session.

@@ -64,6 +64,7 @@ type simulation struct {
 	requests []*simulatedRequest
 
 	dialCount, attachCount, copyCount int
+	reportCount                       int
 	maxLatency                        time.Duration
 }
 
@@ -275,6 +276,7 @@ func (s *simulation) stepRouter() {
 			session.attached = false
 		case Report:
 			session.report = action.Report
+			s.reportCount++
 		case Probe:
 			session.probed = true
 		}

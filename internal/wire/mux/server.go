@@ -190,6 +190,9 @@ func (c *serverConnection) handleMessage(header Header, body payload) error {
 	case FrameOpen:
 		return c.openConnection(body)
 	case FrameRequest:
+		if c.session != nil && c.session.recorder != nil {
+			c.session.recorder.RecordRequest()
+		}
 		return c.startCall(header, body)
 	case FrameCancel:
 		c.cancelCall(header.ID)

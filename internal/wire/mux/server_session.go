@@ -25,10 +25,18 @@ func ReceiveOrPark(ctx context.Context, session kv.Session, resume func()) (*kv.
 	return session.Receive(ctx)
 }
 
+// RequestRecorder is a kv.Session that takes the requests of its connection as proof that the client is running.
+type RequestRecorder interface {
+	// RecordRequest must not block.
+	RecordRequest()
+}
+
 // serverSession connects a backend's session to a connection.
 type serverSession struct {
 	connection *serverConnection
 	backend    kv.Session
+	// recorder is backend, or nil.
+	recorder   RequestRecorder
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -53,6 +61,7 @@ func newServerSession(connection *serverConnection, backend kv.Session) *serverS
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.window.initialize(updateWindowBytes)
+	s.recorder, _ = backend.(RequestRecorder)
 	if budgeted, isBudgeted := backend.(budget.Session); isBudgeted {
 		budgeted.SetAccount(connection.account)
 	}
