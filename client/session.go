@@ -130,7 +130,8 @@ func (c *Client) executeAction(action route.Action) {
 
 // runSession owns a session's connection from the dial to the close.
 func (c *Client) runSession(ctx context.Context, s *session) {
-	opened, err := c.open(ctx, s.cluster, s.address, kv.Hello{Client: c.id, Group: c.config.Group}, func() {
+	hello := kv.Hello{Client: c.id, Group: c.config.Group, IdleInterval: route.IdleInterval}
+	opened, err := c.open(ctx, s.cluster, s.address, hello, func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.router.HandleConnect(s.id)

@@ -12,8 +12,11 @@ const (
 	// ProgressInterval is the longest time between two Updates with Progress on an active session.
 	// The transport adds up to one heartbeat interval; see Update.IsPeriodic.
 	ProgressInterval = 3 * time.Second
-	// IdleHeartbeatInterval is the longest time between two Updates of a session that is not active.
+	// IdleHeartbeatInterval is the longest time between two Updates of a session that is not active,
+	// unless its Hello asks for a longer one. A changed Notice never waits longer.
 	IdleHeartbeatInterval = 5 * time.Second
+	// MaxIdleHeartbeatInterval bounds the time after which a node writes to a vanished client, which ends the connection.
+	MaxIdleHeartbeatInterval = time.Minute
 	// ReportInterval is the longest time for which an active session carries no Report and no request.
 	ReportInterval = 10 * time.Second
 )
@@ -46,6 +49,13 @@ type Hello struct {
 	Unmanaged bool `field:"3"`
 	// Address is the client's network address. The server sets it.
 	Address string `field:"4"`
+	// IdleInterval replaces IdleHeartbeatInterval. It should be a multiple of that. Release v0.1.0 leaves it 0.
+	IdleInterval time.Duration `field:"5"`
+}
+
+// GetIdleInterval returns the heartbeat interval while the session is not active.
+func (h *Hello) GetIdleInterval() time.Duration {
+	return min(max(h.IdleInterval, IdleHeartbeatInterval), MaxIdleHeartbeatInterval)
 }
 
 // GroupEpoch orders the assignments of one group.

@@ -25,6 +25,8 @@ type session struct {
 	closeOnce               sync.Once
 	// progressTimer is reset by each update.
 	progressTimer *time.Timer
+	// updatedAt is the time of the last update. It belongs to the receiver.
+	updatedAt time.Time
 	// hasRequest is true if a request has arrived since the last updateTally.
 	hasRequest atomic.Bool
 	// isWakeQueued belongs to the health checks.
@@ -147,8 +149,14 @@ func (s *session) poll() (*kv.Update, error) {
 		if !isTimerDue {
 			return nil, nil
 		}
+		if !active && time.Since(s.updatedAt) < s.hello.GetIdleInterval() {
+			// The timer keeps its interval, because it also finds a changed notice.
+			s.progressTimer.Reset(kv.IdleHeartbeatInterval)
+			return nil, nil
+		}
 		update.IsPeriodic = active
 	}
+	s.updatedAt = time.Now()
 	if len(update.Ended) > 0 {
 		s.mutex.Lock()
 		s.watchCount = s.stream.GetWatchCount()

@@ -130,7 +130,7 @@ func (t *sessionTable) visitSessions(include func(group string) bool, visitor fu
 
 // wakeAffected sends a notice at once to each client that has to act on it.
 // It queues an idle session if the node has begun to serve, or if its first assignment names this cluster.
-// Other changes wait for the next heartbeat, which spreads them out.
+// Other changes wait for the session's progressTimer, which spreads them out.
 func (t *sessionTable) wakeAffected(previous, inputs noticeInputs) {
 	isAffected := func(group string) bool {
 		return inputs.serving != previous.serving || inputs.disconnected != previous.disconnected || inputs.routes.Get(group) != previous.routes.Get(group)

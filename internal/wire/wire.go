@@ -138,6 +138,7 @@ func dialTransport(ctx context.Context, format codec.Format, address string, isS
 	}
 	if isSession {
 		socket.MarkClient(conn)
+		socket.DisableKeepAlive(conn)
 	}
 	if format == codec.V1 {
 		return wirev1.NewClientTransport(conn), nil

@@ -113,8 +113,8 @@ func (n *Node) Do(ctx context.Context, request *kv.Request) (*kv.Response, error
 }
 
 // Open implements kv.Service.
-func (n *Node) Open(kv.Hello) (kv.Session, error) {
-	s := &session{node: n, wake: make(chan struct{}, 1), closed: make(chan struct{})}
+func (n *Node) Open(hello kv.Hello) (kv.Session, error) {
+	s := &session{node: n, hello: hello, wake: make(chan struct{}, 1), closed: make(chan struct{})}
 	s.stream = n.site.store.hub.NewStream(func() { wakeup.SendSignal(s.wake) })
 	n.site.mutex.Lock()
 	defer n.site.mutex.Unlock()
@@ -125,6 +125,7 @@ func (n *Node) Open(kv.Hello) (kv.Session, error) {
 
 type session struct {
 	node   *Node
+	hello  kv.Hello
 	stream *watch.Stream
 	wake   chan struct{}
 	closed chan struct{}
@@ -200,7 +201,7 @@ func (s *session) pollUpdate() (*kv.Update, time.Duration) {
 	if s.notice == nil || *s.notice != notice {
 		s.notice, update.Notice = &notice, &notice
 	}
-	interval := kv.IdleHeartbeatInterval
+	interval := s.hello.GetIdleInterval()
 	if s.report.Active {
 		interval = kv.ActiveHeartbeatInterval
 	}

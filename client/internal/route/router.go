@@ -17,6 +17,8 @@ import (
 const (
 	// SilenceTimeout is how long an attached session may go without a message.
 	SilenceTimeout = 900 * time.Millisecond
+	// IdleInterval is the kv.Hello.IdleInterval of every session.
+	IdleInterval = 6 * kv.IdleHeartbeatInterval
 	// MaxSessionsPerCluster bounds the sessions, open or being dialed, on one cluster.
 	MaxSessionsPerCluster = 3
 

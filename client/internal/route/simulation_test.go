@@ -183,7 +183,7 @@ func (s *simulation) advanceSession(session *simulatedSession) {
 	if session.notice == nil || *session.notice != notice {
 		session.notice, update.notice = &notice, &notice
 	}
-	interval := kv.IdleHeartbeatInterval
+	interval := IdleInterval
 	if session.report.Active {
 		interval = kv.ActiveHeartbeatInterval
 	}

@@ -6,6 +6,9 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
+// suspectTimeout is how long an idle session may be suspect before it counts as silent.
+const suspectTimeout = 8 * time.Second
+
 // adaptiveTimeout grows after each false detection, so that overloaded nodes do not exchange clients.
 type adaptiveTimeout struct {
 	base       time.Duration
@@ -35,7 +38,11 @@ func (r *Router) detectSilence() {
 		}
 		deadline := s.silenceDeadline
 		if !r.isAttached(s) {
-			deadline = deadline.Add(2 * kv.IdleHeartbeatInterval)
+			deadline = deadline.Add(IdleInterval + kv.IdleHeartbeatInterval)
+			// A move to the cluster of a suspect session waits until that is replaced, which must not take a heartbeat interval.
+			if !s.probeDeadline.IsZero() && s.probeDeadline.Add(suspectTimeout).Before(deadline) {
+				deadline = s.probeDeadline.Add(suspectTimeout)
+			}
 		}
 		if r.hasPassed(deadline) {
 			s.silent, s.silentAt = true, r.now

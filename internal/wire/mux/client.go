@@ -57,7 +57,7 @@ func Open(ctx context.Context, format codec.Format, transport Transport, address
 		accepted: make(chan struct{}), done: make(chan struct{}), isSession: hello != nil,
 	}
 	if hello != nil {
-		c.liveness = sessionLiveness
+		c.liveness = getSessionLiveness(hello)
 	}
 	for method := MethodDo; method < methodCount; method++ {
 		if method.needsSession() == (hello != nil) {

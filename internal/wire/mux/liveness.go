@@ -14,12 +14,13 @@ type livenessPolicy struct {
 	pingTicks, failTicks int32
 }
 
-var (
-	// endpointLiveness pings on every tick, so pongs keep arriving however long the round trip is.
-	endpointLiveness = livenessPolicy{tickInterval: 500 * time.Millisecond, pingTicks: 0, failTicks: 4}
-	// sessionLiveness costs no message while heartbeats arrive. The client library reacts to those much sooner.
-	sessionLiveness = livenessPolicy{tickInterval: 2 * kv.IdleHeartbeatInterval, pingTicks: 1, failTicks: 3}
-)
+// endpointLiveness pings on every tick, so pongs keep arriving however long the round trip is.
+var endpointLiveness = livenessPolicy{tickInterval: 500 * time.Millisecond, pingTicks: 0, failTicks: 4}
+
+// getSessionLiveness returns a policy that costs no message while heartbeats arrive. The client library reacts to those much sooner.
+func getSessionLiveness(hello *kv.Hello) livenessPolicy {
+	return livenessPolicy{tickInterval: hello.GetIdleInterval() + kv.IdleHeartbeatInterval, pingTicks: 1, failTicks: 3}
+}
 
 func (c *Client) scheduleLivenessCheck() {
 	c.mutex.Lock()

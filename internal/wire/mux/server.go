@@ -241,6 +241,7 @@ func (c *serverConnection) openConnection(body payload) error {
 		}
 		c.session = newServerSession(c, session)
 		socket.MarkClient(c.peer.Conn)
+		socket.DisableKeepAlive(c.peer.Conn)
 	}
 	c.opened = true
 	network.MarkInUse(c.peer.Conn)

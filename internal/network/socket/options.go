@@ -1,0 +1,36 @@
+package socket
+
+import (
+	"net"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// DisableKeepAlive stops the TCP keepalives of a connection that has heartbeats of its own. Go sends them from
+// both ends after 15 s of silence. conn may be wrapped as for MarkClient; if it has no TCP socket, nothing changes.
+func DisableKeepAlive(conn net.Conn) {
+	controlSocket(conn, func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_KEEPALIVE, 0)
+	})
+}
+
+// controlSocket calls control with the descriptor under conn, unless there is none or it is closed.
+func controlSocket(conn net.Conn, control func(descriptor uintptr)) {
+	switch c := conn.(type) {
+	case interface{ NetConn() net.Conn }:
+		controlSocket(c.NetConn(), control)
+	case *rawConnection:
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if c.polled == nil {
+			_ = c.raw.Control(control)
+		} else if !c.isClosed {
+			control(uintptr(c.polled.descriptor))
+		}
+	case syscall.Conn:
+		if raw, err := c.SyscallConn(); err == nil {
+			_ = raw.Control(control)
+		}
+	}
+}

@@ -1,0 +1,51 @@
+package store_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/kv"
+)
+
+func TestIdleSessionGetsNoticesButOnlyTheHeartbeatsOfItsHello(t *testing.T) {
+	s := startSite(t)
+	s.source.do(newPut("key", "value"))
+	openSession := func(interval time.Duration) kv.Session {
+		session, err := s.source.nodes[0].Open(kv.Hello{Client: 1, IdleInterval: interval})
+		testsupport.RequireNoError(t, err)
+		t.Cleanup(session.Close)
+		return session
+	}
+	// Receive polls only while it is called, so the silent session needs its own goroutine.
+	silent, updates := openSession(kv.MaxIdleHeartbeatInterval), make(chan *kv.Update, 100)
+	go func() {
+		defer close(updates)
+		for update, err := silent.Receive(t.Context()); err == nil; update, err = silent.Receive(t.Context()) {
+			updates <- update
+		}
+	}()
+	<-updates
+	// Release v0.1.0 asks for no interval. Its heartbeat follows the first timer of the silent session.
+	for legacy, ctx := openSession(0), s.source.newContext(); ; {
+		update, err := legacy.Receive(ctx)
+		testsupport.RequireNoError(t, err)
+		if update.Notice == nil {
+			break
+		}
+	}
+	s.seed()
+	for ctx := s.source.newContext(); ; {
+		select {
+		case update := <-updates:
+			if update.Notice == nil {
+				t.Fatalf("the session got heartbeat %+v before its IdleInterval", update)
+			}
+			if update.Notice.Linked {
+				return
+			}
+		case <-ctx.Done():
+			t.Fatal("the session got no notice of the link")
+		}
+	}
+}
