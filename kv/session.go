@@ -88,6 +88,9 @@ type Notice struct {
 	Keyspace KeyspaceID `field:"6"`
 	// Empty is true if the node has caught up with its cluster, and that awaits `cutover init` or a seed.
 	Empty bool `field:"7"`
+	// SessionCount is the number of the node's sessions. Unlike the other fields, it causes no Notice when it changes.
+	// The clients of a node spread their dials to the other cluster in proportion to it. 0 means unknown.
+	SessionCount int64 `field:"8"`
 }
 
 // Report describes a client to a node. A client sends it when Active changes, in

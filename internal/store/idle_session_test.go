@@ -42,6 +42,9 @@ func TestIdleSessionGetsNoticesButOnlyTheHeartbeatsOfItsHello(t *testing.T) {
 				t.Fatalf("the session got heartbeat %+v before its IdleInterval", update)
 			}
 			if update.Notice.Linked {
+				if count := update.Notice.SessionCount; count != 2 {
+					t.Fatalf("SessionCount is %d, expected 2", count)
+				}
 				return
 			}
 		case <-ctx.Done():

@@ -164,6 +164,7 @@ func (s *session) poll() (*kv.Update, error) {
 	}
 	if noticeChanged {
 		update.Notice = new(notice)
+		update.Notice.SessionCount = s.node.sessions.count.Load()
 	}
 	// While events flow, the revision alone keeps the client's floor current.
 	if released := s.node.current.Load().GetReleased(); len(update.Watches) == 0 && released.Revision == update.Progress {

@@ -21,8 +21,8 @@ const (
 	silenceTimeout = 2*kv.ReportInterval + noticeTimeout
 	// sweepInterval is how often the sessions are checked for those timeouts.
 	sweepInterval = 500 * time.Millisecond
-	// idleWakesPerCheck spreads the news that a node has become usable, which goes to every client of the site.
-	idleWakesPerCheck = 100
+	// wakesPerCheck spreads the news of a migration or of a node that has become usable, which goes to every client of the site.
+	wakesPerCheck = 100
 )
 
 // noticeInputs is the node state that notices are computed from.
@@ -84,6 +84,7 @@ type sessionGroup struct {
 
 // sessionTable holds a node's sessions. The zero value is ready to use.
 type sessionTable struct {
+	count  atomic.Int64
 	mutex  sync.Mutex
 	groups map[string]*sessionGroup
 	// queuedWakes belongs to the health checks, and holds a session at most once.
@@ -101,11 +102,13 @@ func (t *sessionTable) add(s *session) {
 		t.groups[s.hello.Group] = s.group
 	}
 	s.group.sessions[s] = struct{}{}
+	t.count.Add(1)
 }
 
 func (t *sessionTable) remove(s *session) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.count.Add(-1)
 	if delete(s.group.sessions, s); len(s.group.sessions) == 0 {
 		delete(t.groups, s.hello.Group)
 	}
@@ -129,29 +132,32 @@ func (t *sessionTable) visitSessions(include func(group string) bool, visitor fu
 }
 
 // wakeAffected sends a notice at once to each client that has to act on it.
-// It queues an idle session if the node has begun to serve, or if its first assignment names this cluster.
+// It queues an idle session if the node has begun to serve, or if its first assignment names this cluster,
+// and an active session if a migration has begun, so that its client dials the other cluster.
 // Other changes wait for the session's progressTimer, which spreads them out.
 func (t *sessionTable) wakeAffected(previous, inputs noticeInputs) {
 	isAffected := func(group string) bool {
-		return inputs.serving != previous.serving || inputs.disconnected != previous.disconnected || inputs.routes.Get(group) != previous.routes.Get(group)
+		return inputs.serving != previous.serving || inputs.disconnected != previous.disconnected || inputs.linked && !previous.linked ||
+			inputs.routes.Get(group) != previous.routes.Get(group)
 	}
 	t.visitSessions(isAffected, func(s *session) {
 		notice := inputs.getNotice(&s.hello)
 		moved := notice.Assignment.Cluster != s.notice.Assignment.Cluster
 		// A client hears that an idle session has stopped serving as soon as it tries to use it.
 		isUsable := notice.Serving && !s.notice.Serving || notice.Assignment.Epoch != 0 && s.notice.Assignment.Epoch == 0
+		shouldQueue := isUsable && (notice.Serving || notice.Assignment.Cluster == notice.Cluster) || s.active && notice.Linked && !s.notice.Linked
 		if s.active && (isUsable || moved || notice.Serving != s.notice.Serving || notice.Disconnected && !s.notice.Disconnected) {
 			s.wake()
-		} else if isUsable && (notice.Serving || notice.Assignment.Cluster == notice.Cluster) && !s.isWakeQueued {
+		} else if shouldQueue && !s.isWakeQueued {
 			s.isWakeQueued = true
 			t.queuedWakes = append(t.queuedWakes, s)
 		}
 	})
 }
 
-// wakeQueued sends the next notices to idle sessions.
+// wakeQueued sends the next queued notices.
 func (t *sessionTable) wakeQueued() {
-	count := min(len(t.queuedWakes), idleWakesPerCheck)
+	count := min(len(t.queuedWakes), wakesPerCheck)
 	for _, s := range t.queuedWakes[:count] {
 		s.isWakeQueued = false
 		s.wake()

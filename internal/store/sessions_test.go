@@ -13,7 +13,8 @@ func TestNoticeChangeWakesOnlyAffectedSessions(t *testing.T) {
 	newInputs := func(assigned kv.ClusterName, isServing bool) noticeInputs {
 		return noticeInputs{cluster: local, serving: isServing, routes: replication.Routes{Default: replication.Route{Home: assigned, Epoch: 1}}}
 	}
-	recovering := noticeInputs{cluster: local}
+	recovering, linked := noticeInputs{cluster: local}, newInputs(local, true)
+	linked.linked = true
 	for _, test := range []struct {
 		name                         string
 		previous, next               noticeInputs
@@ -24,6 +25,8 @@ func TestNoticeChangeWakesOnlyAffectedSessions(t *testing.T) {
 		{"first assignment to the other cluster while serving", recovering, newInputs(remote, true), immediate, queued},
 		{"starts serving", newInputs(remote, false), newInputs(remote, true), immediate, queued},
 		{"stops serving", newInputs(remote, true), newInputs(remote, false), immediate, heartbeat},
+		{"start of a migration", newInputs(local, true), linked, queued, heartbeat},
+		{"end of a migration", linked, newInputs(local, true), heartbeat, heartbeat},
 		{"reassignment", newInputs(remote, true), newInputs(local, true), immediate, heartbeat},
 	} {
 		for isActive, expected := range map[bool]string{true: test.expectedActive, false: test.expectedIdle} {

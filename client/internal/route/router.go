@@ -34,6 +34,9 @@ const (
 	// Missing idle sessions open within idleDialJitter of the start of a seed, and broken ones are replaced within idleRedialJitter.
 	idleDialJitter   = 16 * time.Second
 	idleRedialJitter = 4 * time.Second
+	// idleDialSpacing is the mean time between the dials of one node's clients, if that ends them sooner.
+	// A small site's seed is short, and its clients must have their idle sessions by the end of it.
+	idleDialSpacing = 2 * time.Millisecond
 	// catchUpTimeout bounds the time for which two sessions carry the watches.
 	catchUpTimeout = 10 * time.Second
 	// A session that answers within falseDetectionWindow after a timeout was only slow.
@@ -308,7 +311,11 @@ func (r *Router) trackLink() {
 	if r.active == nil || r.active.Notice.Linked == r.linked {
 		return
 	}
-	r.linked, r.idleDialAt = r.active.Notice.Linked, r.now.Add(r.drawJitter(idleDialJitter))
+	jitter := idleDialJitter
+	if count := r.active.Notice.SessionCount; count > 0 && count < int64(idleDialJitter/idleDialSpacing) {
+		jitter = time.Duration(count) * idleDialSpacing
+	}
+	r.linked, r.idleDialAt = r.active.Notice.Linked, r.now.Add(r.drawJitter(jitter))
 }
 
 func (r *Router) sendReports() {

@@ -58,6 +58,8 @@ type simulation struct {
 	nodes      [2][nodeCount]simulatedNode
 	assignment kv.Assignment
 	linked     bool
+	// sessionCount is that of every node.
+	sessionCount int64
 	// stalled holds every request, as an election does.
 	stalled  bool
 	sessions []*simulatedSession
@@ -174,7 +176,7 @@ func (s *simulation) advanceSession(session *simulatedSession) {
 	if node.paused {
 		return
 	}
-	notice := kv.Notice{Cluster: clusterNames[session.cluster]}
+	notice := kv.Notice{Cluster: clusterNames[session.cluster], SessionCount: s.sessionCount}
 	if !node.unseeded {
 		notice.Assignment, notice.Serving, notice.Linked = s.assignment, !node.notServing, s.linked
 		notice.Disconnected = node.disconnected
