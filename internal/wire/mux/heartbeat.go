@@ -10,12 +10,17 @@ import (
 
 const (
 	heartbeatTick = 5 * time.Millisecond
-	// The first and the last tick of a silence are incomplete, so one tick is left as slack.
-	heartbeatTickCount = int64(kv.ActiveHeartbeatInterval/heartbeatTick) - 1
+	// heartbeatSlotCount exceeds every result of countHeartbeatTicks.
+	heartbeatSlotCount = kv.ProgressInterval / heartbeatTick
 )
 
-// heartbeats sends an empty Update on each active session that has been sent nothing
-// for kv.ActiveHeartbeatInterval. Replies count, so a busy client gets none, and one
+// countHeartbeatTicks leaves one tick as slack, because the first and the last tick of a silence are incomplete.
+func countHeartbeatTicks(hello *kv.Hello) int64 {
+	return int64(hello.GetActiveInterval()/heartbeatTick) - 1
+}
+
+// heartbeats sends an Update on each active session that has been sent nothing
+// for the interval of its Hello. Replies count, so a busy client gets none, and one
 // goroutine serves all sessions. See journal/heartbeats.md.
 type heartbeats struct {
 	tickCount atomic.Int64
@@ -24,12 +29,14 @@ type heartbeats struct {
 
 	mutex sync.Mutex
 	// due holds, for each tick modulo its length, the sessions to look at then.
-	due [heartbeatTickCount + 1][]*serverSession
+	due [heartbeatSlotCount][]*serverSession
 }
 
 // heartbeatState is the part of a session that heartbeats uses. heartbeats.mutex guards it.
 type heartbeatState struct {
 	isActive, isScheduled bool
+	// tickCount is the silence after which a heartbeat is due.
+	tickCount int64
 }
 
 func (h *heartbeats) start() {
@@ -82,13 +89,13 @@ func (h *heartbeats) advanceTick() []*serverSession {
 	*slot = nil
 	silent := sessions[:0]
 	for _, s := range sessions {
-		switch dueTick := s.connection.sentTick.Load() + heartbeatTickCount; {
+		switch dueTick := s.connection.sentTick.Load() + s.heartbeat.tickCount; {
 		case !s.heartbeat.isActive:
 			s.heartbeat.isScheduled = false
 		case dueTick > now:
 			h.schedule(s, dueTick)
 		default:
-			h.schedule(s, now+heartbeatTickCount)
+			h.schedule(s, now+s.heartbeat.tickCount)
 			silent = append(silent, s)
 		}
 	}

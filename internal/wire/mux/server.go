@@ -239,7 +239,7 @@ func (c *serverConnection) openConnection(body payload) error {
 			c.server.ReleaseClient()
 			return kv.ConvertError(err)
 		}
-		c.session = newServerSession(c, session)
+		c.session = newServerSession(c, session, request.Hello)
 		socket.MarkClient(c.peer.Conn)
 		socket.DisableKeepAlive(c.peer.Conn)
 	}
