@@ -188,6 +188,8 @@ func (e *event) injectFault(processes testbed.Processes) (end func() error, err 
 			delay /= 2
 		}
 		undo = processes.Delay(class, delay)
+	case scenario.EventLimitCPU:
+		undo = processes.LimitCores(int(e.CoreCount))
 	case scenario.EventDestroy:
 		processes.Terminate()
 		err = processes.EraseDisks()

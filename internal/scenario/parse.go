@@ -126,6 +126,11 @@ func checkScale(s *Scenario, factor float64) error {
 			largest = max(largest, watch.WatchCount)
 		}
 	}
+	for _, step := range s.Steps {
+		for _, event := range step.Events {
+			largest = max(largest, event.CoreCount)
+		}
+	}
 	if float64(largest)*factor > maxCount {
 		return fmt.Errorf("scale %v raises a count of %d above the limit of %d", factor, largest, maxCount)
 	}

@@ -144,7 +144,7 @@ func (g *Group) GetLeaseCount() int {
 	return total
 }
 
-// Scale returns a copy of s whose key, client, watch and lease counts (rounded
+// Scale returns a copy of s whose key, client, watch, lease and core counts (rounded
 // up), operation rates and retention limit are multiplied by factor.
 func (s *Scenario) Scale(factor float64) (*Scenario, error) {
 	if err := checkScale(s, factor); err != nil {
@@ -180,6 +180,14 @@ func (s *Scenario) Scale(factor float64) (*Scenario, error) {
 			group.Leases[i].LeaseCount = group.Leases[i].LeaseCount.scale(factor)
 		}
 		scaled.Groups[name] = &group
+	}
+	scaled.Steps = slices.Clone(s.Steps)
+	for index := range scaled.Steps {
+		events := slices.Clone(s.Steps[index].Events)
+		for i := range events {
+			events[i].CoreCount = events[i].CoreCount.scale(factor)
+		}
+		scaled.Steps[index].Events = events
 	}
 	return &scaled, nil
 }

@@ -103,6 +103,8 @@ func TestParseNamesTheLineOfAnError(t *testing.T) {
 		{"[0, 0.1]", "[2, 1]", "line 19: steps[0].events[0].offset_s must satisfy"},
 		{"[0, 0.1]", "[1, 2, 3]", "line 19: offset_s must be a number or [min, max]"},
 		{"action: kill", "action: kill, overload: true", "line 19: steps[0].events[0].overload does not apply to kill"},
+		{"action: kill", "action: limit_cpu, core_count: 0", "line 19: steps[0].events[0].core_count must be above 0"},
+		{"action: kill", "action: kill, core_count: 1", "line 19: steps[0].events[0].core_count does not apply to kill"},
 		{"action: kill", "action: delay", "line 19: steps[0].events[0].delay_ms is required"},
 		{"action: kill, target: old_leader", "action: backup, target: old_leader", "line 19: steps[0].events[0].target must be one of"},
 		{"action: kill, target: old_leader", "action: restore_backup, target: old_cluster", "line 19: steps[0].events[0] restores old_cluster, but no earlier step"},
@@ -171,6 +173,14 @@ func TestScaleRoundsCountsUpAndKeepsTheOriginal(t *testing.T) {
 		if _, err := original.Scale(factor); err == nil {
 			t.Errorf("Scale(%v) succeeded", factor)
 		}
+	}
+}
+
+func TestScaleMultipliesCoreCounts(t *testing.T) {
+	original := parseText(t, strings.Replace(validText, "action: kill", "action: limit_cpu, core_count: 5", 1))
+	scaled, err := original.Scale(0.25)
+	if err != nil || scaled.Steps[0].Events[0].CoreCount != 2 || original.Steps[0].Events[0].CoreCount != 5 {
+		t.Errorf("Scale(0.25) returned %+v and left %+v; error: %v", scaled, original, err)
 	}
 }
 

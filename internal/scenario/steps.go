@@ -52,6 +52,8 @@ const (
 	EventPartition EventAction = "partition"
 	EventDelay     EventAction = "delay"
 	EventCompact   EventAction = "compact"
+	// EventLimitCPU confines the processes of the target together to CoreCount cores.
+	EventLimitCPU EventAction = "limit_cpu"
 	// EventDestroy kills the target and erases its data, with no restart.
 	EventDestroy EventAction = "destroy"
 	// EventWipe restarts the target with an empty data directory.
@@ -97,8 +99,9 @@ type Event struct {
 	Fraction       float64 `yaml:"fraction"`
 	RateMultiplier float64 `yaml:"rate_multiplier"`
 	// Overload marks a burst that is meant to exceed capacity.
-	Overload bool    `yaml:"overload"`
-	DelayMS  float64 `yaml:"delay_ms"`
+	Overload  bool    `yaml:"overload"`
+	DelayMS   float64 `yaml:"delay_ms"`
+	CoreCount Count   `yaml:"core_count"`
 	// AtPoint names a fault point. The event starts when a process of AtPointTarget
 	// (by default Target) reaches it.
 	AtPoint       string `yaml:"at_point"`

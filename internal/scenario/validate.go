@@ -218,7 +218,7 @@ func (s *Scenario) listTargets(action EventAction) []string {
 func (s *Scenario) validateEvent(at cursor, event *Event) {
 	action := event.Action
 	if !checkOneOf(at.getField("action"), action, EventBurst, EventKill, EventPause, EventPartition, EventDelay,
-		EventCompact, EventDestroy, EventWipe, EventRestoreOldDisk, EventCorruptDisk, EventBackup, EventRestoreBackup) {
+		EventLimitCPU, EventCompact, EventDestroy, EventWipe, EventRestoreOldDisk, EventCorruptDisk, EventBackup, EventRestoreBackup) {
 		return
 	}
 	if target := at.getField("target"); action == EventCompact {
@@ -252,6 +252,11 @@ func (s *Scenario) validateEvent(at cursor, event *Event) {
 	}
 	checkParameter("rate_multiplier", event.RateMultiplier, EventBurst)
 	checkParameter("delay_ms", event.DelayMS, EventDelay)
+	if coreCount := at.getField("core_count"); action == EventLimitCPU {
+		coreCount.checkPositive(float64(event.CoreCount))
+	} else {
+		coreCount.checkUnused(!coreCount.isPresent(), action)
+	}
 	at.getField("overload").checkUnused(!event.Overload || action == EventBurst, action)
 	pointTarget := at.getField("at_point_target")
 	if point := at.getField("at_point"); point.isPresent() {

@@ -28,6 +28,7 @@ type Process struct {
 	pauseCount  int
 	terminated  bool
 	isDeferred  bool
+	coreLimits  []int
 	network     map[fault.Class]networkFault
 	armedPoints map[string][]*Trigger
 }
@@ -60,6 +61,9 @@ func (p *Process) start() error {
 		if len(triggers) > 0 {
 			p.sendCommand(fault.Command{Point: point, Action: triggers[0].action})
 		}
+	}
+	if len(p.coreLimits) > 0 {
+		p.applyCoreLimit()
 	}
 	if p.pauseCount > 0 {
 		child.SendSignal(syscall.SIGSTOP)

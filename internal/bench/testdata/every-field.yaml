@@ -54,6 +54,7 @@ steps:
     duration_s: 1
     events:
       - {action: compact}
+      - {action: limit_cpu, target: old_cluster, core_count: 1, duration_s: 0.5}
       - {action: wipe, target: new_follower, duration_s: 0.1}
       - {action: pause, target: mirror, duration_s: 0.3}
   - {action: rollback, target: batch, timeout_s: 60}
