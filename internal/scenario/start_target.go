@@ -24,7 +24,7 @@ func (s *Scenario) checkStartTarget(steps cursor) {
 			at.check(index == startIndex || step.Action != StepStartTarget, "repeats start_target, which steps[%d] has", startIndex)
 			continue
 		}
-		at.check(step.Action == StepWait, "is %s, which needs the orchestrators, but they start only in steps[%d] (start_target)", step.Action, startIndex)
+		at.check(!slices.Contains(commandActions, step.Action), "is %s, which needs the orchestrators, but they start only in steps[%d] (start_target)", step.Action, startIndex)
 		timeUntilStart += step.Duration
 		for eventIndex, eventAt := range at.getField("events").getItems() {
 			event := &step.Events[eventIndex]

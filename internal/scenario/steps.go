@@ -23,6 +23,9 @@ const (
 	StepStartTarget StepAction = "start_target"
 )
 
+// commandActions are the steps that an orchestrator executes.
+var commandActions = []StepAction{StepSeed, StepVerify, StepCutover, StepPromote, StepRollback, StepRetire, StepPause, StepResume}
+
 // AllGroups is the step target that selects every group.
 const AllGroups = "all"
 

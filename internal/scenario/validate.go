@@ -154,8 +154,7 @@ func (s *Scenario) validateStep(at cursor, step *Step) {
 		s.validateEvent(item, &step.Events[i])
 	}
 	action := step.Action
-	if !checkOneOf(at.getField("action"), action,
-		StepWait, StepStartTarget, StepSeed, StepVerify, StepCutover, StepPromote, StepRollback, StepRetire, StepPause, StepResume) {
+	if !checkOneOf(at.getField("action"), action, append([]StepAction{StepWait, StepStartTarget}, commandActions...)...) {
 		return
 	}
 	if target := at.getField("target"); action == StepCutover || action == StepRollback {
