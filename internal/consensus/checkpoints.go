@@ -2,11 +2,8 @@ package consensus
 
 import (
 	"fmt"
-	"maps"
-	"math"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/zorvanne/cutover/internal/disk"
 )
@@ -17,31 +14,28 @@ type checkpoint struct {
 	root disk.Root
 }
 
+// savedCheckpoint is a checkpoint with the size of its chunks.
+type savedCheckpoint struct {
+	checkpoint
+	byteCount int64
+}
+
 // checkpointStore holds the newest saved checkpoint, and one reference to each of its chunks.
 type checkpointStore struct {
 	disk *disk.Store
 	// requested is signalled to make the applier take a checkpoint.
 	requested chan struct{}
-	current   atomic.Pointer[checkpoint]
+	current   atomic.Pointer[savedCheckpoint]
 	// saveMutex orders saves. referenceMutex keeps a replaced checkpoint's chunks
 	// from being released during acquire. The loop takes neither.
 	saveMutex      sync.Mutex
 	referenceMutex sync.Mutex
-
-	pinMutex sync.Mutex
-	pins     map[nodeID]logPin
-}
-
-// logPin keeps the entries after index in memory until expiry.
-type logPin struct {
-	index  uint64
-	expiry time.Time
 }
 
 func newCheckpointStore(store *disk.Store, loaded checkpoint) *checkpointStore {
-	s := &checkpointStore{disk: store, requested: make(chan struct{}, 1), pins: map[nodeID]logPin{}}
+	s := &checkpointStore{disk: store, requested: make(chan struct{}, 1)}
 	store.Retain(loaded.root.Chunks)
-	s.current.Store(&loaded)
+	s.current.Store(&savedCheckpoint{loaded, store.SumChunkBytes(loaded.root.Chunks)})
 	return s
 }
 
@@ -54,7 +48,7 @@ func (n *Node) GetCheckpointRoot() disk.Root { return n.checkpoints.current.Load
 func (s *checkpointStore) acquire() checkpoint {
 	s.referenceMutex.Lock()
 	defer s.referenceMutex.Unlock()
-	current := *s.current.Load()
+	current := s.current.Load().checkpoint
 	s.disk.Retain(current.root.Chunks)
 	return current
 }
@@ -87,26 +81,7 @@ func (s *checkpointStore) drop() error {
 func (s *checkpointStore) replace(next checkpoint) {
 	s.disk.Retain(next.root.Chunks)
 	s.referenceMutex.Lock()
-	previous := s.current.Swap(&next)
+	previous := s.current.Swap(&savedCheckpoint{next, s.disk.SumChunkBytes(next.root.Chunks)})
 	s.referenceMutex.Unlock()
 	s.disk.Release(previous.root.Chunks)
-}
-
-// pinLog keeps the entries after index for peer until expiry.
-func (s *checkpointStore) pinLog(peer nodeID, index uint64, expiry time.Time) {
-	s.pinMutex.Lock()
-	defer s.pinMutex.Unlock()
-	s.pins[peer] = logPin{index: index, expiry: expiry}
-}
-
-// getPinnedIndex returns the lowest pinned index, or the maximum if there is none.
-func (s *checkpointStore) getPinnedIndex(now time.Time) uint64 {
-	s.pinMutex.Lock()
-	defer s.pinMutex.Unlock()
-	maps.DeleteFunc(s.pins, func(_ nodeID, pin logPin) bool { return now.After(pin.expiry) })
-	lowest := uint64(math.MaxUint64)
-	for _, pin := range s.pins {
-		lowest = min(lowest, pin.index)
-	}
-	return lowest
 }

@@ -60,6 +60,8 @@ type Config struct {
 	// The function runs on the loop and must not block. Its node may not have applied the log yet.
 	// If it is nil, restarts are not recorded.
 	NewRestartCommand func() []byte
+	// MemoryBytes is the memory that the process may use, or 0 if that is unknown. It bounds the log that is retained for other members.
+	MemoryBytes int64
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 
@@ -118,7 +120,7 @@ type tuning struct {
 	// checkpointInterval triggers a checkpoint if any command was applied.
 	checkpointInterval time.Duration
 	// tailBytes of applied log stay in memory for lagging followers.
-	tailBytes int
+	tailBytes int64
 	// compactionTicks is the number of ticks between trims of that tail.
 	compactionTicks uint64
 	// beforeAppend, if set, is called before each write to the log.

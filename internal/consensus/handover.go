@@ -55,8 +55,7 @@ func (l *loop) transferLeadership(successor nodeID) nodeID {
 	if successor == 0 {
 		var bestMatch uint64
 		l.replica.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if peer := nodeID(id); peer != l.node.members.self && progress.Match > bestMatch &&
-				l.node.transport.links[linkKey{peer, purposeControl}].isConnected.Load() {
+			if peer := nodeID(id); peer != l.node.members.self && progress.Match > bestMatch && l.node.transport.isConnected(peer) {
 				successor, bestMatch = peer, progress.Match
 			}
 		})

@@ -176,6 +176,8 @@ type testCluster struct {
 
 	// recordsRestarts sets Config.NewRestartCommand.
 	recordsRestarts bool
+	// padsCheckpoints wraps each listMachine in a paddedMachine.
+	padsCheckpoints bool
 
 	lastID       atomic.Uint64
 	mutex        sync.Mutex
@@ -294,6 +296,9 @@ func (c *testCluster) start(index int) *testProcess {
 	}
 	if c.recordsRestarts {
 		config.NewRestartCommand = func() []byte { return binary.BigEndian.AppendUint64(nil, restartIDBit|c.lastID.Add(1)) }
+	}
+	if c.padsCheckpoints {
+		config.Machine = paddedMachine{process.machine}
 	}
 	if c.newMachine != nil {
 		config.Machine = c.newMachine(index, store)

@@ -56,6 +56,7 @@ type loop struct {
 	tickCount     uint64
 	rounds        readRounds
 	snapshots     snapshotReceiver
+	retention     logRetention
 	// fetchRequests has capacity for the one request that may be outstanding.
 	fetchRequests chan fetchRequest
 	// floorReached is closed when the replica stops being behind.
@@ -90,6 +91,7 @@ func newLoop(n *Node, decision joinDecision, appender *appender, applier *applie
 		appender:      appender,
 		applier:       applier,
 		rounds:        newReadRounds(),
+		retention:     logRetention{tailBytes: n.tuning.tailBytes, maxBytes: n.retentionLimit, resumeIndexes: make([]uint64, len(n.members.peers))},
 		fetchRequests: make(chan fetchRequest, 1),
 		floorReached:  make(chan struct{}),
 		sent:          make([]sentMessages, len(n.members.peers)+1),
@@ -235,6 +237,7 @@ func (l *loop) handleEnvelope(from nodeID, received *envelope) {
 	}
 	if from == l.leader {
 		l.isLeaderBusy = received.IsBusy
+		copy(l.retention.resumeIndexes, received.ResumeIndexes)
 	}
 	if received.ReadRequest != 0 {
 		l.rounds.waiting[from] = received.ReadRequest
@@ -282,6 +285,7 @@ func (l *loop) tick(now time.Time) {
 	}
 	if status.RaftState == raft.StateLeader {
 		l.resignIfUnfit(now)
+		l.retention.recordProgress(l.replica.raft, status.GetCommit())
 		if l.tickCount%snapshotRetryTicks == 0 {
 			// Followers fetch checkpoints themselves, so an offer is repeated until it is acknowledged.
 			for _, peer := range l.replica.others {
@@ -294,8 +298,7 @@ func (l *loop) tick(now time.Time) {
 	}
 	l.releaseObsoleteSnapshot(status.GetCommit())
 	if l.tickCount%l.node.tuning.compactionTicks == 0 {
-		checkpointIndex := l.node.checkpoints.getID().Index
-		l.node.storage.trimTail(status.Applied, checkpointIndex, l.node.checkpoints.getPinnedIndex(now), l.node.tuning.tailBytes)
+		l.retention.trim(l.node.storage, status.Applied, l.node.checkpoints.current.Load(), l.node.transport.isConnected)
 	}
 	l.tickCount++
 }

@@ -26,6 +26,8 @@ type Node struct {
 	machine StateMachine
 	// newRestartCommand is Config.NewRestartCommand.
 	newRestartCommand func() []byte
+	// retentionLimit is logRetention.maxBytes.
+	retentionLimit int64
 	// corruption is why the stored state is unusable, or nil.
 	corruption error
 	// hasObsoleteLog is storedState.hasObsoleteLog.
@@ -79,6 +81,7 @@ func Open(config Config) (*Node, error) {
 		stopped: make(chan struct{}),
 
 		newRestartCommand: config.NewRestartCommand,
+		retentionLimit:    getRetentionLimit(config.MemoryBytes),
 		recovery:          newRecoveryState(),
 	}
 	if config.tuning != nil {
@@ -197,7 +200,7 @@ func (n *Node) GetState() State {
 func (n *Node) ListConnectedPeers() []string {
 	var names []string
 	for _, peer := range listOthers(n.members.self, len(n.members.peers)) {
-		if n.transport.links[linkKey{peer, purposeControl}].isConnected.Load() {
+		if n.transport.isConnected(peer) {
 			names = append(names, n.members.getPeer(peer).Name)
 		}
 	}

@@ -1,6 +1,10 @@
 package consensus
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 // sentMessages is what the loop has sent to one peer since the last tick.
 type sentMessages struct {
@@ -43,10 +47,17 @@ func (l *loop) sendMessage(message *raftpb.Message) {
 		if !sent.hasHeartbeat {
 			sent.hasHeartbeat, lane = true, purposeControl
 		}
+	case raftpb.MsgSnap:
+		// The peer will fetch a checkpoint at or past the offer.
+		l.retention.resumeIndexes[peer-1], lane = getSnapshotID(message.GetSnapshot()).Index, purposeControl
 	default:
 		lane = purposeControl
 	}
-	l.send(peer, lane, envelope{Message: convertFromRaft(message)})
+	outgoing := envelope{Message: convertFromRaft(message)}
+	if message.GetType() == raftpb.MsgHeartbeat && lane == purposeControl {
+		outgoing.ResumeIndexes = slices.Clone(l.retention.resumeIndexes)
+	}
+	l.send(peer, lane, outgoing)
 }
 
 func (l *loop) send(peer nodeID, lane purpose, outgoing envelope) {

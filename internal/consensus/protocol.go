@@ -68,6 +68,8 @@ type envelope struct {
 	ReadTerm uint64 `field:"8"`
 	// Incarnations is the sender's incarnationTable.
 	Incarnations []incarnation `field:"9"`
+	// ResumeIndexes is the leader's logRetention.resumeIndexes, in the heartbeats of the control connection.
+	ResumeIndexes []uint64 `field:"10"`
 }
 
 // peerMessage is the part of raftpb.Message that crosses the network.

@@ -3,11 +3,8 @@ package consensus
 import (
 	"context"
 	"errors"
-	"math"
 	"testing"
 	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/zorvanne/cutover/internal/testsupport"
 )
@@ -75,40 +72,5 @@ func TestReadBatchWaitsForItsIndex(t *testing.T) {
 	}
 	if queue.advance(5); !isClosed(first) || isClosed(second) {
 		t.Fatal("index 5 must release the sealed batch, and not the open one")
-	}
-}
-
-func TestTrimTail(t *testing.T) {
-	const tailBytes = 10*entryOverheadBytes - 1
-	cases := map[string]struct{ applied, checkpoint, pinned, expectedFirstIndex uint64 }{
-		"keeps the tail":             {100, 100, math.MaxUint64, 91},
-		"keeps unapplied entries":    {50, 100, math.MaxUint64, 41},
-		"stops at the checkpoint":    {100, 30, math.MaxUint64, 31},
-		"stops at a transfer's pin":  {100, 100, 20, 21},
-		"needs a checkpoint to trim": {100, 0, math.MaxUint64, 1},
-	}
-	for name, testCase := range cases {
-		storage := newLogStorage(1, nil)
-		for index := range uint64(100) {
-			testsupport.RequireNoError(t, storage.appendEntries([]*raftpb.Entry{{Term: new(uint64(1)), Index: new(index + 1)}}))
-		}
-		storage.trimTail(testCase.applied, testCase.checkpoint, testCase.pinned, tailBytes)
-		if firstIndex, _ := storage.FirstIndex(); firstIndex != testCase.expectedFirstIndex {
-			t.Errorf("%s: the first index is %d, expected %d", name, firstIndex, testCase.expectedFirstIndex)
-		}
-	}
-}
-
-func TestSnapshotOfferNamesThePinnedCheckpointNotTheNewest(t *testing.T) {
-	pinned, newest := entryID{Term: 2, Index: 57}, entryID{Term: 2, Index: 81}
-	storage := newLogStorage(3, func() entryID { return newest })
-	for index := range uint64(100) {
-		testsupport.RequireNoError(t, storage.appendEntries([]*raftpb.Entry{{Term: new(1 + index/50), Index: new(index + 1)}}))
-	}
-	storage.trimTail(100, newest.Index, pinned.Index, 0)
-	snapshot, err := storage.Snapshot()
-	testsupport.RequireNoError(t, err)
-	if offered := getSnapshotID(snapshot); offered != pinned {
-		t.Fatalf("the offer names %+v, expected %+v", offered, pinned)
 	}
 }

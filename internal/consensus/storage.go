@@ -1,21 +1,14 @@
 package consensus
 
 import (
-	"math"
 	"sync"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-const (
-	// entryOverheadBytes is the memory of an entry besides its data.
-	entryOverheadBytes = 160
-	// maxTailEntries bounds a tail of small entries, which trimTail scans on the loop.
-	maxTailEntries = 16384
-	// maxPinnedBytes bounds the log that is kept for checkpoint transfers.
-	maxPinnedBytes = 2 << 30
-)
+// entryOverheadBytes is the memory of an entry besides its data.
+const entryOverheadBytes = 160
 
 // entryID names a log entry. The zero value precedes every entry.
 type entryID struct {
@@ -149,25 +142,4 @@ func (s *logStorage) dropAll() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.MemoryStorage, s.last = raft.NewMemoryStorage(), entryID{}
-}
-
-// trimTail drops entries from memory. It keeps a tail up to appliedIndex,
-// everything after checkpointIndex, and, within maxPinnedBytes, everything after
-// pinnedIndex. Only the loop calls it.
-func (s *logStorage) trimTail(appliedIndex, checkpointIndex, pinnedIndex uint64, tailBytes int) {
-	firstIndex, _ := s.FirstIndex() // MemoryStorage never fails here
-	if min(appliedIndex, checkpointIndex) < firstIndex {
-		return
-	}
-	entries, _ := s.Entries(firstIndex, appliedIndex+1, math.MaxUint64) // the range is in memory
-	keptBytes := 0
-	for position := len(entries) - 1; position >= 0; position-- {
-		index := entries[position].GetIndex()
-		isPastTail := keptBytes > tailBytes || appliedIndex-index >= maxTailEntries
-		if index <= checkpointIndex && isPastTail && (index <= pinnedIndex || keptBytes > maxPinnedBytes) {
-			_ = s.Compact(index) // fails only for an index that is not in memory
-			return
-		}
-		keptBytes += getEntrySize(entries[position])
-	}
 }

@@ -14,9 +14,6 @@ const (
 	// source waits longer, because the receiver's disk paces the transfer.
 	transferReadTimeout  = 10 * time.Second
 	transferWriteTimeout = 30 * time.Second
-	// logPinDuration is how long after the last chunk the source keeps the log
-	// that follows the checkpoint, for the receiver to catch up from.
-	logPinDuration = time.Minute
 	// checkpointWaitInterval separates a source's checks for a new checkpoint.
 	checkpointWaitInterval = 20 * time.Millisecond
 )
@@ -92,8 +89,6 @@ func (n *Node) serveCheckpoint(ctx context.Context, c *connection, greeting hell
 	if !n.waitForCheckpoint(ctx, c, greeting.MinimumIndex) {
 		return nil
 	}
-	// The pin precedes acquire, so that a newer checkpoint cannot permit a trim between the two.
-	n.checkpoints.pinLog(greeting.From, n.checkpoints.getID().Index, time.Now().Add(logPinDuration))
 	current := n.checkpoints.acquire()
 	defer n.disk.Release(current.root.Chunks)
 	durableTerm, _ := n.storage.getPosition()
@@ -104,7 +99,6 @@ func (n *Node) serveCheckpoint(ctx context.Context, c *connection, greeting hell
 		ChunkCount: uint64(len(current.root.Chunks)),
 	}}
 	for position := 0; ; position++ {
-		n.checkpoints.pinLog(greeting.From, current.id.Index, time.Now().Add(logPinDuration))
 		if writeTransferFrame(c, frame) != nil || position == len(current.root.Chunks) {
 			return nil
 		}

@@ -100,6 +100,11 @@ func (t *transport) wakeWriters() {
 	t.unwoken = t.unwoken[:0]
 }
 
+// isConnected reports whether member is this node, or has answered within silenceTimeout on an open connection.
+func (t *transport) isConnected(member nodeID) bool {
+	return member == t.node.members.self || t.links[linkKey{member, purposeControl}].isConnected.Load()
+}
+
 // canForward reports whether commands for peer would be sent promptly.
 func (t *transport) canForward(peer nodeID) bool {
 	link := t.links[linkKey{peer, purposeData}]

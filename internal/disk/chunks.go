@@ -39,6 +39,7 @@ func (s *Store) WriteChunk(ctx context.Context, data []byte) (ChunkID, error) {
 	}
 	defer s.pacer.releaseTurn()
 	id := s.references.allocateChunk()
+	s.references.setSize(id, len(data))
 	frame := append(s.backend.startFrame(s.chunkBuffer), data...)
 	s.backend.Framing.SealFrame(frame, uint64(id))
 	if cap(frame) <= maxRetainedBufferBytes {
@@ -77,6 +78,9 @@ func (s *Store) ReadChunk(id ChunkID) ([]byte, error) {
 	}
 	return data, nil
 }
+
+// SumChunkBytes returns the total size of those of ids that exist. It does no I/O.
+func (s *Store) SumChunkBytes(ids []ChunkID) int64 { return s.references.sumSizes(ids) }
 
 // Retain adds a reference to each chunk. It cannot revive a chunk that has
 // lost its last owner: ReadChunk and SaveRoot then return ErrChunkNotFound.
@@ -141,7 +145,11 @@ func (s *Store) recoverRoots() error {
 	group.SetLimit(verificationParallelism)
 	for _, root := range roots {
 		for _, id := range root.Chunks {
-			group.Go(func() error { _, err := s.ReadChunk(id); return err })
+			group.Go(func() error {
+				data, err := s.ReadChunk(id)
+				s.references.setSize(id, len(data))
+				return err
+			})
 		}
 	}
 	return group.Wait()

@@ -20,10 +20,12 @@ type referenceTable struct {
 	// garbage, or is being written or deleted.
 	counts  map[ChunkID]chunkCounts
 	garbage []ChunkID
+	// sizes holds the bytes of each chunk in counts.
+	sizes map[ChunkID]int
 }
 
 func newReferenceTable() *referenceTable {
-	return &referenceTable{roots: map[string]Root{}, counts: map[ChunkID]chunkCounts{}}
+	return &referenceTable{roots: map[string]Root{}, counts: map[ChunkID]chunkCounts{}, sizes: map[ChunkID]int{}}
 }
 
 // load initializes the table. The stored chunks that no root names are garbage.
@@ -52,6 +54,22 @@ func (t *referenceTable) allocateChunk() ChunkID {
 	return t.lastID
 }
 
+// setSize records the bytes of a chunk that has an owner.
+func (t *referenceTable) setSize(id ChunkID, byteCount int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.sizes[id] = byteCount
+}
+
+func (t *referenceTable) sumSizes(ids []ChunkID) (byteCount int64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, id := range ids {
+		byteCount += int64(t.sizes[id])
+	}
+	return byteCount
+}
+
 // adjustCounts adds delta to the counts of each existing chunk of ids. The caller holds mutex.
 func (t *referenceTable) adjustCounts(ids []ChunkID, delta chunkCounts) {
 	for _, id := range ids {
@@ -63,6 +81,7 @@ func (t *referenceTable) adjustCounts(ids []ChunkID, delta chunkCounts) {
 		counts.referenceCount = max(0, counts.referenceCount+delta.referenceCount)
 		if t.counts[id] = counts; counts == (chunkCounts{}) {
 			delete(t.counts, id)
+			delete(t.sizes, id)
 			t.garbage = append(t.garbage, id)
 		}
 	}
