@@ -191,14 +191,13 @@ func (a *applier) executeCommands(entry *raftpb.Entry) error {
 
 // fetchRequired asks the peers in turn until one supplies a checkpoint at or past index.
 func (a *applier) fetchRequired(ctx context.Context, index uint64) (*checkpoint, error) {
-	peers := listOthers(a.node.members.self, len(a.node.members.peers))
-	if len(peers) == 0 {
+	if len(a.node.members.peers) == 1 {
 		return nil, fmt.Errorf("apply the entry at index %d in a cluster without peers: %w", index, ErrCheckpointRequired)
 	}
 	a.isFetching.Store(true)
 	defer a.isFetching.Store(false)
-	for attempt := rand.IntN(len(peers)); ; attempt++ {
-		fetched, err := a.node.fetchCheckpoint(ctx, fetchRequest{source: peers[attempt%len(peers)], minimumIndex: index})
+	for {
+		fetched, err := a.node.fetchCheckpoint(ctx, fetchRequest{leader: a.node.leadership.Load().leader, minimumIndex: index})
 		if err != nil {
 			return nil, err
 		}

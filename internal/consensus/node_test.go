@@ -169,11 +169,8 @@ func TestRepeatedOfferStartsNoSecondTransfer(t *testing.T) {
 	permitSave()
 	c.waitForRecovery(follower)
 	stopLoad()
-	// Only the source of a checkpoint pins its log, so another leader may need a transfer of its own.
-	for _, peer := range c.peers {
-		if count := strings.Count(c.nodes[follower].log.String(), `"fetching a checkpoint" source=`+peer.Name); count > 1 {
-			t.Errorf("the follower fetched %d checkpoints from %s, expected at most 1", count, peer.Name)
-		}
+	if count := strings.Count(c.nodes[follower].log.String(), "fetching a checkpoint"); count != 1 {
+		t.Errorf("the follower fetched %d checkpoints, expected 1", count)
 	}
 	c.verify()
 }

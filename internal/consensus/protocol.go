@@ -37,6 +37,8 @@ type hello struct {
 	Version version.Number `field:"9"`
 	// Incarnations is the sender's incarnationTable.
 	Incarnations []incarnation `field:"10"`
+	// NeedsBarrier makes the acceptor of purposeCheckpoint pass a read barrier first.
+	NeedsBarrier bool `field:"11"`
 }
 
 // welcome is the acceptor's first frame.

@@ -18,7 +18,8 @@ type snapshotReceiver struct {
 }
 
 type fetchRequest struct {
-	source       nodeID
+	// leader is the source of last resort, or 0 if none is known.
+	leader       nodeID
 	minimumIndex uint64
 }
 
@@ -41,7 +42,7 @@ func (l *loop) handleSnapshotOffer(offer *raftpb.Message) {
 		l.stepFetchedSnapshot()
 	case !l.snapshots.isFetching:
 		l.snapshots.isFetching = true
-		l.fetchRequests <- fetchRequest{source: nodeID(offer.GetFrom()), minimumIndex: offered.Index}
+		l.fetchRequests <- fetchRequest{leader: nodeID(offer.GetFrom()), minimumIndex: offered.Index}
 	}
 }
 

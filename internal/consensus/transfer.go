@@ -3,6 +3,8 @@ package consensus
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/disk"
@@ -14,6 +16,8 @@ const (
 	// source waits longer, because the receiver's disk paces the transfer.
 	transferReadTimeout  = 10 * time.Second
 	transferWriteTimeout = 30 * time.Second
+	// sourceBarrierTimeout is how long a follower may take to show that it is current.
+	sourceBarrierTimeout = time.Second
 	// checkpointWaitInterval separates a source's checks for a new checkpoint.
 	checkpointWaitInterval = 20 * time.Millisecond
 )
@@ -25,11 +29,28 @@ type fetchedCheckpoint struct {
 	sourceTerm uint64
 }
 
-// fetchCheckpoint copies a peer's checkpoint. It returns nil if the peer or the
-// connection failed or the disk is full, and an error only if this node's disk failed or ctx ended.
+// fetchCheckpoint tries each peer once: the followers in random order, and then the leader,
+// whose network and disk every write needs. Its results are those of fetchCheckpointFrom.
 func (n *Node) fetchCheckpoint(ctx context.Context, request fetchRequest) (*fetchedCheckpoint, error) {
-	logger := n.logger.With("source", n.members.getPeer(request.source).Name)
-	c, _, err := n.transport.connect(ctx, request.source, hello{Purpose: purposeCheckpoint, MinimumIndex: request.minimumIndex})
+	sources := listOthers(n.members.self, len(n.members.peers))
+	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
+	if position := slices.Index(sources, request.leader); position >= 0 {
+		sources = append(slices.Delete(sources, position, position+1), request.leader)
+	}
+	for _, source := range sources {
+		if fetched, err := n.fetchCheckpointFrom(ctx, source, request); fetched != nil || err != nil {
+			return fetched, err
+		}
+	}
+	return nil, nil
+}
+
+// fetchCheckpointFrom copies the checkpoint of source. It returns nil if source or the
+// connection failed or the disk is full, and an error only if this node's disk failed or ctx ended.
+func (n *Node) fetchCheckpointFrom(ctx context.Context, source nodeID, request fetchRequest) (*fetchedCheckpoint, error) {
+	logger := n.logger.With("source", n.members.getPeer(source).Name)
+	greeting := hello{Purpose: purposeCheckpoint, MinimumIndex: request.minimumIndex, NeedsBarrier: request.leader != 0 && source != request.leader}
+	c, _, err := n.transport.connect(ctx, source, greeting)
 	if err != nil {
 		logger.Debug("a checkpoint source is unreachable", "error", err)
 		return nil, ctx.Err()
@@ -86,7 +107,7 @@ func writeTransferFrame(c *connection, frame transferFrame) error {
 // serveCheckpoint streams this node's checkpoint. It returns an error only if
 // the disk failed; the receiver notices any other failure and asks again.
 func (n *Node) serveCheckpoint(ctx context.Context, c *connection, greeting hello) error {
-	if !n.waitForCheckpoint(ctx, c, greeting.MinimumIndex) {
+	if !n.waitForCheckpoint(ctx, c, greeting.MinimumIndex) || greeting.NeedsBarrier && !n.passSourceBarrier(ctx) {
 		return nil
 	}
 	current := n.checkpoints.acquire()
@@ -108,6 +129,14 @@ func (n *Node) serveCheckpoint(ctx context.Context, c *connection, greeting hell
 		}
 		frame = transferFrame{Chunk: chunk}
 	}
+}
+
+// passSourceBarrier reports whether this node's state is part of the leader's history. That of
+// a follower which missed a restore of its cluster is not, and it passes no read barrier.
+func (n *Node) passSourceBarrier(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, sourceBarrierTimeout)
+	defer cancel()
+	return n.ReadBarrier(ctx) == nil
 }
 
 // waitForCheckpoint reports whether the checkpoint is at or past minimumIndex. If
