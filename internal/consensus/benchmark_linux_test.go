@@ -241,3 +241,39 @@ func BenchmarkCheckpointTransfer(b *testing.B) {
 	c.stopAll()
 	writes.reportQuantiles(b, "write")
 }
+
+// BenchmarkCatchUp isolates one of five nodes under 7 MB/s of log. It reports the leader's
+// peak output in 100 ms and its writes' latency, from the node's return until it has caught up.
+func BenchmarkCatchUp(b *testing.B) {
+	const absence, commandBytes, sampleInterval = 20 * time.Second, 7000, 100 * time.Millisecond
+	c := newTestCluster(b, codec.V2, 5)
+	c.tuning.tailBytes = 1 << 30
+	c.startAll()
+	leader := c.waitForLeader()
+	absent := (leader + 1) % 5
+	ticker := time.NewTicker(time.Millisecond)
+	defer ticker.Stop()
+	writes := newLatencyRecorder()
+	writeFor := func(duration time.Duration) {
+		for end := time.Now().Add(duration); time.Now().Before(end); <-ticker.C {
+			go func(start time.Duration, writes *latencyRecorder) {
+				c.tryWrite(leader, commandBytes, testTimeout)
+				writes.recordSince(start)
+			}(time.Since(benchmarkEpoch), writes)
+		}
+	}
+	c.nodes[absent].isIsolated.Store(true)
+	writeFor(absence)
+	writes = newLatencyRecorder()
+	c.nodes[absent].isIsolated.Store(false)
+	start, peakRate := time.Now(), 0.0
+	for c.getProcess(absent).GetState().AppliedIndex+20 < c.getProcess(leader).GetState().CommitIndex {
+		sampleTime, sentBytes := time.Now(), c.nodes[leader].sentBytes.Load()
+		writeFor(sampleInterval)
+		peakRate = max(peakRate, float64(c.nodes[leader].sentBytes.Load()-sentBytes)/time.Since(sampleTime).Seconds())
+	}
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(time.Since(start).Seconds(), "catch-up-s")
+	b.ReportMetric(peakRate/1e6, "peak-MB/s")
+	writes.reportQuantiles(b, "write")
+}

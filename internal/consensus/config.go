@@ -98,6 +98,9 @@ type State struct {
 	// That includes a restart command, if the node is unproven. A node that hears from an
 	// unproven one is Recovering again, until a later read barrier has passed.
 	Recovering bool
+	// IsLagging is true from when the log lacks an entry that was committed a second ago, as after a
+	// partition, until the node has applied all such entries. Its reads and writes wait meanwhile.
+	IsLagging bool
 	// IsDiskStalled means that a quorum has overtaken a stalled write of this node, which will soon stop applying.
 	IsDiskStalled   bool
 	Term            uint64

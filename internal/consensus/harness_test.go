@@ -143,7 +143,9 @@ type testNode struct {
 	isDiskStalled atomic.Bool
 	// diskLatency is a time.Duration that is added to each write to the log.
 	diskLatency atomic.Int64
-	log         logBuffer
+	// sentBytes counts the bytes written to the connections that the node has dialled.
+	sentBytes atomic.Int64
+	log       logBuffer
 }
 
 type logBuffer struct {
@@ -247,6 +249,7 @@ func (g *gatedConnection) Write(data []byte) (int, error) {
 	if err := g.waitForHeal(); err != nil {
 		return 0, err
 	}
+	g.from.sentBytes.Add(int64(len(data)))
 	return g.Conn.Write(data)
 }
 

@@ -57,6 +57,7 @@ type loop struct {
 	rounds        readRounds
 	snapshots     snapshotReceiver
 	retention     logRetention
+	throttle      *catchUpThrottle
 	// fetchRequests has capacity for the one request that may be outstanding.
 	fetchRequests chan fetchRequest
 	// floorReached is closed when the replica stops being behind.
@@ -92,6 +93,7 @@ func newLoop(n *Node, decision joinDecision, appender *appender, applier *applie
 		applier:       applier,
 		rounds:        newReadRounds(),
 		retention:     logRetention{tailBytes: n.tuning.tailBytes, maxBytes: n.retentionLimit, resumeIndexes: make([]uint64, len(n.members.peers))},
+		throttle:      newCatchUpThrottle(len(n.members.peers)),
 		fetchRequests: make(chan fetchRequest, 1),
 		floorReached:  make(chan struct{}),
 		sent:          make([]sentMessages, len(n.members.peers)+1),
@@ -248,6 +250,9 @@ func (l *loop) handleEnvelope(from nodeID, received *envelope) {
 	if received.Message == nil {
 		return
 	}
+	if received.LagIndex != 0 && received.Message.Term >= l.term {
+		l.recordLagIndex(received.LagIndex)
+	}
 	message := received.Message.convertToRaft(from, l.node.members.self)
 	switch {
 	case message.GetType() == raftpb.MsgSnap:
@@ -262,6 +267,7 @@ func (l *loop) handleEnvelope(from nodeID, received *envelope) {
 
 func (l *loop) startGeneration() {
 	clear(l.sent)
+	l.throttle.dropAll()
 	for _, request := range l.replica.startGeneration() {
 		l.send(nodeID(request.GetTo()), purposeControl, envelope{Message: convertFromRaft(request)})
 	}
@@ -272,6 +278,7 @@ func (l *loop) tick(now time.Time) {
 	l.stall.update(now, l.node.logWriteStart.Load(), lastIndex, l.node.commitIndex.Load())
 	l.replica.isStalled = l.stall.isStalled()
 	l.node.isDiskStalled.Store(l.stall.isOutpaced)
+	l.throttle.tick(lastIndex, l.node.commitIndex.Load())
 	l.isRefusing = false
 	clear(l.sent)
 	if l.leader != 0 || l.tickCount%getTickDivisor(l.electionCount) == 0 {
@@ -285,6 +292,10 @@ func (l *loop) tick(now time.Time) {
 	}
 	if status.RaftState == raft.StateLeader {
 		l.resignIfUnfit(now)
+		l.node.lagIndex.Store(0)
+		for _, peer := range l.replica.others {
+			l.sendAppends(peer)
+		}
 		l.retention.recordProgress(l.replica.raft, status.GetCommit())
 		if l.tickCount%snapshotRetryTicks == 0 {
 			// Followers fetch checkpoints themselves, so an offer is repeated until it is acknowledged.
@@ -381,6 +392,7 @@ func (l *loop) flush() {
 		for _, message := range ready.Messages {
 			switch message.GetTo() {
 			case raft.LocalAppendThread:
+				l.throttle.addCredit(sumEntrySizes(message))
 				l.replica.acceptWrite(message)
 				l.appender.enqueue(message, l.takeAcceptedSnapshot(message))
 			case raft.LocalApplyThread:
@@ -413,6 +425,7 @@ func (l *loop) publishLeadership(ready raft.Ready) {
 	}
 	l.leader, l.term, l.isLeaderBusy = leader, term, false
 	l.rounds.restart()
+	l.throttle.dropAll()
 	close(l.node.leadership.Swap(&leadership{leader: leader, term: term, changed: make(chan struct{})}).changed)
 	if leader != 0 {
 		l.node.logger.Info("leader elected", "leader", l.node.members.getPeer(leader).Name, "term", term)

@@ -47,6 +47,8 @@ type Node struct {
 	commitIndex   atomic.Uint64
 	recovery      *recoveryState
 	isDiskStalled atomic.Bool
+	// lagIndex is the index that a lagging node must apply to stop being so.
+	lagIndex atomic.Uint64
 	// logWriteStart is when the log write in progress began, or nil.
 	logWriteStart atomic.Pointer[time.Time]
 	// unpacedUntil is the end of the latest SuspendPacing, or nil.
@@ -183,6 +185,7 @@ func (n *Node) GetState() State {
 	state := State{
 		IsLeader:        current.leader == n.members.self,
 		Recovering:      n.recovery.isActive(),
+		IsLagging:       n.isLagging(),
 		IsDiskStalled:   n.isDiskStalled.Load(),
 		Term:            current.term,
 		AppliedIndex:    n.reads.appliedIndex.Load(),

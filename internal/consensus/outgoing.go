@@ -29,11 +29,14 @@ func (l *loop) sendMessage(message *raftpb.Message) {
 	sent := &l.sent[peer]
 	switch message.GetType() {
 	case raftpb.MsgApp:
-		position := appendPosition{message.GetTerm(), message.GetIndex() + uint64(len(message.GetEntries())), message.GetCommit()}
+		position := appendPosition{message.GetTerm(), getLastIndex(message), message.GetCommit()}
 		if len(message.GetEntries()) == 0 && position == sent.append {
 			return
 		}
 		sent.append = position
+		l.throttle.add(message)
+		l.sendAppends(peer)
+		return
 	case raftpb.MsgAppResp:
 		position := acknowledgementPosition{message.GetTerm(), message.GetIndex(), l.replica.seen[peer].Generation}
 		if message.GetReject() {
@@ -54,8 +57,11 @@ func (l *loop) sendMessage(message *raftpb.Message) {
 		lane = purposeControl
 	}
 	outgoing := envelope{Message: convertFromRaft(message)}
-	if message.GetType() == raftpb.MsgHeartbeat && lane == purposeControl {
-		outgoing.ResumeIndexes = slices.Clone(l.retention.resumeIndexes)
+	if message.GetType() == raftpb.MsgHeartbeat {
+		outgoing.LagIndex = l.throttle.getLagIndex()
+		if lane == purposeControl {
+			outgoing.ResumeIndexes = slices.Clone(l.retention.resumeIndexes)
+		}
 	}
 	l.send(peer, lane, outgoing)
 }

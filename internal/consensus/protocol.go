@@ -72,6 +72,8 @@ type envelope struct {
 	Incarnations []incarnation `field:"9"`
 	// ResumeIndexes is the leader's logRetention.resumeIndexes, in the heartbeats of the control connection.
 	ResumeIndexes []uint64 `field:"10"`
+	// LagIndex is the leader's commit index of lagTicks ago, in its heartbeats and appends.
+	LagIndex uint64 `field:"11"`
 }
 
 // peerMessage is the part of raftpb.Message that crosses the network.

@@ -39,6 +39,7 @@ func TestReadinessNamesItsCause(t *testing.T) {
 		{nil, "starting"},
 		{metrics.Node{Status: &replication.Status{Leader: "n1"}}, ""},
 		{metrics.Node{Status: &replication.Status{Leader: "n1", Recovering: true}}, "not caught up"},
+		{metrics.Node{Status: &replication.Status{Leader: "n1", IsLagging: true}}, "not caught up"},
 		{metrics.Orchestrator{Raft: consensus.State{Leader: "o1"}}, ""},
 		{metrics.Orchestrator{}, "no leader"},
 		{metrics.Bridge{Site: site, Source: promoted, Target: promoted}, ""},

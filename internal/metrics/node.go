@@ -10,7 +10,7 @@ import (
 type Node struct{ *replication.Status }
 
 // checkReady does not require Serving: an empty standby serves no client, and is ready to be seeded.
-func (n Node) checkReady() error { return checkRaftMember(n.Leader, n.Recovering) }
+func (n Node) checkReady() error { return checkRaftMember(n.Leader, n.Recovering || n.IsLagging) }
 
 // checkSpace is apart from checkReady, because a full database still serves reads, watches and the deletes that free it.
 func (n Node) checkSpace() error {

@@ -261,6 +261,8 @@ type Status struct {
 	Term     uint64 `field:"6" json:"term"`
 	// Recovering is true until a restarted node has caught up and may vote.
 	Recovering bool `field:"7" json:"recovering"`
+	// IsLagging means that the node is catching up from more than a second behind its leader.
+	IsLagging bool `field:"59" json:"is_lagging,omitempty"`
 	// Serving is kv.Notice.Serving.
 	Serving bool `field:"8" json:"serving"`
 

@@ -173,11 +173,11 @@ func (n *Node) Forward(ctx context.Context, request *replication.ForwardRequest)
 	return n.dispatch(ctx, request.Request, request.Epoch)
 }
 
-// checkRecovered keeps a restarted node from refusing a bridge's call because of
-// state that it has not replayed yet. The bridge then tries another node.
+// checkRecovered keeps a restarted or lagging node from refusing or holding a bridge's call
+// because of state that it has not replayed yet. The bridge then tries another node.
 func (n *Node) checkRecovered() error {
-	if n.raft.GetState().Recovering {
-		return kv.NewError(kv.CodeUnavailable, "node %s is catching up after a restart", n.config.Name)
+	if raft := n.raft.GetState(); raft.Recovering || raft.IsLagging {
+		return kv.NewError(kv.CodeUnavailable, "node %s is catching up with its cluster", n.config.Name)
 	}
 	return nil
 }

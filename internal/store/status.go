@@ -14,7 +14,7 @@ func (n *Node) GetStatus(context.Context, *replication.Empty) (*replication.Stat
 	stats := v.Keys.GetStats()
 	status := &replication.Status{
 		Cluster: v.Name, Node: n.config.Name, Version: n.format.String(), BuildVersion: version.Current,
-		Leader: raft.Leader, IsLeader: raft.IsLeader, Term: raft.Term, Recovering: raft.Recovering,
+		Leader: raft.Leader, IsLeader: raft.IsLeader, Term: raft.Term, Recovering: raft.Recovering, IsLagging: raft.IsLagging,
 		Control: v.Control, Position: v.Position, Digest: v.Digest,
 		Released: v.GetReleased(), Acknowledged: v.GetPeerPosition(), Compaction: v.GetCompaction(),
 		KeyCount: stats.KeyCount, LeaseCount: int64(v.LeaseCount), DataBytes: stats.LiveBytes + stats.HistoryBytes,
