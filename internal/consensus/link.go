@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"errors"
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +30,10 @@ type link struct {
 	queue       *mailbox[envelope]
 	queuedBytes atomic.Int64
 	isConnected atomic.Bool
+	// isRefused means that the last attempt to connect failed, and not by a timeout.
+	isRefused atomic.Bool
+	// inboundCount counts the peer's open connections of this purpose.
+	inboundCount atomic.Int32
 	// peerVersion is the version.Number of the peer's build, or 0 while it is not connected.
 	peerVersion atomic.Uint32
 }
@@ -36,7 +41,11 @@ type link struct {
 func (l *link) run(ctx context.Context) error {
 	node := l.transport.node
 	for interval := minRedialInterval; ; interval = min(2*interval, maxRedialInterval) {
-		if c, answer, err := l.transport.connect(ctx, l.key.peer, hello{Purpose: l.key.purpose}); err == nil {
+		c, answer, err := l.transport.connect(ctx, l.key.peer, hello{Purpose: l.key.purpose})
+		if isRefused := err != nil && !isTimeout(err); l.isRefused.Swap(isRefused) != isRefused {
+			wakeup.SendSignal(node.inbox.wake)
+		}
+		if err == nil {
 			l.isConnected.Store(true)
 			l.peerVersion.Store(uint32(answer.Version))
 			err := runDuplex(ctx, c, func(ctx context.Context) error { return l.writeEnvelopes(ctx, c) }, func(context.Context) error { return readKeepalives(c) })
@@ -52,6 +61,11 @@ func (l *link) run(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
+}
+
+func isTimeout(err error) bool {
+	netError, isNetError := errors.AsType[net.Error](err)
+	return isNetError && netError.Timeout()
 }
 
 // runDuplex runs both directions of c until either fails, closes c and returns the first error.

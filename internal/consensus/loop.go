@@ -50,6 +50,8 @@ type loop struct {
 
 	leader nodeID
 	term   uint64
+	// hasKnownLeader is set once leader has been non-zero.
+	hasKnownLeader bool
 	// electionCount counts the changes of term since the commit index last advanced.
 	electionCount int
 	stall         stallDetector
@@ -126,6 +128,11 @@ func (l *loop) run(ctx context.Context) error {
 			l.tick(now)
 		}
 		l.flush()
+		if l.leader != 0 && !l.isLeader() && l.node.transport.isGone(l.leader) {
+			l.node.logger.Info("the leader has closed its connections and refuses new ones", "leader", l.node.members.getPeer(l.leader).Name)
+			l.replica.startFailover()
+			l.flush()
+		}
 		l.requestReadIndex(now)
 		if l.mustDeferEntry(now) {
 			// A later step takes the commands. The read round waits too, and then shares the entry's messages.
@@ -284,8 +291,9 @@ func (l *loop) tick(now time.Time) {
 	if l.leader != 0 || l.tickCount%getTickDivisor(l.electionCount) == 0 {
 		l.replica.raft.Tick()
 	}
+	l.replica.tickFailover()
 	status := l.replica.raft.BasicStatus()
-	isNew := l.tickCount < electionTicks && l.node.members.self == 1
+	isNew := l.tickCount < electionTicks && l.node.members.self == 1 && !l.hasKnownLeader
 	if isNew && status.Lead == raft.None && status.RaftState != raft.StateCandidate {
 		// A pre-vote disturbs no leader, and saves a new cluster the election timeout.
 		_ = l.replica.raft.Campaign() // fails only for proposals
@@ -428,6 +436,7 @@ func (l *loop) publishLeadership(ready raft.Ready) {
 	l.throttle.dropAll()
 	close(l.node.leadership.Swap(&leadership{leader: leader, term: term, changed: make(chan struct{})}).changed)
 	if leader != 0 {
+		l.hasKnownLeader = true
 		l.node.logger.Info("leader elected", "leader", l.node.members.getPeer(leader).Name, "term", term)
 	}
 }

@@ -70,7 +70,8 @@ type replica struct {
 	voteRequests []*raftpb.Message
 	grants       map[nodeID]*raftpb.Message
 
-	restart restartRecord
+	restart  restartRecord
+	failover failover
 }
 
 func newReplica(self nodeID, storage *logStorage, own stamp, decision joinDecision, logger *slog.Logger) (*replica, error) {
@@ -203,7 +204,9 @@ func (r *replica) stepPeer(message *raftpb.Message, echo uint64) {
 			return
 		}
 	}
-	r.step(message)
+	if r.admitInFailover(message) {
+		r.step(message)
+	}
 }
 
 // answerRepeatedProbe acknowledges commitIndex at once if message starts before it, and otherwise returns nil.

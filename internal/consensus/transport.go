@@ -105,6 +105,13 @@ func (t *transport) isConnected(member nodeID) bool {
 	return member == t.node.members.self || t.links[linkKey{member, purposeControl}].isConnected.Load()
 }
 
+// isGone reports whether peer has closed its connections, and has refused or reset a new one. A closed
+// connection alone proves nothing: a running peer closes them too, after a pause of either end.
+func (t *transport) isGone(peer nodeID) bool {
+	control, data := t.links[linkKey{peer, purposeControl}], t.links[linkKey{peer, purposeData}]
+	return control.isRefused.Load() && control.inboundCount.Load() == 0 && data.inboundCount.Load() == 0
+}
+
 // canForward reports whether commands for peer would be sent promptly.
 func (t *transport) canForward(peer nodeID) bool {
 	link := t.links[linkKey{peer, purposeData}]
@@ -210,7 +217,10 @@ func (t *transport) serveConnection(ctx context.Context, socket net.Conn) error 
 	case purposeCheckpoint:
 		return t.node.serveCheckpoint(ctx, c, greeting)
 	case purposeControl, purposeData:
-		t.replaceInbound(linkKey{greeting.From, greeting.Purpose}, socket)
+		key := linkKey{greeting.From, greeting.Purpose}
+		t.links[key].inboundCount.Add(1)
+		defer t.links[key].inboundCount.Add(-1)
+		t.replaceInbound(key, socket)
 		err := t.receiveEnvelopes(ctx, c, greeting.From)
 		t.node.logger.Debug("peer connection ended", "peer", t.node.members.getPeer(greeting.From).Name, "error", err)
 	}

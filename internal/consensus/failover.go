@@ -1,0 +1,95 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// supportTicks is how long a node that has granted a pre-vote in a failover grants none to another candidate.
+// A candidate repeats its request in every tick.
+const supportTicks = 4
+
+// failover is an election that starts without the election timeout, because the leader's process is gone.
+//
+// A peer that still hears the leader ignores a pre-vote, so a minority that is wrong deposes nobody. All followers
+// find out at the same moment, so each supports one candidate at a time, itself included. Two candidates then
+// cannot both collect a quorum of pre-votes, and the vote is not split. Only liveness depends on these rules.
+type failover struct {
+	// leader is the lost leader of term, or 0 if there is no failover.
+	leader    nodeID
+	term      uint64
+	tickCount int
+	// supported is 0, this node, or a peer until supportEnd.
+	supported  nodeID
+	supportEnd int
+}
+
+// startFailover makes a follower forget its leader.
+func (r *replica) startFailover() {
+	status := r.raft.BasicStatus()
+	if status.RaftState != raft.StateFollower || status.Lead == raft.None {
+		return
+	}
+	r.failover = failover{leader: nodeID(status.Lead), term: status.GetTerm()}
+	_ = r.raft.ForgetLeader() // fails only for proposals
+	r.campaignIfDue()
+}
+
+// tickFailover follows each of Raft's ticks.
+func (r *replica) tickFailover() {
+	if !r.isInFailover() {
+		r.failover = failover{}
+		return
+	}
+	if r.failover.tickCount++; r.failover.tickCount >= r.failover.supportEnd {
+		r.failover.supported = 0
+	}
+	r.campaignIfDue()
+}
+
+// isInFailover is false once there is a candidate or a leader, or the election timeout has taken over.
+func (r *replica) isInFailover() bool {
+	if r.failover.leader == 0 || r.failover.tickCount >= electionTicks {
+		return false
+	}
+	status := r.raft.BasicStatus()
+	return status.GetTerm() == r.failover.term && status.Lead == raft.None
+}
+
+// getSuccessionRank returns 0 for the member after the lost leader, 1 for the next, and so on.
+func (r *replica) getSuccessionRank(member nodeID) int {
+	size := len(r.others) + 1
+	return (int(member) - int(r.failover.leader) - 1 + size) % size
+}
+
+// campaignIfDue lets each rank start two ticks after the previous one, which by then has repeated its request.
+func (r *replica) campaignIfDue() {
+	if r.failover.supported == 0 && r.failover.tickCount >= 2*r.getSuccessionRank(r.self) && r.canCampaign() {
+		r.failover.supported = r.self
+		_ = r.raft.Campaign() // fails only for proposals
+	}
+}
+
+// admitInFailover reports whether a peer's message may reach Raft.
+func (r *replica) admitInFailover(message *raftpb.Message) bool {
+	if message.GetType() != raftpb.MsgPreVote && message.GetType() != raftpb.MsgPreVoteResp || !r.isInFailover() {
+		return true
+	}
+	if message.GetType() == raftpb.MsgPreVoteResp {
+		return message.GetReject() || r.failover.supported == r.self
+	}
+	lastIndex, _ := r.storage.LastIndex() // MemoryStorage never fails here
+	lastTerm, _ := r.storage.Term(lastIndex)
+	own, theirs := entryID{Term: lastTerm, Index: lastIndex}, entryID{Term: message.GetLogTerm(), Index: message.GetIndex()}
+	candidate := nodeID(message.GetFrom())
+	switch supported := r.failover.supported; {
+	case theirs.isBefore(own) || message.GetTerm() <= r.failover.term:
+		return true // Raft rejects it.
+	case supported == r.self && theirs == own && r.getSuccessionRank(r.self) < r.getSuccessionRank(candidate):
+		return false
+	case supported != 0 && supported != r.self && supported != candidate:
+		return false
+	}
+	r.failover.supported, r.failover.supportEnd = candidate, r.failover.tickCount+supportTicks
+	return true
+}
