@@ -13,6 +13,7 @@ import (
 	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/consensus"
+	"github.com/zorvanne/cutover/internal/fault"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/store"
@@ -69,6 +70,8 @@ type testNode struct {
 	directory        string
 	client, peerPort reservedPort
 	stop             func()
+	// peerGate carries the node's Raft traffic.
+	peerGate fault.Gate
 }
 
 func (n *testNode) isReady() bool { return n.GetView().IsReady() }
@@ -124,8 +127,8 @@ func (c *testCluster) startNode(index int) {
 	disk, err := consensus.OpenDisk(context.Background(), c.format, node.directory, logger)
 	testsupport.RequireNoError(t, err)
 	node.Node, err = store.Open(store.Config{
-		Cluster: c.name, Name: peers[index].Name, Peers: peers, PeerListener: node.peerPort.listen(t),
-		DialPeer: network.NewDialer(network.ClassPeer), Disk: disk, Logger: logger, Space: c.space,
+		Cluster: c.name, Name: peers[index].Name, Peers: peers, PeerListener: node.peerGate.WrapListener(node.peerPort.listen(t)),
+		DialPeer: node.peerGate.WrapDialer(network.NewDialer(network.ClassPeer)), Disk: disk, Logger: logger, Space: c.space,
 		DialRelay: func(address string) store.RelayClient {
 			return wire.NewEndpointClient(c.format, address, network.NewDialer(network.ClassLink))
 		},
