@@ -94,7 +94,7 @@ func (c *Client) Watch(ctx context.Context, keys kv.KeyRange, options WatchOptio
 }
 
 // RequestProgress makes the cursors of idle watches advance after one round trip,
-// instead of at the next heartbeat. It does not wait.
+// instead of within 4 s. It does not wait.
 func (c *Client) RequestProgress() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
