@@ -25,6 +25,8 @@ const (
 	// maxCloseMessageBytes keeps FrameClose within maxControlBytes.
 	maxCloseMessageBytes = 1 << 10
 	refusalLogInterval   = time.Second
+	// A call of slowCallTickCount heartbeat ticks, with its wait to be read, may have outlasted the kernel's delayed ACK.
+	slowCallTickCount = int64(25 * time.Millisecond / heartbeatTick)
 )
 
 // Server serves the connections of one listener.
@@ -303,6 +305,7 @@ type serverCall struct {
 	body       payload
 	ctx        context.Context
 	cancel     context.CancelFunc
+	startTick  int64
 	// charge is used only if the method isBudgeted.
 	charge budget.Call
 }
@@ -317,7 +320,7 @@ func (c *serverConnection) startCall(header Header, body payload) error {
 		c.outbox.sendMessage(reply)
 		return nil
 	}
-	call := &serverCall{connection: c, header: header, body: body}
+	call := &serverCall{connection: c, header: header, body: body, startTick: c.server.heartbeats.tickCount.Load()}
 	call.charge.Start(c.account, getCallCost(body.getSize()))
 	call.ctx, call.cancel = context.WithCancel(context.Background())
 	c.mutex.Lock()
@@ -363,6 +366,9 @@ func (call *serverCall) runTask() {
 		}
 		if c.session != nil {
 			c.session.queuePeriodicUpdate()
+			if c.server.heartbeats.tickCount.Load()-call.startTick >= slowCallTickCount {
+				socket.DelayAcks(c.peer.Conn)
+			}
 		}
 		c.outbox.sendMessage(reply)
 	}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package socket
+
+import "net"
+
+// DelayAcks has an effect only on Linux.
+func DelayAcks(net.Conn) {}
