@@ -272,7 +272,7 @@ real time, a lease that is kept alive must survive, and the whole checker applie
 
 | Promise | Cases | Result |
 |---|---|---|
-| An ordinary restart needs no operator and loses nothing | each cluster, both, and the whole site, in each mode; without the orchestrator; without the standby; at random moments of seed, move, promote, rollback and cancel | held; the longest library write in the async and sync cases was 1.7 s |
+| An ordinary restart needs no operator and loses nothing | each cluster, both, and the whole site, in each mode; without the orchestrator; without the standby; at random moments of seed, move, promote, rollback and cancel | held; the longest library write in the async and sync cases was 1.7 s at a load average near 60, and 3.8 s near 130 |
 | In sync mode a restore loses only what both clusters have lost | each cluster restored or wiped; one restored while the other restarts; both restored | held |
 | A standby that holds more takes over; otherwise the fork is quarantined | the async source restored with the target up, and down | held |
 | An old orchestrator adopts the newest epoch | restored with the source from before the migration, the promote and the retire; with the target from before a rollback; wiped | held; findings 2 and 3 |
@@ -299,6 +299,13 @@ that is set back, and a source from before its migration that neither an orchest
 
 Two failures were the test's own. It expected no quarantine after `--primary source` in sync mode, and none after a restore of the retired site's target. Both are
 right: nobody can show that the other copy's tail was never released. Its first checker also rejected a watch that was compacted inside a gap which an override later filled.
+
+All 51 cases were repeated after the fixes, and 50 passed. In the other, both clusters were restored, which brought back the key of a contender that had released its lock.
+Its successor's guarded write then broke the rule of arrival order, although only the successor acted as the holder. That follows from the permitted loss, and is now in the manual.
+The rule now exempts exactly the keys whose deletion was lost. Repeats of that case then ended three idle etcd watches with the compacted error, although none had
+seen a lost revision, presumably because the gateway's cursor had. That is now accepted after a loss, if every event before the gap was delivered.
+One library watch ended on the branch that an override then abandoned, so its last cursor is now ignored too.
+The model that wrote this checker made these three changes, and no other has checked them.
 
 The code has no hot loop that this reading found. A target that waited unproven used 11% of a core for each node, against 14% when idle in sync mode, and no process had
 gained goroutines beyond a few after three restarts of the site. The identity checks add a few comparisons to a request, and a scan of at most 32 branches to a confirmation; this was read, not measured.

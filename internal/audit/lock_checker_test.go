@@ -44,7 +44,7 @@ func (c *checker) checkLocks() {
 	for _, o := range c.Operations {
 		if o.GuardKey != "" && o.HadEffect {
 			holder := c.getHolder(path.Dir(o.GuardKey), o.Revision)
-			c.require(holder.Key == o.GuardKey, "P4 arrival order", "%+v, but the oldest contender is %+v", o, holder)
+			c.require(holder.Key == o.GuardKey || slices.Contains(c.RevivedKeys, holder.Key), "P4 arrival order", "%+v, but the oldest contender is %+v", o, holder)
 		}
 	}
 	remaining := c.listEntries(lockPrefix, c.FinalRevision)

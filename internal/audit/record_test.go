@@ -179,6 +179,8 @@ type record struct {
 	Refusals      []refusalRecord
 	// Steps lists the steps whose outcome reached their caller.
 	Steps, AuditLog []stepResult
+	// RevivedKeys lists the keys whose deletion a restore has lost.
+	RevivedKeys []string
 	// FinalRevision and FinalEntries are read from the target after the source is gone.
 	FinalRevision int64
 	FinalEntries  []entry

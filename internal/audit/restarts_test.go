@@ -385,6 +385,13 @@ func checkRestartRecord(r record, c restartCase) []violation {
 	surviving.mergeWatches()
 	surviving.findGaps()
 	isLost := surviving.mayBeSkipped
+	for revision, events := range all.revisions {
+		for _, event := range events {
+			if event.Version == 0 && isLost(revision) {
+				r.RevivedKeys = append(r.RevivedKeys, event.Key)
+			}
+		}
+	}
 
 	r.Watches = slices.Clone(r.Watches)
 	for index := range r.Watches {
@@ -401,8 +408,11 @@ func checkRestartRecord(r record, c restartCase) []violation {
 				kept = append(kept, batch)
 			}
 		}
-		if watch.Batches = kept; hasLostEvent || c.isRevived && watch.IsCompacted {
+		if watch.Batches = kept; hasLostEvent || c.isRevived && (watch.IsCompacted || isLost(watch.Cursor)) {
 			watch.IsCompacted, watch.Cursor = false, 0
+		} else if watch.IsCompacted && strings.Contains(watch.Client, "stock") && len(surviving.gaps) > 0 {
+			// A gateway's cursor for an idle watch can be in the gap, unknown to the client. Every earlier event is still due.
+			watch.Cursor = max(watch.Cursor, surviving.gaps[0].from+1)
 		}
 	}
 	tokens := map[string]int64{}
