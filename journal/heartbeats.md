@@ -35,3 +35,7 @@ A transport that sends its own heartbeats hides a store that has hung behind it.
 ## A shorter tick
 
 The wheel's tick went from 25 to 5 ms. By arithmetic a node's burst shrinks from about 165 heartbeats to 30, and the mean silence grows from 563 to 593 ms, which saves 8% of them. It was not timed by itself.
+
+## Later
+
+The library now asks for 900 ms, and progress travels with replies and heartbeats; see `packets.md`.
