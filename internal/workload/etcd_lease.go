@@ -14,12 +14,25 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
+// firstKeepaliveTimeout is how long clientv3 waits for the answer to a lease's first keepalive, whatever its TTL.
+const firstKeepaliveTimeout = 5 * time.Second
+
+// receiveAll reports whether anything arrived before channel was closed.
+func receiveAll[T any](channel <-chan T) (hasReceived bool) {
+	for range channel {
+		hasReceived = true
+	}
+	return hasReceived
+}
+
 func (d *etcdDriver) grantLease(ctx context.Context, ttl time.Duration) (*grantedLease, error) {
+	sentAt := time.Now()
 	granted, err := d.etcd.Grant(ctx, int64(ttl/time.Second))
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
+	startedAt := time.Now()
 	renewals, err := d.etcd.KeepAlive(ctx, granted.ID)
 	if err != nil {
 		cancel()
@@ -27,9 +40,13 @@ func (d *etcdDriver) grantLease(ctx context.Context, ttl time.Duration) (*grante
 	}
 	id := kv.LeaseID(granted.ID)
 	go func() {
-		// clientv3 closes the channel when it gives the lease up.
-		for open := true; open; {
-			_, open = <-renewals
+		// clientv3 closes the channel when it gives the lease up, and also if only its first keepalive has timed out.
+		for !receiveAll(renewals) && time.Since(startedAt) >= firstKeepaliveTimeout && time.Since(sentAt) < ttl {
+			startedAt = time.Now()
+			var err error
+			if renewals, err = d.etcd.KeepAlive(ctx, granted.ID); err != nil {
+				break
+			}
 		}
 		if ctx.Err() == nil {
 			d.actor.replaceLease(id)
