@@ -247,6 +247,8 @@ type GroupClients struct {
 	WatchCount        int64 `field:"5" json:"watch_count"`
 	// MisplacedCount counts those of ActiveCount that are assigned to the other cluster.
 	MisplacedCount int64 `field:"6" json:"misplaced_count"`
+	// ReportedEpoch is the highest group epoch that a client has reported to this node, up to MaxReportedEpoch.
+	ReportedEpoch kv.GroupEpoch `field:"7" json:"-"`
 }
 
 // Status is one node's view of itself and its cluster.

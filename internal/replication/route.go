@@ -66,11 +66,25 @@ type RouteUpdate struct {
 	Admitted uint32 `field:"5"`
 	// Fence completes the move.
 	Fence bool `field:"6"`
+	// ReportedEpoch, unless 0, makes the update move nothing. It raises the route above this epoch, if Route.IsOutrankedBy it.
+	ReportedEpoch kv.GroupEpoch `field:"7"`
 }
+
+// MaxReportedEpoch bounds the group epochs that are accepted from clients, so that a route's epoch cannot overflow.
+const MaxReportedEpoch kv.GroupEpoch = 1 << 62
+
+// IsOutrankedBy reports whether a client that holds epoch would ignore the next move, which issues at most Epoch+2.
+// Such an epoch comes from a history that a restore has lost.
+func (r Route) IsOutrankedBy(epoch kv.GroupEpoch) bool { return epoch > r.Epoch+2 }
 
 // Advance returns the route after update, whose epochs the caller has checked.
 func (r Route) Advance(update RouteUpdate) Route {
 	switch {
+	case update.ReportedEpoch != 0:
+		if r.IsOutrankedBy(update.ReportedEpoch) && update.ReportedEpoch <= MaxReportedEpoch {
+			r.Epoch = update.ReportedEpoch + minGroupEpochJump
+		}
+		return r
 	case update.Destination == r.Home && r.MovingTo == "":
 		return r
 	case update.Destination == r.Home:
@@ -92,10 +106,19 @@ type Routes struct {
 	Groups []Route `field:"2" json:"groups"`
 }
 
-// NewRoutes sends every group to home, with a group epoch that outranks any
-// issued before epoch, including those that a forced rollback discarded.
+// NewRoutes sends every group to home, with the first group epoch of epoch.
 func NewRoutes(home kv.ClusterName, epoch Epoch) Routes {
 	return Routes{Default: Route{Home: home, Epoch: kv.GroupEpoch(epoch) << 32}}
+}
+
+// Reset sends every group to home, with a group epoch that outranks those of r and
+// their successors before epoch, including those that a forced rollback discarded.
+func (r Routes) Reset(home kv.ClusterName, epoch Epoch) Routes {
+	highest := r.Default.Epoch
+	for _, route := range r.Groups {
+		highest = max(highest, route.Epoch)
+	}
+	return NewRoutes(home, max(epoch, Epoch(highest>>32)+1))
 }
 
 func (r Routes) findGroup(group string) (int, bool) {
@@ -126,7 +149,7 @@ func (r Routes) With(route Route) Routes {
 	return r
 }
 
-// minGroupEpochJump applies if the clock is behind, or has not advanced since the previous jump.
+// minGroupEpochJump is the margin above a reported epoch, and the length of a jump if the clock is behind or has not advanced.
 const minGroupEpochJump = 16
 
 // Jump returns the same routes with group epochs that outrank those of a lost history, also one that has jumped itself.
@@ -146,7 +169,7 @@ func (r Routes) Jump(revision kv.Revision) Routes {
 // Collapse returns routes that send every group to home from epoch on.
 // A group that is already there keeps its epoch, so its writes are not fenced.
 func (r Routes) Collapse(home kv.ClusterName, epoch Epoch) Routes {
-	collapsed := NewRoutes(home, epoch)
+	collapsed := r.Reset(home, epoch)
 	for _, route := range r.Groups {
 		if route.Home == home && route.MovingTo == "" {
 			collapsed.Groups = append(collapsed.Groups, route)

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"math"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -32,7 +33,16 @@ func TestEveryNewAssignmentOutranksTheEarlierOnes(t *testing.T) {
 			},
 			"forced rollback": func(*rapid.T) {
 				epoch++
-				routes = NewRoutes("source", epoch)
+				routes = routes.Reset("source", epoch)
+			},
+			"lost assignment": func(t *rapid.T) {
+				route := routes.Get(rapid.SampledFrom(groups).Draw(t, "group"))
+				lost := kv.Assignment{Cluster: clusters.Draw(t, "cluster"), Epoch: route.Epoch + kv.GroupEpoch(rapid.Uint64Range(3, 1<<36).Draw(t, "distance"))}
+				raised := route.Advance(RouteUpdate{ReportedEpoch: lost.Epoch})
+				routes, held[route.Group] = routes.With(raised), lost
+				if route.Epoch = raised.Epoch; raised != route {
+					t.Fatalf("raised route is %+v, expected %+v", raised, route)
+				}
 			},
 			"": func(t *rapid.T) {
 				for _, group := range groups {
@@ -46,4 +56,13 @@ func TestEveryNewAssignmentOutranksTheEarlierOnes(t *testing.T) {
 			},
 		})
 	})
+}
+
+func TestRouteIgnoresReportedEpochThatIsCurrentOrTooHigh(t *testing.T) {
+	route := Route{Home: "source", MovingTo: "target", Admitted: 1, Epoch: 10}
+	for _, epoch := range []kv.GroupEpoch{1, route.Epoch + 2, MaxReportedEpoch + 1, math.MaxUint64} {
+		if next := route.Advance(RouteUpdate{ReportedEpoch: epoch}); next != route {
+			t.Errorf("route is %+v after reported epoch %d, expected %+v", next, epoch, route)
+		}
+	}
 }

@@ -297,6 +297,7 @@ func (n *node) buildStatus() *replication.Status {
 		for _, c := range n.clients {
 			if c.session == n && c.group == group {
 				counts.ActiveCount++
+				counts.ReportedEpoch = max(counts.ReportedEpoch, c.assignment.Epoch)
 			}
 		}
 		if counts.ActiveCount > 0 {

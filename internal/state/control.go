@@ -53,7 +53,7 @@ func (m *Machine) applyTransition(logged *Command) *kv.Error {
 		// The other cluster may hold changes that this one will number differently, so it is cut off until it is seeded again.
 		m.breakLink()
 		m.control.Phase, m.control.Restart = replication.PhaseReady, replication.Restart{}
-		m.control.Routes = replication.NewRoutes(m.name, transition.To.Epoch)
+		m.control.Routes = m.control.Routes.Reset(m.name, transition.To.Epoch)
 		if !logged.isUnversioned {
 			// The other cluster's unreleased revisions are skipped too, since a later Takeover there would release them.
 			m.jumpRevision(logged.UnixMicroseconds, isLossless)
@@ -96,7 +96,7 @@ func (m *Machine) applyRouteUpdate(update replication.RouteUpdate) *kv.Error {
 	case update.ClusterEpoch != m.control.Configuration.Epoch || update.GroupEpoch != route.Epoch:
 		return kv.NewError(kv.CodeRefused, "route update for group %q expects epoch %d and group epoch %d, but they are %d and %d",
 			update.Group, update.ClusterEpoch, update.GroupEpoch, m.control.Configuration.Epoch, route.Epoch)
-	case update.Destination != m.name && (link.State != replication.LinkFollowing || link.GetPeer(m.name).Name != update.Destination):
+	case update.ReportedEpoch == 0 && update.Destination != m.name && (link.State != replication.LinkFollowing || link.GetPeer(m.name).Name != update.Destination):
 		return kv.NewError(kv.CodeRefused, "group %q cannot move to %q: that is not a following standby (the link is %s)",
 			update.Group, update.Destination, link.State)
 	}

@@ -88,6 +88,7 @@ func (s *session) Send(message *kv.SessionMessage) error {
 	becameActive := message.Report != nil && message.Report.Active && !s.active
 	if message.Report != nil {
 		s.active = message.Report.Active
+		s.group.recordEpoch(message.Report.Epoch)
 	}
 	if becameActive || message.RequestProgress {
 		s.requestUpdate()

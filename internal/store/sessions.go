@@ -80,6 +80,16 @@ const (
 type sessionGroup struct {
 	sessions map[*session]struct{}
 	counts   [tallySize]atomic.Int64
+	// reportedEpoch is GroupClients.ReportedEpoch.
+	reportedEpoch atomic.Uint64
+}
+
+func (g *sessionGroup) recordEpoch(epoch kv.GroupEpoch) {
+	for epoch <= replication.MaxReportedEpoch {
+		if highest := g.reportedEpoch.Load(); uint64(epoch) <= highest || g.reportedEpoch.CompareAndSwap(highest, uint64(epoch)) {
+			return
+		}
+	}
 }
 
 // sessionTable holds a node's sessions. The zero value is ready to use.
@@ -177,6 +187,7 @@ func (t *sessionTable) getCounts() (groups []replication.GroupClients) {
 			IdleCount: group.counts[tallyIdle].Load(), MisplacedCount: group.counts[tallyMisplaced].Load(), WatchCount: group.counts[tallyWatches].Load(),
 		}
 		if counts != (replication.GroupClients{Group: name}) {
+			counts.ReportedEpoch = kv.GroupEpoch(group.reportedEpoch.Load())
 			groups = append(groups, counts)
 		}
 	}

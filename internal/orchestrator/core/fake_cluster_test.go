@@ -90,7 +90,7 @@ func (c *fakeCluster) executeCommand(command *replication.Command) error {
 			return err
 		}
 		if !isPrimary {
-			c.control.Link.State, c.control.Routes = replication.LinkBroken, replication.NewRoutes(c.Name, transition.To.Epoch)
+			c.control.Link.State, c.control.Routes = replication.LinkBroken, c.control.Routes.Reset(c.Name, transition.To.Epoch)
 		}
 		c.applyChange(replication.Change{Epoch: current.Epoch, Configuration: &transition.To})
 	case !isPrimary:

@@ -43,6 +43,9 @@ func (t *tick) runMove(group string, destination *clusterFacts) {
 		t.blockTask(failed)
 		return
 	}
+	if t.raiseRoute(group) {
+		return
+	}
 	remaining := origin.sumClients(group).ActiveCount
 	isFenced := t.isRoutedTo(group, destination)
 	if isFenced && (remaining == 0 || t.isStandalone()) {
@@ -81,6 +84,19 @@ func (t *tick) runMove(group string, destination *clusterFacts) {
 	default:
 		t.advanceRoute(group, origin, destination)
 	}
+}
+
+// raiseRoute reports whether a client of group holds an epoch that outranks the route, and then raises the route above it.
+func (t *tick) raiseRoute(group string) bool {
+	route, reported := t.getRoute(group), max(t.source.sumClients(group).ReportedEpoch, t.target.sumClients(group).ReportedEpoch)
+	if !route.IsOutrankedBy(reported) {
+		return false
+	}
+	t.reportActivity("raising the epoch of group %q from %d above %d, which its clients hold", group, route.Epoch, reported)
+	update := replication.RouteUpdate{Group: group, ClusterEpoch: t.configuration.Epoch, GroupEpoch: route.Epoch, ReportedEpoch: reported}
+	subject := xxh3.HashString(fmt.Sprint(group, route.Epoch, "raise"))
+	t.executeCommand(&t.routeSender, subject, repeatInterval, t.primary, replication.Command{Route: &update})
+	return true
 }
 
 func (t *tick) completeMove(group string, destination *clusterFacts) {

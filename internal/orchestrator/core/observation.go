@@ -216,6 +216,7 @@ func (c *clusterFacts) sumClients(group string) replication.GroupClients {
 		total.UnresponsiveCount += clients.UnresponsiveCount
 		total.WatchCount += clients.WatchCount
 		total.MisplacedCount += clients.MisplacedCount
+		total.ReportedEpoch = max(total.ReportedEpoch, clients.ReportedEpoch)
 	}
 	return total
 }
