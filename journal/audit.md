@@ -265,7 +265,7 @@ A model that wrote none of [these mechanisms](unproven-groups.md) checked them o
 go test -tags faults -timeout 30m ./internal/audit -run RestartsAndRestores -audit-all-restarts -parallel 6 -v
 ```
 
-Each of 51 cases runs fifteen processes with six library and four etcd clients, on the recorder above. About half use TLS. A case acts only through the binary,
+Each of 53 cases runs fifteen processes with six library and four etcd clients, on the recorder above. About half use TLS. A case acts only through the binary,
 and runs an override only as `cutover status` prints it. Afterwards every client must write and the migration must complete. Where the manual promises no loss,
 the whole checker applies. Elsewhere only revisions inside a gap may be missing, no watch may continue after a lost event, revisions and tokens must still rise in
 real time, a lease that is kept alive must survive, and the whole checker applies to the rest. Planted violations test that variant too.
@@ -294,7 +294,7 @@ that is set back, and a source from before its migration that neither an orchest
 | 4 | A retired site's record fenced its old source even at a later epoch, as when the site has migrated back to it. Found and shown likewise. | Later epochs are left alone. |
 | 5 | `preflight` passed with a quarantined standby, and `seed` was then refused. The test of its warning had been deleted. | It fails and names the revisions. |
 | 6 | `PHASE` was `ready` for an unproven cluster, and `empty` for one that was replaying its log. | `unproven` and `recovering`. |
-| 7 | After all three groups were restored from before a forced rollback, running clients ignored every move: their group epoch, 4 << 32, outranked all later ones. Writes worked, and the move ended as interrupted. | **Left**, and in the manual; its case is not in the test. Group epochs taken from the clock would make every forced rollback depend on the skew between the clusters. Better: raise a route above the highest epoch that its clients report. |
+| 7 | After all three groups were restored from before a forced rollback, running clients ignored every move: their group epoch, 4 << 32, outranked all later ones. Writes worked, and the move ended as interrupted. | A move first [raises the route](#routes-below-their-clients). |
 | 8 | After a cluster's restart, a move toward it took up to 10 s instead of 0.4 s. Requests were served meanwhile. | Left. Probably the client's background dial interval of up to 8 s; not traced. |
 
 Two failures were the test's own. It expected no quarantine after `--primary source` in sync mode, and none after a restore of the retired site's target. Both are
@@ -305,7 +305,7 @@ Its successor's guarded write then broke the rule of arrival order, although onl
 The rule now exempts exactly the keys whose deletion was lost. Repeats of that case then ended three idle etcd watches with the compacted error, although none had
 seen a lost revision, presumably because the gateway's cursor had. That is now accepted after a loss, if every event before the gap was delivered.
 One library watch ended on the branch that an override then abandoned, so its last cursor is now ignored too.
-The model that wrote this checker made these three changes, and no other has checked them.
+The model that wrote this checker made these three changes; [another checked them](#a-second-check-of-changed-fault-tests).
 
 The code has no hot loop that this reading found. A target that waited unproven used 11% of a core for each node, against 14% when idle in sync mode, and no process had
 gained goroutines beyond a few after three restarts of the site. The identity checks add a few comparisons to a request, and a scan of at most 32 branches to a confirmation; this was read, not measured.
@@ -322,3 +322,41 @@ gained goroutines beyond a few after three restarts of the site. The identity ch
 | The simulation's checker | No, in three ways, all restored. Two decisions for one epoch passed unless both were applied, even with an intact log. An extra `move all` hid a `run` that did not move. A standby was never lost while its primary was unproven. 8,000 seeds pass. |
 | Gaps in `history` and `audit` | Yes for lost writes and events, which planted cases show. Both accept a jump without asking for its cause, so a needless jump would pass. Left: a forced rollback needs no injected fault. |
 | Serializable reads and the last retire in `audit` | Stricter: every such read must be linearizable, and the retire abandons one named host. |
+
+## Routes below their clients
+
+Finding 7 above: a restore of all three groups forgets a cluster epoch, and running clients keep a group epoch derived from it.
+
+| Option | Result |
+|---|---|
+| Put the clock above the cluster epoch | Rejected on paper. A forced rollback must outrank a jump that the target never mirrored, so a covered fault would depend on clock skew. |
+| Let the client compare a branch first | Rejected: clients of v0.1.0 compare plain numbers. |
+| Raise the route when a write carries a higher epoch | Rejected: a group that only reads and watches would never move. |
+| Raise it above the epoch that clients report | Chosen. Every client already sends that epoch, no clock is involved, and nothing changes while no client is ahead. |
+
+A node keeps the highest report of each group, up to 2^62. Each move or rollback task first raises a route that is more than 2 below it, the most that one move can issue.
+`Routes.Reset` keeps a forced rollback and a retire above a raised route. Without a raise or a takeover its result is the old one, so commands of v0.1.0 replay as before.
+
+Without the fix, `site forgets a forced rollback` waited for three clients until its timeout. It passes with the fix and is a default case. A second case cancels after the restore.
+The simulation passes 8,000 seeds. Until the next move of its group, a client stays on the cluster of its lost assignment, and its writes are not fenced.
+
+Left, from reading `isObsolete`: a client that holds a lost assignment to the target refuses a source restored to standalone mode, until a seed links it.
+It cannot tell that site from an old source beside a live target, where the refusal prevents a fork. The manual says so.
+
+## A second check of changed fault tests
+
+A model that made none of these changes checked them. None hid a product fault in the runs below, but each accepted more than its reason required.
+
+| Change | What else passed | Now |
+|---|---|---|
+| Arrival order exempts revived keys | Any contender could write while a revived key was the oldest, even one that arrived after the restore. | Every older contender must have a lost deletion that follows the writer's arrival. |
+| An idle etcd watch may be compacted after a loss | So it could at a gap that lost nothing. | Only at the first gap in which some watch saw an event. |
+| A cursor on an abandoned branch is ignored | That watch could miss any event after the last that it received. | It must have every event that was seen before the backup. |
+| `restore_old_disk` counts the copy in its duration | After a slow copy the restore followed at once, and lost nothing. | The processes run for at least half the duration. The order of events that the slow copy had produced by accident has a test in the simulation. |
+| The load repeats a first keepalive that clientv3 gave up | A store that left it unanswered for 5 s, with one fault or none. No latency limit covers renewals. | The timeout is recorded, and is `lost_lease` unless the windows of two faults overlap it. |
+
+All but the fourth have a planted violation. The diagnosis of the fifth agrees with `lease.go` of clientv3 3.7.4: `KeepAlive` sets the first deadline to
+`firstKeepAliveTimeout`, which is 5 s, or `DialTimeout` plus 1 s if that is set, and `deadlineLoop` closes the channel within a second after it.
+
+Seventeen lossy cases ran once with the stricter checker, on six cores, and sixteen passed. In `target takes over from a lost async source` the source returned with three revisions
+that it had not mirrored, and was rightly quarantined; the case had assumed no lag. It now runs the `--discard` that `status` names. No other model has checked that change, or the five above.

@@ -33,6 +33,16 @@ func (c *checker) resolveStockConflicts() {
 	}
 }
 
+// hasAcquiredBeforeLoss reports whether each contender older than the guard of o was deleted, in a lost revision, while that guard waited.
+func (c *checker) hasAcquiredBeforeLoss(o *operation) bool {
+	guard := c.getEntry(o.GuardKey, o.Revision)
+	return guard.Version > 0 && !slices.ContainsFunc(c.listEntries(path.Dir(o.GuardKey)+"/", o.Revision), func(contender entry) bool {
+		return contender.CreateRevision < guard.CreateRevision && !slices.ContainsFunc(c.LostDeletions, func(deletion entry) bool {
+			return deletion.Key == contender.Key && deletion.ModRevision > guard.CreateRevision
+		})
+	})
+}
+
 func (c *checker) checkLocks() {
 	previousHolds := map[string]lockHold{}
 	for _, hold := range slices.SortedFunc(slices.Values(c.Holds), func(a, b lockHold) int { return cmp.Compare(a.Start, b.Start) }) {
@@ -44,7 +54,7 @@ func (c *checker) checkLocks() {
 	for _, o := range c.Operations {
 		if o.GuardKey != "" && o.HadEffect {
 			holder := c.getHolder(path.Dir(o.GuardKey), o.Revision)
-			c.require(holder.Key == o.GuardKey || slices.Contains(c.RevivedKeys, holder.Key), "P4 arrival order", "%+v, but the oldest contender is %+v", o, holder)
+			c.require(holder.Key == o.GuardKey || c.hasAcquiredBeforeLoss(&o), "P4 arrival order", "%+v, but the oldest contender is %+v", o, holder)
 		}
 	}
 	remaining := c.listEntries(lockPrefix, c.FinalRevision)

@@ -179,8 +179,10 @@ type record struct {
 	Refusals      []refusalRecord
 	// Steps lists the steps whose outcome reached their caller.
 	Steps, AuditLog []stepResult
-	// RevivedKeys lists the keys whose deletion a restore has lost.
-	RevivedKeys []string
+	// LostDeletions lists the deletions that a restore has lost.
+	LostDeletions []entry
+	// BackupAt is when the backup of a restore began, or 0. What was seen before is common to all branches.
+	BackupAt time.Duration
 	// FinalRevision and FinalEntries are read from the target after the source is gone.
 	FinalRevision int64
 	FinalEntries  []entry

@@ -7,6 +7,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -48,6 +49,7 @@ func (r *auditRun) killRoles(roles ...testbed.Role) (restart func()) {
 // takeBackup returns the function that puts the copy back, while the processes are down.
 func (r *auditRun) takeBackup(roles ...testbed.Role) (restore func()) {
 	time.Sleep(loadInterval)
+	r.recorder.updateRecord(func(record *record) { record.BackupAt = r.recorder.getTime() })
 	restoreDisks, err := r.testbed.Select(0, roles...).CopyDisks()
 	r.requireSuccess(err)
 	r.logEvent("backup of %v", roles)
@@ -83,6 +85,22 @@ func restoreRoles(commands string, roles ...testbed.Role) func(*auditRun) {
 		restore := r.takeBackup(roles...)
 		r.reachState(commands)
 		defer r.killRoles(roles...)()
+		restore()
+	}
+}
+
+// forgetForcedRollback restores the whole site from before a forced rollback and the commands that follow it.
+// The clients then hold higher group epochs than any cluster.
+func forgetForcedRollback(commands string) func(*auditRun) {
+	return func(r *auditRun) {
+		restore := r.takeBackup(source, target, orchestrators)
+		r.reachState("move all,promote")
+		startTarget := r.killRoles(target)
+		r.waitForStatus(`writes +source`)
+		r.waitForWrites()
+		startTarget()
+		r.reachState(commands)
+		defer r.killRoles(source, target, orchestrators)()
 		restore()
 	}
 }
@@ -133,6 +151,12 @@ func quarantineTarget(r *auditRun) {
 	startSource()
 	r.waitForWrites()
 	startTarget()
+}
+
+func (r *auditRun) discardIfQuarantined() {
+	if strings.HasPrefix(r.waitForStatus(`quarantined:|mirror +following`), "quarantined") {
+		r.runOverride(`--discard \d+-\d+`)
+	}
 }
 
 var restartCases = []restartCase{
@@ -247,10 +271,13 @@ var restartCases = []restartCase{
 		r.runOverride(`--primary target`)
 	}},
 	{name: "target takes over from a lost async source", state: moved, isLossy: true, inject: func(r *auditRun) {
-		defer r.killRoles(source)()
+		startSource := r.killRoles(source)
 		next := r.waitForStatus(`next: bring back cluster source.*cutover recover --primary target`)
 		r.completeCommands(next[strings.LastIndex(next, "recover "):])
 		r.waitForWrites()
+		startSource()
+		// The source may hold writes that it had not mirrored.
+		r.discardIfQuarantined()
 	}},
 	{name: "restarted target takes over from a lost sync source", state: promoted, inject: func(r *auditRun) {
 		startSource := r.killWithRestart(target, source)
@@ -264,9 +291,7 @@ var restartCases = []restartCase{
 		r.waitForWrites()
 		startTarget()
 		// Nobody can prove that the target's last changes were never released.
-		if strings.HasPrefix(r.waitForStatus(`quarantined:|mirror +following`), "quarantined") {
-			r.runOverride(`--discard \d+-\d+`)
-		}
+		r.discardIfQuarantined()
 	}},
 	{name: "restarted target takes over without an orchestrator", state: promoted, inject: func(r *auditRun) {
 		startOthers := r.killWithRestart(target, source, orchestrators)
@@ -279,6 +304,11 @@ var restartCases = []restartCase{
 		defer startOthers()
 		r.runOverride(`--primary source --without-orchestrator`)
 		r.waitForWrites()
+	}},
+	{name: "site forgets a forced rollback", state: async, isLossy: true, isDefault: true, inject: forgetForcedRollback("")},
+	{name: "site forgets a forced rollback and a move, and cancels", state: async, isLossy: true, inject: func(r *auditRun) {
+		forgetForcedRollback(moved)(r)
+		r.completeCommands("cancel")
 	}},
 }
 
@@ -385,10 +415,20 @@ func checkRestartRecord(r record, c restartCase) []violation {
 	surviving.mergeWatches()
 	surviving.findGaps()
 	isLost := surviving.mayBeSkipped
-	for revision, events := range all.revisions {
-		for _, event := range events {
-			if event.Version == 0 && isLost(revision) {
-				r.RevivedKeys = append(r.RevivedKeys, event.Key)
+	// commonRevision precedes every fork. lossCursor is the start of the first gap that has lost an event, or 0.
+	var commonRevision, lossCursor int64
+	for _, revision := range slices.Sorted(maps.Keys(all.revisions)) {
+		if !isLost(revision) {
+			if all.firstSeenAt[revision] < r.BackupAt {
+				commonRevision = revision
+			}
+			continue
+		}
+		index := slices.IndexFunc(surviving.gaps, func(g gap) bool { return revision < g.to })
+		lossCursor = cmp.Or(lossCursor, surviving.gaps[index].from+1)
+		for _, event := range all.revisions[revision] {
+			if event.Version == 0 {
+				r.LostDeletions = append(r.LostDeletions, event)
 			}
 		}
 	}
@@ -409,10 +449,10 @@ func checkRestartRecord(r record, c restartCase) []violation {
 			}
 		}
 		if watch.Batches = kept; hasLostEvent || c.isRevived && (watch.IsCompacted || isLost(watch.Cursor)) {
-			watch.IsCompacted, watch.Cursor = false, 0
-		} else if watch.IsCompacted && strings.Contains(watch.Client, "stock") && len(surviving.gaps) > 0 {
+			watch.IsCompacted, watch.Cursor = false, min(watch.Cursor, commonRevision)
+		} else if watch.IsCompacted && strings.Contains(watch.Client, "stock") {
 			// A gateway's cursor for an idle watch can be in the gap, unknown to the client. Every earlier event is still due.
-			watch.Cursor = max(watch.Cursor, surviving.gaps[0].from+1)
+			watch.Cursor = max(watch.Cursor, lossCursor)
 		}
 	}
 	tokens := map[string]int64{}
@@ -452,6 +492,48 @@ func TestCheckerJudgesRecordsWithLostRevisions(t *testing.T) {
 		}
 		r.Watches = append(r.Watches, watchRecord{Client: "late", Prefix: rootPrefix, StartRevision: nextRevision, Batches: planted.batches, IsCompacted: planted.batches != nil})
 		violations := checkRestartRecord(*r, restartCase{isLossy: planted.isLossy})
+		if found := slices.ContainsFunc(violations, func(found violation) bool { return found.rule == planted.rule }); !found && (planted.rule != "" || len(violations) > 0) {
+			t.Errorf("%s: violations are %v, expected rule %q", planted.name, violations, planted.rule)
+		}
+	}
+}
+
+func TestCheckerBoundsTheExemptionsOfALoss(t *testing.T) {
+	const olderKey, newerKey, idlePrefix = lockPrefix + "revived/1", lockPrefix + "revived/2", rootPrefix + "kept/"
+	jumpEnd := time.Now().UnixMicro()
+	// The older contender is created at nextRevision, and its deletion is lost. The newer one then writes.
+	older, lostDeletion := entry{olderKey, "", nextRevision, nextRevision, 1}, entry{olderKey, "", 0, nextRevision + 2, 0}
+	createRecord := func(newerRevision int64, lost []entry, watch watchRecord) record {
+		r := createValidRecord()
+		events := []entry{older, {newerKey, "", newerRevision, newerRevision, 1}, {newerKey, "0 guarded", newerRevision, jumpEnd + 2, 2},
+			{olderKey, "", 0, jumpEnd + 3, 0}, {newerKey, "", 0, jumpEnd + 4, 0}}
+		for index := range r.Watches {
+			r.Watches[index].Batches = append(r.Watches[index].Batches, eventBatch{200, events})
+		}
+		r.Operations = append(r.Operations, operation{
+			Client: "e", Kind: kindProclaim, Key: newerKey, Value: "0 guarded", GuardKey: newerKey, ExpectedRevision: newerRevision,
+			Start: 190, End: 200, Outcome: outcomeAcknowledged, Revision: jumpEnd + 2, HadEffect: true,
+		})
+		if lost != nil {
+			r.Watches = append(r.Watches, watchRecord{Prefix: olderKey, StartRevision: nextRevision + 1, Batches: []eventBatch{{150, lost}}, IsCompacted: true})
+		}
+		r.Watches, r.FinalRevision, r.BackupAt = append(r.Watches, watch), jumpEnd+4, 120
+		return *r
+	}
+	lost, waiterRevision := []entry{lostDeletion}, int64(nextRevision+1)
+	idle := watchRecord{Client: "stock", Prefix: idlePrefix, StartRevision: nextRevision, IsCompacted: true}
+	for _, planted := range []struct {
+		name, rule string
+		isRevived  bool
+		record     record
+	}{
+		{"valid", "", false, createRecord(waiterRevision, lost, idle)},
+		{"valid cursor on an abandoned branch", "", true, createRecord(waiterRevision, lost, watchRecord{Prefix: idlePrefix, StartRevision: nextRevision, Cursor: jumpEnd - 1})},
+		{"contender from after the restore skips a revived key", "P4 arrival order", false, createRecord(jumpEnd+1, lost, idle)},
+		{"etcd watch is compacted by a gap without loss", "P3 explicit end", false, createRecord(waiterRevision, nil, idle)},
+		{"abandoned watch misses an event before the backup", "P3 exactly once", true, createRecord(waiterRevision, lost, watchRecord{Prefix: idlePrefix, StartRevision: 2, Cursor: jumpEnd - 1})},
+	} {
+		violations := checkRestartRecord(planted.record, restartCase{isLossy: true, isRevived: planted.isRevived})
 		if found := slices.ContainsFunc(violations, func(found violation) bool { return found.rule == planted.rule }); !found && (planted.rule != "" || len(violations) > 0) {
 			t.Errorf("%s: violations are %v, expected rule %q", planted.name, violations, planted.rule)
 		}

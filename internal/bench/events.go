@@ -147,8 +147,9 @@ func (r *run) startEvent(ctx, eventCtx context.Context, e *event, processes test
 	r.progress.printLine("event: %s", name)
 	endTime := time.Now().Add(e.Duration.Duration())
 	if e.Action == scenario.EventRestoreOldDisk {
-		// The duration is the age of the disks. Copying them must not move the restore past another event.
-		endTime = record.Start.Add(e.Duration.Duration())
+		// The duration is the age of the disks. Copying them must not move the restore past another event,
+		// but the processes run for at least half of it, or the restore might lose nothing.
+		endTime = endTime.Add(-min(time.Since(record.Start), e.Duration.Duration()/2))
 	}
 	r.events.Go(func() {
 		wakeup.Sleep(eventCtx, time.Until(endTime))

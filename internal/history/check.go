@@ -47,6 +47,8 @@ type site struct {
 	index        int
 	name         string
 	faultWindows intervalSet[microseconds]
+	// eventWindows holds the fault window of each event, unmerged.
+	eventWindows []period
 	// The model holds the revisions from start to head that are in spans.
 	start, head kv.Revision
 	spans       []revisionSpan
@@ -123,7 +125,7 @@ func newRun(directory string, manifest *Manifest) *run {
 		}
 		r.sites = append(r.sites, &site{
 			violationLog: r.newViolationLog(), index: index, name: cmp.Or(described.Name, fmt.Sprintf("site-%d", index+1)),
-			start: max(described.StartRevision, 1), faultWindows: mergeIntervals(windows),
+			start: max(described.StartRevision, 1), faultWindows: mergeIntervals(windows), eventWindows: windows,
 		})
 	}
 	for index := range manifest.ShardCount {

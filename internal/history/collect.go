@@ -93,6 +93,12 @@ func (s *shard) collectRecord(r *record) {
 	case recordLeaseLost:
 		l := s.getLease(s.getClient(r.client), r.lease)
 		l.abandoned = min(l.abandoned, r.time)
+	case recordFirstRenewalTimeout:
+		// Only overlapping faults may cause an outage of this length. With fewer, the store has made the client give the lease up.
+		if c := s.getClient(r.client); c.site.countFaults(period{r.time - microseconds(FirstRenewalTimeout.Microseconds()), r.time}) < 2 {
+			l := s.getLease(c, r.lease)
+			l.abandoned = min(l.abandoned, r.time)
+		}
 	case recordToken:
 		c := s.getClient(r.client)
 		part := &s.parts[c.site.index]

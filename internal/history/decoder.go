@@ -83,7 +83,7 @@ func (d *decoder) decodeBlock(block []byte) error {
 
 func (d *decoder) decodeRecord() {
 	r := &d.record
-	r.kind = recordType(d.readBounded("record type", 1, int64(recordClose)))
+	r.kind = recordType(d.readBounded("record type", 1, int64(recordFirstRenewalTimeout)))
 	r.time += microseconds(d.readBounded("time", 0, int64(maxTime-r.time)))
 	switch r.kind {
 	case recordStartClient:
@@ -104,7 +104,7 @@ func (d *decoder) decodeRecord() {
 		r.watch, r.items = d.readWatch(), d.readItems()
 	case recordEndWatch:
 		r.watch, r.reason, r.revision = d.readWatch(), WatchEnd(d.readBounded("reason", 1, int64(WatchFailed))), d.readRevision()
-	case recordLeaseLost:
+	case recordLeaseLost, recordFirstRenewalTimeout:
 		r.client, r.lease = d.readClient(), kv.LeaseID(d.readNumber())
 	case recordToken:
 		r.client, r.key, r.revision = d.readClient(), d.readKey(), d.readRevision()

@@ -46,6 +46,7 @@ const (
 	recordScanItems
 	recordEndScan
 	recordClose
+	recordFirstRenewalTimeout
 )
 
 // The flags of a read's Invocation.

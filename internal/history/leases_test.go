@@ -52,6 +52,9 @@ func TestLeaseRules(t *testing.T) {
 			s.alice.applyFault(FaultDelay, scriptTTL)
 			s.writers[0].RecordLeaseLost(s.alice.id, 1)
 		}},
+		{"first renewal that times out without a fault", []Rule{RuleLostLease}, timeOutFirstRenewal()},
+		{"first renewal that times out in one fault", []Rule{RuleLostLease}, timeOutFirstRenewal("old_leader")},
+		{"first renewal that times out in two faults", nil, timeOutFirstRenewal("old_cluster", "new_cluster")},
 		{"lease renewed since a pause", []Rule{RuleLostLease}, func(s *script) {
 			put := grantLeaseKey(s)
 			s.alice.applyFault(FaultPause, second)
@@ -166,4 +169,16 @@ func TestLockRules(t *testing.T) {
 			s.observeEvents(s.applyPut(testLock, 2, 0, 1), s.applyDelete(testLock, 3))
 		}},
 	})
+}
+
+func timeOutFirstRenewal(faultTargets ...string) func(*script) {
+	return func(s *script) {
+		s.alice.grantLease(1)
+		for _, target := range faultTargets {
+			s.addFaultWindow(target, s.now, s.now+second)
+		}
+		s.now += 5 * second
+		s.writers[0].RecordFirstRenewalTimeout(s.alice.id, 1)
+		s.alice.renewLease(1)
+	}
 }

@@ -219,6 +219,14 @@ func (w *Writer) RecordLeaseLost(client ClientID, lease kv.LeaseID) {
 	w.writeRecord(recordLeaseLost, uint64(client), uint64(lease))
 }
 
+// FirstRenewalTimeout is how long clientv3 waits for the answer to a lease's first keepalive, whatever its TTL.
+const FirstRenewalTimeout = 5 * time.Second
+
+// RecordFirstRenewalTimeout records that client repeats the first renewal of lease after FirstRenewalTimeout.
+func (w *Writer) RecordFirstRenewalTimeout(client ClientID, lease kv.LeaseID) {
+	w.writeRecord(recordFirstRenewalTimeout, uint64(client), uint64(lease))
+}
+
 // RecordToken records that client presents its fencing token for lock: after the
 // Return of its Lock, and again before the Invoke of its Unlock, even after a pause.
 func (w *Writer) RecordToken(client ClientID, lock Key, token kv.Revision) {

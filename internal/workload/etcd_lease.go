@@ -11,11 +11,9 @@ import (
 
 	"github.com/zorvanne/cutover/client"
 	"github.com/zorvanne/cutover/client/concurrency"
+	"github.com/zorvanne/cutover/internal/history"
 	"github.com/zorvanne/cutover/kv"
 )
-
-// firstKeepaliveTimeout is how long clientv3 waits for the answer to a lease's first keepalive, whatever its TTL.
-const firstKeepaliveTimeout = 5 * time.Second
 
 // receiveAll reports whether anything arrived before channel was closed.
 func receiveAll[T any](channel <-chan T) (hasReceived bool) {
@@ -41,7 +39,8 @@ func (d *etcdDriver) grantLease(ctx context.Context, ttl time.Duration) (*grante
 	id := kv.LeaseID(granted.ID)
 	go func() {
 		// clientv3 closes the channel when it gives the lease up, and also if only its first keepalive has timed out.
-		for !receiveAll(renewals) && time.Since(startedAt) >= firstKeepaliveTimeout && time.Since(sentAt) < ttl {
+		for !receiveAll(renewals) && ctx.Err() == nil && time.Since(startedAt) >= history.FirstRenewalTimeout && time.Since(sentAt) < ttl {
+			d.actor.writer.RecordFirstRenewalTimeout(d.actor.id, id)
 			startedAt = time.Now()
 			var err error
 			if renewals, err = d.etcd.KeepAlive(ctx, granted.ID); err != nil {
