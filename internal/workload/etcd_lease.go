@@ -11,15 +11,26 @@ import (
 
 	"github.com/zorvanne/cutover/client"
 	"github.com/zorvanne/cutover/client/concurrency"
+	"github.com/zorvanne/cutover/internal/history"
 	"github.com/zorvanne/cutover/kv"
 )
 
+// receiveAll reports whether anything arrived before channel was closed.
+func receiveAll[T any](channel <-chan T) (hasReceived bool) {
+	for range channel {
+		hasReceived = true
+	}
+	return hasReceived
+}
+
 func (d *etcdDriver) grantLease(ctx context.Context, ttl time.Duration) (*grantedLease, error) {
+	sentAt := time.Now()
 	granted, err := d.etcd.Grant(ctx, int64(ttl/time.Second))
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
+	startedAt := time.Now()
 	renewals, err := d.etcd.KeepAlive(ctx, granted.ID)
 	if err != nil {
 		cancel()
@@ -27,9 +38,14 @@ func (d *etcdDriver) grantLease(ctx context.Context, ttl time.Duration) (*grante
 	}
 	id := kv.LeaseID(granted.ID)
 	go func() {
-		// clientv3 closes the channel when it gives the lease up.
-		for open := true; open; {
-			_, open = <-renewals
+		// clientv3 closes the channel when it gives the lease up, and also if only its first keepalive has timed out.
+		for !receiveAll(renewals) && ctx.Err() == nil && time.Since(startedAt) >= history.FirstRenewalTimeout && time.Since(sentAt) < ttl {
+			d.actor.writer.RecordFirstRenewalTimeout(d.actor.id, id)
+			startedAt = time.Now()
+			var err error
+			if renewals, err = d.etcd.KeepAlive(ctx, granted.ID); err != nil {
+				break
+			}
 		}
 		if ctx.Err() == nil {
 			d.actor.replaceLease(id)
