@@ -7,8 +7,7 @@ import (
 
 const (
 	// ActiveHeartbeatInterval is the longest time for which the connection of an active
-	// session carries no reply and no Update, unless its Hello asks for a longer one.
-	// The transport fills the gaps with empty Updates.
+	// session carries no reply and no Update. The transport fills the gaps with empty Updates.
 	ActiveHeartbeatInterval = 600 * time.Millisecond
 	// ProgressInterval is the longest time between two Updates with Progress on an active session.
 	// The transport adds up to one heartbeat interval; see Update.IsPeriodic.
@@ -52,13 +51,6 @@ type Hello struct {
 	Address string `field:"4"`
 	// IdleInterval replaces IdleHeartbeatInterval. It should be a multiple of that. Release v0.1.0 leaves it 0.
 	IdleInterval time.Duration `field:"5"`
-	// ActiveInterval replaces ActiveHeartbeatInterval, up to ProgressInterval. Release v0.1.0 leaves it 0.
-	ActiveInterval time.Duration `field:"6"`
-}
-
-// GetActiveInterval returns the heartbeat interval while the session is active.
-func (h *Hello) GetActiveInterval() time.Duration {
-	return min(max(h.ActiveInterval, ActiveHeartbeatInterval), ProgressInterval)
 }
 
 // GetIdleInterval returns the heartbeat interval while the session is not active.

@@ -203,7 +203,7 @@ func (s *session) pollUpdate() (*kv.Update, time.Duration) {
 	}
 	interval := s.hello.GetIdleInterval()
 	if s.report.Active {
-		interval = s.hello.GetActiveInterval()
+		interval = kv.ActiveHeartbeatInterval
 	}
 	delay := time.Until(s.sentAt.Add(interval))
 	if delay > 0 && !s.updateRequested && update.Notice == nil && len(update.Watches)+len(update.CaughtUp)+len(update.Ended) == 0 {

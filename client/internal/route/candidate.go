@@ -66,7 +66,7 @@ func (r *Router) chooseCandidate() {
 	}
 	r.candidate, r.hasStarted = destination, true
 	destination.answered, destination.caughtUp, destination.attachedAt = false, false, r.now
-	destination.silenceDeadline = r.getDeadline(&r.silenceTimeout).Add(attachTimeout - SilenceTimeout)
+	destination.silenceDeadline = r.getDeadline(&r.silenceTimeout)
 	r.hasPassed(destination.silenceDeadline)
 	r.emitAction(Attach, destination)
 	if r.active != nil {

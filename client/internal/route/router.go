@@ -15,13 +15,8 @@ import (
 )
 
 const (
-	// ActiveInterval is the kv.Hello.ActiveInterval of every session. It trades packets
-	// against the time in which watches leave a paused node; see journal/packets.md.
-	ActiveInterval = 900 * time.Millisecond
-	// SilenceTimeout is how long an attached session may go without a message. It allows for one TCP retransmission.
-	SilenceTimeout = ActiveInterval + 300*time.Millisecond
-	// attachTimeout replaces it until the first message, which a node sends at once.
-	attachTimeout = 900 * time.Millisecond
+	// SilenceTimeout is how long an attached session may go without a message.
+	SilenceTimeout = 900 * time.Millisecond
 	// IdleInterval is the kv.Hello.IdleInterval of every session.
 	IdleInterval = 6 * kv.IdleHeartbeatInterval
 	// MaxSessionsPerCluster bounds the sessions, open or being dialed, on one cluster.

@@ -187,7 +187,7 @@ func (s *simulation) advanceSession(session *simulatedSession) {
 	}
 	interval := IdleInterval
 	if session.report.Active {
-		interval = ActiveInterval
+		interval = kv.ActiveHeartbeatInterval
 	}
 	if update.notice != nil || update.caughtUp || session.probed || s.now.Sub(session.sentAt) >= interval {
 		if arrival := s.drawArrival(node); arrival.After(session.arrivesAt) {

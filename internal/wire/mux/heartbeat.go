@@ -10,17 +10,12 @@ import (
 
 const (
 	heartbeatTick = 5 * time.Millisecond
-	// heartbeatSlotCount exceeds every result of countHeartbeatTicks.
-	heartbeatSlotCount = kv.ProgressInterval / heartbeatTick
+	// The first and the last tick of a silence are incomplete, so one tick is left as slack.
+	heartbeatTickCount = int64(kv.ActiveHeartbeatInterval/heartbeatTick) - 1
 )
 
-// countHeartbeatTicks leaves one tick as slack, because the first and the last tick of a silence are incomplete.
-func countHeartbeatTicks(hello *kv.Hello) int64 {
-	return int64(hello.GetActiveInterval()/heartbeatTick) - 1
-}
-
-// heartbeats sends an Update on each active session that has been sent nothing
-// for the interval of its Hello. Replies count, so a busy client gets none, and one
+// heartbeats sends an empty Update on each active session that has been sent nothing
+// for kv.ActiveHeartbeatInterval. Replies count, so a busy client gets none, and one
 // goroutine serves all sessions. See journal/heartbeats.md.
 type heartbeats struct {
 	tickCount atomic.Int64
@@ -29,14 +24,12 @@ type heartbeats struct {
 
 	mutex sync.Mutex
 	// due holds, for each tick modulo its length, the sessions to look at then.
-	due [heartbeatSlotCount][]*serverSession
+	due [heartbeatTickCount + 1][]*serverSession
 }
 
 // heartbeatState is the part of a session that heartbeats uses. heartbeats.mutex guards it.
 type heartbeatState struct {
 	isActive, isScheduled bool
-	// tickCount is the silence after which a heartbeat is due.
-	tickCount int64
 }
 
 func (h *heartbeats) start() {
@@ -89,13 +82,13 @@ func (h *heartbeats) advanceTick() []*serverSession {
 	*slot = nil
 	silent := sessions[:0]
 	for _, s := range sessions {
-		switch dueTick := s.connection.sentTick.Load() + s.heartbeat.tickCount; {
+		switch dueTick := s.connection.sentTick.Load() + heartbeatTickCount; {
 		case !s.heartbeat.isActive:
 			s.heartbeat.isScheduled = false
 		case dueTick > now:
 			h.schedule(s, dueTick)
 		default:
-			h.schedule(s, now+s.heartbeat.tickCount)
+			h.schedule(s, now+heartbeatTickCount)
 			silent = append(silent, s)
 		}
 	}

@@ -3,21 +3,11 @@ package mux
 import (
 	"slices"
 	"testing"
-	"time"
-
-	"github.com/zorvanne/cutover/kv"
 )
 
 func TestHeartbeatFollowsOnlySilenceOnAnActiveSession(t *testing.T) {
-	// Release v0.1.0 asks for no interval, and expects 600 ms.
-	for interval, expectedTickCount := range map[time.Duration]int64{0: 119, -time.Second: 119, 900 * time.Millisecond: 179, time.Hour: 599} {
-		checkHeartbeatTicks(t, &kv.Hello{ActiveInterval: interval}, expectedTickCount)
-	}
-}
-
-func checkHeartbeatTicks(t *testing.T, hello *kv.Hello, heartbeatTickCount int64) {
 	var h heartbeats
-	s := &serverSession{connection: &serverConnection{}, heartbeat: heartbeatState{tickCount: countHeartbeatTicks(hello)}}
+	s := &serverSession{connection: &serverConnection{}}
 	h.setActive(s, true)
 	var actual []int64
 	for tick := int64(1); tick <= 6*heartbeatTickCount; tick++ {

@@ -241,7 +241,7 @@ func (c *serverConnection) openConnection(body payload) error {
 			c.server.ReleaseClient()
 			return kv.ConvertError(err)
 		}
-		c.session = newServerSession(c, session, request.Hello)
+		c.session = newServerSession(c, session)
 		socket.MarkClient(c.peer.Conn)
 		socket.DisableKeepAlive(c.peer.Conn)
 	}

@@ -53,11 +53,10 @@ type serverSession struct {
 	isProbed atomic.Bool
 }
 
-func newServerSession(connection *serverConnection, backend kv.Session, hello *kv.Hello) *serverSession {
+func newServerSession(connection *serverConnection, backend kv.Session) *serverSession {
 	s := &serverSession{
 		connection: connection,
 		backend:    backend,
-		heartbeat:  heartbeatState{tickCount: countHeartbeatTicks(hello)},
 		messages:   inbox{format: connection.server.format, outbox: &connection.outbox, windowBytes: messageWindowBytes},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
