@@ -68,7 +68,8 @@ type layout struct {
 	// debugAddresses maps a process name to its --debug-listen address.
 	debugAddresses map[string]string
 	// addressRoles gives the role that listens at each address of a server.
-	addressRoles map[netip.AddrPort]Role
+	// dialerRoles gives the role that dials each peer address and relay.
+	addressRoles, dialerRoles map[netip.AddrPort]Role
 }
 
 // createLayout reserves ports and writes the topology's files. The caller releases the ports.
@@ -84,7 +85,8 @@ func createLayout(config Config) (*layout, error) {
 	if err := os.Mkdir(filepath.Join(directory, DataDirectory), 0o700); err != nil {
 		return nil, err
 	}
-	l := &layout{directory: directory, plan: plan.Plan{Settings: config.Settings}, debugAddresses: map[string]string{}, addressRoles: map[netip.AddrPort]Role{}}
+	l := &layout{directory: directory, plan: plan.Plan{Settings: config.Settings}, debugAddresses: map[string]string{}}
+	l.addressRoles, l.dialerRoles = map[netip.AddrPort]Role{}, map[netip.AddrPort]Role{}
 	processCount := orchestratorCount + config.SiteCount*(2*nodesPerCluster+bridgesPerSite)
 	if err = l.ports.reserveAddresses(processCount*addressesPerProcess + config.SiteCount*bridgesPerSite); err == nil {
 		l.plan.Orchestrators = l.addRaftGroup("orchestrator", RoleOrchestrator, 0, orchestratorCount, "orchestrator")
@@ -106,9 +108,11 @@ func createLayout(config Config) (*layout, error) {
 	return l, nil
 }
 
-func (l *layout) takeAddress(role Role) string {
+// takeAddress returns an address for role to listen at. dialer is "" if several roles dial it.
+func (l *layout) takeAddress(role, dialer Role) string {
 	address := l.ports.takeAddress()
-	l.addressRoles[netip.MustParseAddrPort(address)] = role
+	parsed := netip.MustParseAddrPort(address)
+	l.addressRoles[parsed], l.dialerRoles[parsed] = role, dialer
 	return address
 }
 
@@ -122,7 +126,10 @@ func (l *layout) addSite(siteIndex int, groups []string) {
 	site.Source = addCluster(RoleSource, codec.V1)
 	site.Target = addCluster(RoleTarget, codec.V2)
 	for index := range bridgesPerSite {
-		bridge := plan.Bridge{Name: fmt.Sprintf("bridge-%d", index+1), SourceRelay: l.takeAddress(RoleBridge), TargetRelay: l.takeAddress(RoleBridge), Gateway: l.takeAddress(RoleBridge)}
+		bridge := plan.Bridge{
+			Name: fmt.Sprintf("bridge-%d", index+1), SourceRelay: l.takeAddress(RoleBridge, RoleSource), TargetRelay: l.takeAddress(RoleBridge, RoleTarget),
+			Gateway: l.takeAddress(RoleBridge, ""),
+		}
 		site.Bridges = append(site.Bridges, bridge)
 		l.addSpec(Spec{Name: site.Name + "-" + bridge.Name, Role: RoleBridge, SiteIndex: siteIndex},
 			"bridge", "--plan", filepath.Join(l.directory, PlanFile), "--site", site.Name, "--name", bridge.Name)
@@ -141,8 +148,8 @@ func (l *layout) addRaftGroup(namePrefix string, role Role, siteIndex, count int
 	var names, peers, endpoints []string
 	for index := range count {
 		names = append(names, fmt.Sprintf("%s-%d", namePrefix, index+1))
-		endpoints = append(endpoints, l.takeAddress(role))
-		peers = append(peers, names[index]+"="+l.takeAddress(role))
+		endpoints = append(endpoints, l.takeAddress(role, ""))
+		peers = append(peers, names[index]+"="+l.takeAddress(role, role))
 	}
 	for index, name := range names {
 		dataDirectory := filepath.Join(l.directory, DataDirectory, name)
@@ -154,7 +161,7 @@ func (l *layout) addRaftGroup(namePrefix string, role Role, siteIndex, count int
 }
 
 func (l *layout) addSpec(spec Spec, arguments ...string) {
-	l.debugAddresses[spec.Name] = l.takeAddress(spec.Role)
+	l.debugAddresses[spec.Name] = l.takeAddress(spec.Role, "")
 	spec.LogPath = filepath.Join(l.directory, LogDirectory, spec.Name+".log")
 	spec.Arguments = append(append([]string{"serve"}, arguments...), "--debug-listen", l.debugAddresses[spec.Name])
 	l.specs = append(l.specs, spec)

@@ -34,13 +34,14 @@ func (t *Testbed) NewPacketCounter(clients netip.Prefix) *PacketCounter {
 // Count returns the totals so far.
 func (c *PacketCounter) Count() (map[Role]float64, error) {
 	roles, current := c.testbed.layout.addressRoles, make(map[uint64]countedSocket, len(c.sockets))
+	dialerRoles := c.testbed.layout.dialerRoles
 	addSocket := func(socket hoststat.Socket, role Role) {
 		current[socket.Cookie] = countedSocket{role: role, segmentCount: socket.SegmentCount}
 		if role != "" {
 			c.totals[role] += float64(socket.SegmentCount - c.sockets[socket.Cookie].segmentCount)
 		}
 	}
-	// Addresses identify nearly all sockets, so the descriptors are listed only after a server has dialed.
+	// Addresses identify the sockets of nodes and clients, whose descriptors would take seconds to list.
 	var dialed []hoststat.Socket
 	err := hoststat.VisitSockets(func(socket hoststat.Socket) {
 		switch known, isKnown := c.sockets[socket.Cookie]; {
@@ -49,6 +50,8 @@ func (c *PacketCounter) Count() (map[Role]float64, error) {
 		case roles[socket.Local] != "":
 			addSocket(socket, roles[socket.Local])
 		case roles[socket.Remote] == "":
+		case dialerRoles[socket.Remote] != "":
+			addSocket(socket, dialerRoles[socket.Remote])
 		case c.clients.Contains(socket.Local.Addr()):
 			addSocket(socket, RoleGenerator)
 		default:
@@ -65,7 +68,7 @@ func (c *PacketCounter) Count() (map[Role]float64, error) {
 	return maps.Clone(c.totals), err
 }
 
-// listDescriptorRoles maps the link target of each descriptor of the servers and of this process to its role.
+// listDescriptorRoles maps the link target of each descriptor of the bridges, the orchestrators and this process to its role.
 func (t *Testbed) listDescriptorRoles() map[string]Role {
 	owners := map[string]Role{}
 	addProcess := func(pid int, role Role) {
@@ -82,7 +85,7 @@ func (t *Testbed) listDescriptorRoles() map[string]Role {
 		process.mutex.Lock()
 		child := process.child
 		process.mutex.Unlock()
-		if child != nil {
+		if child != nil && (process.Role == RoleBridge || process.Role == RoleOrchestrator) {
 			addProcess(child.command.Process.Pid, process.Role)
 		}
 	}
