@@ -1,4 +1,5 @@
 # One group far above capacity beside two light ones: while a light one moves, and in sync mode. The light ones must not notice.
+# limit_cpu makes the servers run out of CPU before the generator does. Use a scale that is a multiple of 0.2.
 compaction_interval_s: 30
 keyspaces:
   state: {key_count: 1900000, prefix_count: 10000, value_bytes: {128: 60, 512: 30, 2048: 9.9, 65536: 0.1}, zipf_exponent: 0.6}
@@ -38,6 +39,7 @@ steps:
     duration_s: 3
     events: &overload
       - {action: burst, target: greedy, rate_multiplier: 60, overload: true, duration_s: 15}
+      - {action: limit_cpu, target: all_processes, core_count: 15, duration_s: 15}
   - {action: cutover, target: light_1, timeout_s: 60}
   - {action: wait, duration_s: 20}
   - {action: cutover, target: all, timeout_s: 60}

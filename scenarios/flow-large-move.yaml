@@ -58,7 +58,7 @@ steps:
   - action: wait
     duration_s: 10
     events:
-      - {action: limit_cpu, target: all_processes, core_count: 5, duration_s: 50}
+      - {action: limit_cpu, target: all_processes, core_count: 10, duration_s: 50}
   - {action: cutover, target: large, timeout_s: 100}
   - {action: wait, duration_s: 10}
 limits:
