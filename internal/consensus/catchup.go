@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -110,10 +111,27 @@ func (l *loop) sendAppends(peer nodeID) {
 
 // recordLagIndex takes the leader's envelope.LagIndex. Only a short log starts State.IsLagging: a quorum never
 // has one, so an overload or a long command, which delays every applier, does not send all clients to the leader.
-func (l *loop) recordLagIndex(lagIndex uint64) {
-	if lastIndex, _ := l.node.storage.LastIndex(); lastIndex < lagIndex || l.node.isLagging() {
-		l.node.lagIndex.Store(lagIndex)
+func (l *loop) recordLagIndex(received *envelope) {
+	message := received.Message
+	if message.Type != raftpb.MsgApp && message.Type != raftpb.MsgHeartbeat || message.Term < l.term || received.Stamp.Echo != l.replica.own.Generation {
+		return
 	}
+	if lastIndex, _ := l.node.storage.LastIndex(); lastIndex < received.LagIndex || l.node.isLagging() {
+		l.node.lagIndex.Store(received.LagIndex)
+	}
+}
+
+// assumeLagAfterAbsence precedes the publication of a leader. The first messages after a partition may have waited
+// in a connection since its start, so a returning follower is lagging until the leader has echoed a new generation.
+func (l *loop) assumeLagAfterAbsence() {
+	if l.leader == 0 {
+		return
+	}
+	if l.leaderlessTickCount >= lagTicks && !l.isLeader() {
+		l.node.lagIndex.Store(math.MaxUint64)
+		l.startGeneration()
+	}
+	l.leaderlessTickCount = 0
 }
 
 func (n *Node) isLagging() bool { return n.reads.appliedIndex.Load() < n.lagIndex.Load() }

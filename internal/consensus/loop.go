@@ -51,6 +51,8 @@ type loop struct {
 	term   uint64
 	// hasKnownLeader is set once leader has been non-zero.
 	hasKnownLeader bool
+	// leaderlessTickCount counts the ticks since a leader was last known.
+	leaderlessTickCount int
 	// electionCount counts the changes of term since the commit index last advanced.
 	electionCount int
 	stall         stallDetector
@@ -257,9 +259,7 @@ func (l *loop) handleEnvelope(from nodeID, received *envelope) {
 	if received.Message == nil {
 		return
 	}
-	if received.LagIndex != 0 && received.Message.Term >= l.term {
-		l.recordLagIndex(received.LagIndex)
-	}
+	l.recordLagIndex(received)
 	message := received.Message.convertToRaft(from, l.node.members.self)
 	switch {
 	case message.GetType() == raftpb.MsgSnap:
@@ -290,6 +290,9 @@ func (l *loop) tick(now time.Time) {
 	clear(l.sent)
 	if l.leader != 0 || l.tickCount%getTickDivisor(l.electionCount) == 0 {
 		l.replica.raft.Tick()
+	}
+	if l.leader == 0 {
+		l.leaderlessTickCount++
 	}
 	l.replica.tickFailover()
 	status := l.replica.raft.BasicStatus()
@@ -434,6 +437,7 @@ func (l *loop) publishLeadership(ready raft.Ready) {
 	l.leader, l.term, l.isLeaderBusy = leader, term, false
 	l.rounds.restart()
 	l.throttle.dropAll()
+	l.assumeLagAfterAbsence()
 	close(l.node.leadership.Swap(&leadership{leader: leader, term: term, changed: make(chan struct{})}).changed)
 	if leader != 0 {
 		l.hasKnownLeader = true
