@@ -1,4 +1,3 @@
-// Package pacing admits deferrable work as CPU allows. See journal/overload.md.
 package pacing
 
 import (

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/pacing"
 	"github.com/zorvanne/cutover/internal/wakeup"
 )
 
@@ -76,6 +77,6 @@ func (b *batcher[I, R]) run(ctx context.Context) {
 				close(r.done)
 			}
 		})
-		time.Sleep(b.interval)
+		pacing.Sleep(max(b.interval, pacing.ScaleInterval(time.Millisecond)))
 	}
 }

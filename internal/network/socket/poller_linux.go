@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/zorvanne/cutover/internal/pacing"
 )
 
 const (
@@ -97,7 +99,7 @@ func (p *poller) run() {
 		case count == len(events):
 			runtime.Gosched()
 		case emptyCount < maxEmptyPollCount:
-			time.Sleep(pollInterval)
+			pacing.Sleep(pacing.ScaleInterval(pollInterval))
 		default:
 			p.waitForEvent(events[:1])
 		}
