@@ -38,4 +38,4 @@ The wheel's tick went from 25 to 5 ms. By arithmetic a node's burst shrinks from
 
 ## Later
 
-The library now asks for 900 ms, and progress travels with replies and heartbeats; see `packets.md`.
+Progress now travels with replies and heartbeats. An interval of 900 ms was tried and reverted; see `packets.md`.

@@ -37,16 +37,20 @@ Single runs. There was no TCP keepalive in any.
 | progress joins a reply or a heartbeat | 67.0 | 109.4 | 111.9 | 14.3 | 303 | 15.6 |
 | a request replaces the periodic report | 62.5 | 110.6 | 113.7 | 1.8 | 289 | 15.4 |
 | idle heartbeat 30 s, no keepalive | 62.4 | 109.5 | 111.9 | 8.1 | 292 | 2.6 |
-| active heartbeat 900 ms | 61.8 | 88.8 | 90.6 | 16.8 | 258 | 2.6 |
+| active heartbeat 900 ms (**reverted**) | 61.8 | 88.8 | 90.6 | 16.8 | 258 | 2.6 |
 | delayed ACKs after a slow reply | 62.0 | 90.5 | 94.0 | 0.6 | 247 | 2.7 |
 
 Alternating, before against all changes: 311.1, 312.3, 314.8 against 247.0, 245.3, 247.5. With the other half of the events and Raft,
-that predicts **about 275 at full size: a miss**. The cause is the 45 of heartbeats that remain.
+that predicted about 275 at full size.
+
+**What is kept**, with heartbeats at 600 ms, gave 287, 290 and 287 in three concurrent runs, and 2.6 on the standby. That predicts **about 315 at full size: a miss**.
+The cause is the heartbeats, about 85 here. One run each on separate machines counted all TCP segments of the source's nodes during the seed, a tunnel's included:
+958 for v0.1.0, 996 before this work, and 846 with every change. The build without the longer interval was not measured there.
 
 **Progress** saves 13, not the 27 that it took, because it had also served as a heartbeat. The plan was to send it only when a compaction calls
 for it. But four more things rely on it: the documented `Watch.GetCursor`, the gateway's cursors, the floor and sequence that prove a quiet client's
-write new, and the notices that are not urgent. An active session gets a packet every 900 ms anyway, so progress waits for that one. It costs no packet,
-needs no second trigger, and works for a v0.1.0 client. A cursor trails by at most 3.9 s, and compacted history stays for 10 s.
+write new, and the notices that are not urgent. An active session gets a packet every 600 ms anyway, so progress waits for that one. It costs no packet,
+needs no second trigger, and works for a v0.1.0 client. A cursor trails by at most 3.6 s, and compacted history stays for 10 s.
 
 My first version stored the waiting update under the mutex that a heartbeat only tries to lock. A collision would have skipped a heartbeat and made the
 client leave a healthy node. I found that by reading.
@@ -59,8 +63,8 @@ instead of 11 s. That would have stalled a move whose idle session had an unansw
 
 ## The heartbeat interval
 
-900 ms with a silence timeout of 1.2 s saves 42. The margin stays at 300 ms, which allows one retransmission. Watches leave a paused node 300 ms later,
-and the router's test states that as 1.3 s instead of 1 s. Requests are hedged as before. The Hello carries the interval, and the released binary's `kv watch`
+Commit `340c4d4` asked for 900 ms with a silence timeout of 1.2 s, and saved 42; `99d7c47` reverts it. The margin stayed at 300 ms, which allows one retransmission. Watches left a paused node 300 ms later,
+and the router's test stated that as 1.3 s instead of 1 s. Requests were hedged as before. The Hello carried the interval, and the released binary's `kv watch`
 got 24 segments in 12 s from a new node, on one connection, where the new library got 18.
 
 | Longest staleness in ms, scale 0.05 | 600 ms | 900 ms |
@@ -71,7 +75,10 @@ got 24 segments in 12 s from a new node, on one connection, where the new librar
 
 The bold runs failed, as did `matrix-098` at 600 ms, with a read of 2,263 ms. The load average was 120 to 200 on 32 cores during those of `matrix-043`, and a late client extends its
 timeouts. The 900 ms builds also had other changes. These runs cannot tell load from interval; they do show that a starved site has 300 ms less margin.
-1,100 ms would reach about the target, but would leave 56 ms if it added in full to the matrix's earlier worst case of 1,444 ms.
+
+The matrix at scale 0.1, one case on each 8-core VM, decided it. All 140 finished cases passed, but the longest staleness was **1,999 ms** against a limit of 2,000, then 1,684, 1,684, 1,658 and 1,632.
+v0.1.0 had 1,444. I had expected at most 1,744, and the cause of the other 255 ms is not known. That is no margin, so the interval is 600 ms again. 1,100 ms, which the target needs, is out of reach.
+A longer interval needs a faster failover first, or a gateway that shares one heartbeat among many clients.
 
 ## ACKs before slow replies
 
