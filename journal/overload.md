@@ -62,6 +62,16 @@ The Raft loops cost the same at any load (`raft-loop.md`), so their step now gro
 shows 0.3 cores for it and no gain in latency, and the promote gap rose from 9 to 11 ms to 12 to 17 ms. It therefore starts only at an average delay of 0.5 ms. Its gain in
 saturation was not measured by itself.
 
+Deleting them was tried later (`723ddc5`, reverted in `488d555`). `overload.yaml` ran at scale 0.06, both builds side by side on 5 cores each, swapping cores. Longest write in ms:
+
+| | Whole scenario | First burst only, with the first bursts of those three |
+|---|---|---|
+| Scaled | 2,400, 1,668, 13,202 | 859, 265, 1,297, 1,254, 849 writes failed, 5,714, 11,671 |
+| Fixed | 1,737, 1,750, 9,227 | 553, 1,750, 2,833, 1,358, 13,736, 4,545, 12,841 |
+
+No run had an election or lost a lease, and nine cases of the fault matrix passed with fixed intervals. Stolen CPU was at most 2.1%, but other work kept the load average between
+69 and 165 on 32 cores, which explains more than the build does. No difference is shown. The deletion was reverted only because it came too late for a full-size run.
+
 ## What went wrong
 
 - The first latency estimate halved with each reply and lasted five times its own length. A client that had been paused for 25 s then took 2.8 s to leave a paused
