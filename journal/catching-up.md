@@ -79,6 +79,8 @@ finds the node serving at revision 1 of 25.
 
 ## Left
 
+- A source follower's outage during the seed is unexplained on a starved machine. `matrix-003` and `matrix-005` at scale 0.05, together on 6 busy cores, missed the 2 s limit there (waits of 3.0 and 4.8 s)
+  and kept the invariants. On 10 cores both passed. On 3 cores `matrix-005` passed before and after this work, with 0.7 and 1.2 s in that fault. A regression is neither shown nor excluded.
 - A stock etcd client that is connected to a lagging node waits for it, and the throttle lengthens that wait.
 - A checkpoint transfer is paced only by the receiver's disk, and its source also serves clients.
 - 16 MiB/s is a constant, not measured headroom.
