@@ -55,7 +55,7 @@ Those without a seed number appeared within the first 8,000, after the rules loo
 | A seed was completed from a count of staged nodes that predated their wipe. | Only a node that holds the image proposes the completion. |
 | Clients that had used a stale standalone source refused the real primary, whose revision was lower. | The primary jumps past a quarantined fork. |
 | A restored log continued a `cancel` after a later promote, made the source standalone, and fenced the real primary (seed 31,543). | The task checks who is primary, and the log rejects a change of primary by any transition but a handover or a takeover. |
-| The orchestrator forgot a forced rollback and the source was wiped. The target, still running, was detached and continued below revisions that clients had seen (seed 39,303). | A detach from a restarted source jumps. |
+| The orchestrator forgot a forced rollback and the source was wiped. The target, still running, was detached and continued below revisions that clients had seen (seed 39,303). | A detach from a restarted source jumps. That first looked only at the source's present status, and seed 216,869 stopped the source between the adoption and the detach. The adoption now records it. |
 | A retire was decided on a status from before the target's restore (seed 46,161). | It compares the copies, as a pending detach does. |
 | A jump raised group epochs by a fixed 4,096. After two restores a client held the same epoch with another cluster, and a move waited for it for good (seed 97,169). | They rise to the clock's seconds. |
 | A restored log continued a `run` whose moves had been undone. | The step is interrupted if the clusters are at a later epoch. A forgotten `pause` or group rollback is not detected; the gates still apply. |

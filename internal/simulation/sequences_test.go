@@ -92,6 +92,27 @@ func TestSourceRestoredFromBeforeAForcedRollbackWaitsForTheTarget(t *testing.T) 
 	})
 }
 
+func TestDetachJumpsPastAForcedRollbackThatEveryoneForgot(t *testing.T) {
+	runSequence(t, func(s *site) {
+		s.requireSteps(core.ActionRun)
+		o, old := s.orchestrator, s.orchestrator.state
+		s.source.isolated, s.target.isolated, s.target.hidden = true, true, true
+		s.runUntil("the source has taken over", func() bool { return s.source.committed.IsAuthoritative() })
+		s.runFor(time.Second)
+		s.replaceDisks(s.source, backup{})
+		o.replaceLog("restored", old)
+		s.source.restartAll()
+		s.target.hidden = false
+		s.runFor(time.Second)
+		o.restart()
+		for o.getRecord().IsUnproven {
+			s.runFor(clockResolution)
+		}
+		s.source.crashAll()
+		s.requireWrites()
+	})
+}
+
 func TestRestoredOrchestratorForgetsNoDetach(t *testing.T) {
 	runSequence(t, func(s *site) {
 		s.requireSteps(core.ActionRun)

@@ -132,6 +132,7 @@ func (t *tick) adoptConfiguration(newest replication.Configuration, source, targ
 			t.next.Transition.From, t.next.Transition.Kind, t.next.Applied = newest.Epoch-1, replication.Rollback, false
 		}
 	}
+	t.next.MayLackRollback = t.next.Transition.To.Mode == replication.ModeSync && source != nil && !source.Control.IsUsable()
 	t.endAdoption()
 	t.decide(DecisionAdopt, "the clusters are at epoch %d (%s, %s)", newest.Epoch, newest.Primary, newest.Mode)
 	if operation := t.record.Operation; operation != nil && decided.Epoch != 0 && newest.Epoch > decided.Epoch && (operation.TaskStarted || operation.TaskIndex > 0) {

@@ -171,7 +171,7 @@ func (t *tick) recoverSyncMode() {
 
 func (t *tick) detachSource(reason string) {
 	t.decideTransition(replication.Detach, t.configuration.Epoch, t.target, replication.ModeAsync, reason)
-	if t.source.isHealthy() && !t.source.latest.Control.IsUsable() {
+	if t.record.MayLackRollback || t.source.isHealthy() && !t.source.latest.Control.IsUsable() {
 		t.next.Transition.Compared = t.target.latest.GetCopy().History.Position
 	}
 	t.next.LastRecovery = fmt.Sprintf("detach at epoch %d: %s", t.next.Transition.To.Epoch, reason)

@@ -63,6 +63,9 @@ type Record struct {
 	IsUnproven bool `json:"is_unproven,omitempty"`
 	// Ballot accompanies every command. Each adoption raises it.
 	Ballot replication.Ballot `json:"ballot,omitempty"`
+	// MayLackRollback is true if an adoption in this sync epoch found the source without its state.
+	// The source may have executed a forced rollback that the log has forgotten.
+	MayLackRollback bool `json:"may_lack_rollback,omitempty"`
 	// LastRecovery describes the latest automatic action.
 	LastRecovery string     `json:"last_recovery,omitempty"`
 	Operation    *Operation `json:"operation,omitempty"`
