@@ -68,6 +68,16 @@ On a slow machine `source-restored` failed. Copying the disks took 0.7 s, which 
 then the decided async primary, back at a sync epoch, and took over while the target was down: 5 s of writes acknowledged in sync mode went into quarantine. A primary whose own
 disks give it no authority now waits for the standby. The event now counts the copy in its duration, as the scenario's description assumes.
 
+## What remains
+
+The default 2,000 seeds pass. Of seeds 300,000 to 351,890, five fail, and none by a lost write or a wrong answer that was seen:
+
+| Seeds | Cause |
+|---|---|
+| 314,302; 319,708 | The checker. It lets only one jump follow an override, and objects to an epoch that only since-destroyed disks had entered. |
+| 345,251; 351,890 | Both clusters are restored and the orchestrator forgets its seeds, so a seed's number returns. The seed stalls, or nodes install an old staged image, which is then fenced. Nodes could install different images. A real node drops a staged image at its next checkpoint, which the simulation does not, so the backup must fall in those seconds. The fix is a seed id that is unique, not counted. |
+| 305,876 | After a restore, `retire` waits for two clients that stay on the source. Not traced. |
+
 ## Each rule by itself
 
 `internal/mutation` removes one at a time. The first report is:

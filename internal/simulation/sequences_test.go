@@ -108,8 +108,11 @@ func TestDetachJumpsPastAForcedRollbackThatEveryoneForgot(t *testing.T) {
 		for o.getRecord().IsUnproven {
 			s.runFor(clockResolution)
 		}
-		s.source.crashAll()
-		s.requireWrites()
+		s.source.electionEnd = s.now + 10*time.Second
+		s.runUntil("the source is detached", func() bool { return s.target.committed.IsAuthoritative() })
+		if revision := s.target.committed.Position.Revision; revision < s.checker.head {
+			failf("the target continues at revision %d, but clients saw %d", revision, s.checker.head)
+		}
 	})
 }
 
