@@ -215,3 +215,46 @@ the late timer fail at `f18adaa`, as they should.
 | `/proc/self/io` does not count `sendto`, so the `writes/call` metrics of `internal/wire`'s benchmark omit the socket writes. | On a loopback socket, 1,000 calls of `write` raised `syscw` by 1,000, and 1,000 of `sendto` by 0. |
 
 The metric was removed. The repeated copies were left.
+
+## The matrix after the identity rules
+
+Four runs at scale 0.1 on 28 VMs of 8 cores, each on other code.
+
+| Build | Result |
+|---|---|
+| The identity rules, first complete version | 139 of 141. Both `source-restored` scenarios lost writes; see [unproven-groups.md](unproven-groups.md). |
+| With the catch-up changes and a heartbeat of 900 ms | The 140 cases that finished passed, but one staleness was 1,999 ms. The heartbeat was reverted. |
+| Without that heartbeat | 140 of 141. `matrix-022` had a staleness of 2,440 ms with 8.7% of the CPU time stolen. Three repeats with at most 0.5% gave 836, 887 and 1,164 ms. |
+| With the jump after a forgotten rollback | 141 of 141. |
+
+The waits by fault and role were last tabulated before v0.1.0:
+
+`cutover matrix --scale 0.25` at `2489c5b`: 702 faults of 4 s in 117 cases, each with all 15 servers and the load on one machine. Every case first ran on an
+8-core AMD EPYC VM, of which the load alone takes about 6 cores, and **76 passed**. The other 41 then ran once on a 32-core VM, two at a time, and **all passed**.
+
+On 8 cores those 41 ran out of CPU. Of them, 35 only exceeded a limit. Two gave no result in 190 s. In four the generators fell 8 to 23 s behind, so leases were lost
+and watches were compacted. No finished case broke P1, P2, P4 or P6.
+
+At `100d027` and scale 0.1, one run of the whole matrix on those 8-core VMs **passed all 127 cases**: the 117 generated ones and the ten scenarios below. No request failed and no lease was lost.
+Against limits of 2,000 ms, the longest write was 1,210 ms, read 1,045 ms and staleness 1,444 ms. `all-processes-killed`, whose limit is 30 s, waited 3,983 ms. The VMs' speed can differ by a factor of two.
+
+The table covers the 117 passing runs at `2489c5b`, when both bridges mirrored and a failed link took longer to detect. Each figure is the longest wait, in milliseconds, from the start of a fault's step until 9 s after the step,
+so it includes the restart or the healing. "Disk" is a restart with an empty, old or corrupt disk.
+
+| Fault | Role | 32 cores: faults | Write | Read | Staleness | 8 cores: faults | Write | Read | Staleness |
+|---|---|---|---|---|---|---|---|---|---|
+| kill | leader | 29 | 788 | 850 | 741 | 37 | 1,369 | 1,342 | 1,392 |
+| kill | follower | 22 | 766 | 358 | 234 | 35 | 1,023 | 988 | 1,241 |
+| kill | bridge | 11 | 492 | 171 | 145 | 20 | 1,106 | 1,153 | 739 |
+| kill | orchestrator | 17 | 147 | 96 | 89 | 26 | 1,443 | 1,475 | 1,270 |
+| pause | leader | 20 | 1,327 | 1,568 | 995 | 43 | 1,861 | 1,923 | 1,894 |
+| pause | follower | 24 | 622 | 628 | 1,275 | 30 | 1,454 | 1,597 | 1,631 |
+| pause | bridge | 11 | 238 | 242 | 59 | 20 | 879 | 895 | 525 |
+| pause | orchestrator | 11 | 110 | 94 | 46 | 27 | 1,675 | 1,676 | 1,355 |
+| partition | leader | 23 | 593 | 623 | 945 | 37 | 1,561 | 1,749 | 1,635 |
+| partition | follower | 19 | 814 | 900 | 1,227 | 41 | 1,380 | 1,377 | 1,637 |
+| partition | bridge | 9 | 238 | 234 | 45 | 20 | 561 | 508 | 275 |
+| partition | orchestrator | 10 | 121 | 138 | 88 | 27 | 1,025 | 1,208 | 729 |
+| disk | leader | 16 | 584 | 681 | 838 | 35 | 1,527 | 1,556 | 1,607 |
+| disk | follower | 15 | 576 | 608 | 711 | 39 | 999 | 1,049 | 1,323 |
+| disk | orchestrator | 9 | 489 | 481 | 60 | 19 | 870 | 726 | 336 |

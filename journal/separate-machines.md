@@ -1,8 +1,34 @@
 # The full load on separate machines
 
-Two series of runs, with every server on its own virtual machine. Each configuration ran once unless stated. No run met the latency limits.
+Three series of runs, with every server on its own virtual machine. Each configuration ran once unless stated. No run met the latency limits.
 The VMs' traffic passes through a tunnel process that never exceeds one core, and the full load takes 0.7 to 0.9 of that on a node.
 Most figures therefore measure that tunnel, and how the product behaves when its network is full.
+
+## Third series: after the identity rules, the catch-up from the log and fewer packets
+
+One set in the second series' layout, with round trips of at least 3 ms, in the order of the table. `short` is `zorvanne-short.yaml` without its `kill` and `start_target`.
+Segments are TCP segments a second, in and out, on the five source nodes during the seed. They include the tunnel's own, so only their ratios mean anything.
+
+| Build | Run | Longest write, ms | p99, ms | Seed, s | Segments | Most stolen on a source node |
+|---|---|---|---|---|---|---|
+| identity rules only | short | 6,452 | 446 | **over 180** | 996,000 | 5.4% |
+| with catch-up, fewer packets and a 900 ms heartbeat | short | 4,824 | 336 | 116 | 846,000 | 7.4% |
+| v0.1.0 | short | 4,608 | 106 | 98 | 958,000 | 6.1% |
+| as the second row | short | 287 | 88 | 100 | 854,000 | 6.0% |
+| v0.1.0; stopped before its check | short | 4,698 | | | 982,000 | 9.1% |
+| as the second row | short | 556 | 81 | 78 | 900,000 | 5.9% |
+| v0.1.0 | short | 2,566 | 239 | | 1,003,000 | 4.6% |
+| as shipped, with a 600 ms heartbeat | follower cut off | 1,202 before the fault; 19,516 | 3,228 | 104 | | |
+| v0.1.0 | follower cut off | 3,704 before the fault; 12,793 | 2,920 | 116 | | |
+
+- **One slow node makes the tail.** In the long stalls one source node retransmitted up to 8,000 segments a second, and the others almost none. Its clients stay on it.
+- **The cut.** v0.1.0 waited at most 0.65 s for most of the cut, and collapsed when the node fetched a checkpoint. The current build fetched none, and was normal within seconds of the return,
+  but collapsed during the cut, with 1,300 to 2,300 retransmissions a second on all four remaining nodes. Its leader then had 8.8% stolen, against 1.3% for v0.1.0. One run each cannot tell
+  that from a regression. **Repeat this pair first.** Four nodes are at the tunnels' limit with this load, so the row needs flow control or fewer packets either way.
+- **A check for a regression on one machine.** A source follower cut off for 22 s in the seed, at scale 0.1 on 5 cores, alternately on four VMs. Longest wait in the fault window, in seconds: without the catch-up and packet changes
+  0.6, 0.6, 0.8, 3.3, 5.0, 7.3, 8.1, 10.0; with them 0.7, 1.0, 1.4, 1.7, 5.1, 5.4, 16.1, 17.8. The medians are alike and the worst is higher. On 3 cores both collapse, and the earlier build lost 45 leases.
+- **Clocks.** The second run failed the order rules at a bound of 60 ms. Every listed violation was of one generator, and the same history passes at 120 ms. Later runs used 150 ms. The last run failed them too, after a generator's
+  machine was replaced; that was not traced, and is probably its clock. A further run of the shipped build was void, because a generator's machine was lost.
 
 ## Second series: commit `0c5e01c`
 
