@@ -70,13 +70,14 @@ disks give it no authority now waits for the standby. The event now counts the c
 
 ## What remains
 
-The default 2,000 seeds pass. Of seeds 300,000 to 351,890, five fail, and none by a lost write or a wrong answer that was seen:
+The default 2,000 seeds pass. Of seeds 300,000 to 351,890, five failed, none by a lost write or a wrong answer:
 
 | Seeds | Cause |
 |---|---|
 | 314,302; 319,708 | The checker. It lets only one jump follow an override, and objects to an epoch that only since-destroyed disks had entered. |
-| 345,251; 351,890 | Both clusters are restored and the orchestrator forgets its seeds, so a seed's number returns. The seed stalls, or nodes install an old staged image, which is then fenced. Nodes could install different images. A real node drops a staged image at its next checkpoint, which the simulation does not, so the backup must fall in those seconds. The fix is a seed id that is unique, not counted. |
-| 305,876 | After a restore, `retire` waits for two clients that stay on the source. Not traced. |
+| 345,251 | The simulation. Its backup joined one node's older log with other nodes' staged seed, which no real disks hold. Corrected. |
+| 305,876 | The simulated operator. A restore undid a group's move during a `run`; `retire` rightly refuses and names `move all`, which that operator does not repeat. |
+| 351,890 | **The product, a stall.** The source is restored to before its first seed, the target wiped and the orchestrator's log lost, so seed 1 returns, and the link stays `seeding`. Probably the nodes still remember an acknowledgement of the lost target with a higher seed, which is forgotten only when their own seed changes from another nonzero one. Writes continue. The fix for the kind is a seed id that is unique, not counted. |
 
 ## Each rule by itself
 

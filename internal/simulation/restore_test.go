@@ -24,7 +24,8 @@ func (c *cluster) takeBackup() {
 	if n := drawElement(c.scheduler, c.nodes); !n.down && !n.recovering {
 		taken := backup{log: slices.Clip(c.log[:n.appliedCount]), image: n.saveCheckpoint(n.machine, n.appliedCount)}
 		for index, member := range c.nodes {
-			if member.staged.progress.Complete {
+			// A node stages a seed only after its checkpoint holds that seed's beginning.
+			if progress := member.staged.progress; progress.Complete && progress.SeedID <= n.view.Control.Link.SeedID {
 				taken.staged[index] = member.staged
 			}
 		}
