@@ -258,3 +258,15 @@ so it includes the restart or the healing. "Disk" is a restart with an empty, ol
 | disk | leader | 16 | 584 | 681 | 838 | 35 | 1,527 | 1,556 | 1,607 |
 | disk | follower | 15 | 576 | 608 | 711 | 39 | 999 | 1,049 | 1,323 |
 | disk | orchestrator | 9 | 489 | 481 | 60 | 19 | 870 | 726 | 336 |
+
+## Whole clusters at scale 1
+
+One run each. The faster machine is the idle 32-core VM of [performance.md](../docs/performance.md); the slower ones have busier hosts.
+
+| Scenario | Machine and commit | Longest wait, ms | Limits |
+|---|---|---|---|
+| `herd-paced`: 10,000 clients move in 2.7 s; `herd-unpaced`: in 0.6 s | slower, `7677086` | writes: 491; 470 | passed |
+| The same with `--tls` | slower, `7677086` | writes: 859; 1,961 in the seed, and 471 in the move | passed |
+| `mirror-lag` | slower, `7677086` | 1,235 | passed |
+| `target-destroyed` | faster, `e246bac` | write: 1,237 | passed |
+| `target-destroyed` | slower, `7677086` | 4,765 | **failed**; the machine was saturated, and writes took 1,391 ms before the fault |

@@ -130,3 +130,15 @@ The short scenario in plaintext gave 69, 157 and 106 ms at `4455943`, which look
 |---|---|---|---|---|
 | `dec6d61` | 123, 103, 58 | 30, 34, 19 | 40, 25, 23 | 60, 39, 5 |
 | `4455943` | 65, 105, 57 | 22, 18, 27 | 24, 19, 18 | 49, 8, 8 |
+
+## Runs on busier hosts
+
+32-core VMs, where the planned load takes up to 24 cores or the host withholds CPU time. All runs kept every invariant.
+
+| `cutover bench --scenario scenarios/…` | Commit | Longest write, ms | Write p99, ms | Other figures |
+|---|---|---|---|---|
+| `zorvanne-site.yaml --tls` | `100d027` | **99,939** | **40,960** | The host withheld 21% of the CPU time. Writes waited 44 s before the first step, and **the seed timed out**. No request failed and no live lease was lost; dead ones expired late. |
+| `zorvanne-short.yaml`, three runs alternated with the baseline, which finished none | `2647f86` | **119, 3,138, 386** | **29, 1,778, 106** | The host withheld 3, 7 and 3% of the CPU time. |
+| `zorvanne-site.yaml --tls` | `2647f86` | **unbounded** | **unbounded** | The host withheld 10%. **304,282 writes and 1.8 million reads failed**, and dead leases expired late; no live one was lost. |
+| `zorvanne-site.yaml --control`, with no migration | `7677086` | 211 | 26 | 770 ms with the leader killed. It is no control for the faster machine, where only the first 60 s are one. |
+| `soak.yaml`, beside other work | `c979ddc` | 553 | 63 | 286 million records checked |

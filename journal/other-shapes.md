@@ -122,3 +122,5 @@ An event is still encoded once for each watch; what sharing would gain was not m
 
 The misses above were mostly the shared machine's. On 32 idle cores at `33b7114`, five shapes met their limits in all three runs; `docs/performance.md` has the figures.
 Alternated with the build before `overload.md`, `lease-churn` had a longest write of 57, 47 and 56 ms against 151, 62 and 87 ms.
+
+The figures for these shapes and for the comparison with etcd in [performance.md](../docs/performance.md#other-shapes) were measured at `100d027`.
