@@ -230,7 +230,7 @@ func TestWriteWithALostReplyTakesEffectOnce(t *testing.T) {
 		case 1:
 			return nil, kv.ErrUnavailable
 		case 2:
-			node.Kill()
+			go node.Kill() // Kill waits for this handler to return.
 			<-ctx.Done()
 			return nil, kv.ErrUnavailable
 		}

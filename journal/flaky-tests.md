@@ -91,3 +91,9 @@ CI gives a case 5 cores. The test's limit of 4,000 ms for a request during a fau
 
 `TestBacklogWaitsUnsentAndAdmitsRenewals` failed in about 5% of runs under the race detector: the first put became overdue and closed the write window before all 4,096 had started. The test now widens that window first.
 An independent check found it as strict as before. Neither version detects a limit of 4,097.
+
+## Killing a mock node
+
+`TestNewClientNeverUsesAnOutdatedSource` failed once in CI, and 29 times in 10 s of 16 concurrent repetitions. The source got no request: `clienttest.Node.Kill` only cancelled
+a context, so the killed target could still acknowledge the next write. `Kill` now waits until the node has stopped serving, and the test passed 192 runs of 192, 32 at a time.
+A request handler that kills its own node must do so in another goroutine, or it deadlocks.

@@ -40,8 +40,8 @@ type Faults struct {
 type Node struct {
 	Address string
 	Cluster int
-	// Kill closes the listener and the connections.
-	Kill context.CancelFunc
+	// Kill closes the listener and the connections, and waits until the node has stopped serving.
+	Kill func()
 
 	site               *Site
 	format             codec.Format
@@ -57,7 +57,12 @@ func startNode(site *Site, cluster int, format codec.Format) *Node {
 		panic(err)
 	}
 	reservePort(site.ctx, listener)
-	ctx, kill := context.WithCancel(site.ctx)
+	ctx, cancel := context.WithCancel(site.ctx)
+	stopped := make(chan struct{})
+	kill := func() {
+		cancel()
+		<-stopped
+	}
 	node := &Node{Address: listener.Addr().String(), Cluster: cluster, Kill: kill, site: site, format: format, sessions: map[*session]struct{}{}}
 	registerEtcd := func(server *grpc.Server) {
 		etcdapi.Register(server, node, etcdapi.Member{
@@ -66,6 +71,7 @@ func startNode(site *Site, cluster int, format codec.Format) *Node {
 		})
 	}
 	site.goroutines.Go(func() {
+		defer close(stopped)
 		if err := wire.Serve(ctx, format, listener, wire.Backend{Service: node, RegisterGRPC: registerEtcd}); err != nil {
 			panic(err)
 		}
