@@ -15,7 +15,6 @@ import (
 	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/hedge"
 	"github.com/zorvanne/cutover/internal/network"
-	"github.com/zorvanne/cutover/internal/pacing"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/internal/wire"
@@ -89,13 +88,9 @@ func (c *Client) Run(ctx context.Context) {
 			defer ticker.Stop()
 			for ctx.Err() == nil {
 				c.pollNode(ctx, index)
-				polledAt := time.Now()
 				select {
 				case <-ctx.Done():
-				case dueAt := <-ticker.C:
-					if dueAt.After(polledAt) {
-						pacing.RecordLateness(time.Since(dueAt))
-					}
+				case <-ticker.C:
 				}
 			}
 		})
@@ -121,10 +116,6 @@ func (c *Client) pollNode(ctx context.Context, index int) {
 // updateOrder puts the leader first, then nodes that have a leader, then other fresh nodes.
 func (c *Client) updateOrder() {
 	view := c.GetView()
-	for index := range view.Nodes {
-		// Polls are slow while CPU is scarce, and a new order restarts every forwarded request.
-		view.Nodes[index].Age -= pacing.ScaleInterval(FreshAge) - FreshAge
-	}
 	leader, found := view.GetLeader()
 	if found {
 		c.lag.Store(int64(leader.Lag))

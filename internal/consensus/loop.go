@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/zorvanne/cutover/internal/pacing"
 	"github.com/zorvanne/cutover/internal/wakeup"
 )
 
@@ -160,7 +159,7 @@ func (l *loop) run(ctx context.Context) error {
 // waitForStep limits the rate of steps with a token bucket. Under load, each step
 // then handles a batch of every kind of input, and writes once to each peer.
 func (l *loop) waitForStep() time.Time {
-	now, interval := time.Now(), pacing.ScaleInterval(l.node.tuning.stepInterval)
+	now, interval := time.Now(), l.node.tuning.stepInterval
 	if until := l.node.unpacedUntil.Load(); until != nil && now.Before(*until) {
 		l.stepTime, l.isPaced = now, false
 		return now
@@ -173,7 +172,8 @@ func (l *loop) waitForStep() time.Time {
 	if !l.stepTime.After(now) {
 		return now
 	}
-	return pacing.Sleep(l.stepTime.Sub(now))
+	time.Sleep(l.stepTime.Sub(now))
+	return time.Now()
 }
 
 func (l *loop) isLeader() bool { return l.leader == l.node.members.self }
@@ -327,7 +327,7 @@ func (l *loop) tick(now time.Time) {
 
 // mustDeferEntry reports whether a busy leader has commands too soon after an entry, each of which costs every node an fsync.
 func (l *loop) mustDeferEntry(now time.Time) bool {
-	interval := pacing.ScaleInterval(l.node.tuning.entryInterval - l.node.tuning.stepInterval/2)
+	interval := l.node.tuning.entryInterval - l.node.tuning.stepInterval/2
 	return l.isLeader() && l.isPaced && now.Sub(l.entryTime) < interval && !l.node.proposals.isEmpty()
 }
 

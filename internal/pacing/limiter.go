@@ -1,3 +1,4 @@
+// Package pacing admits deferrable work as CPU allows. See journal/overload.md.
 package pacing
 
 import (

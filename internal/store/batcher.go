@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/pacing"
 	"github.com/zorvanne/cutover/internal/wakeup"
 )
 
@@ -77,6 +76,6 @@ func (b *batcher[I, R]) run(ctx context.Context) {
 				close(r.done)
 			}
 		})
-		pacing.Sleep(max(b.interval, pacing.ScaleInterval(time.Millisecond)))
+		time.Sleep(b.interval)
 	}
 }

@@ -111,7 +111,7 @@ func (n *Node) checkHealth(v *view, now time.Time) {
 		v.SharesStream(&v.Peer.Confirmation) && stall < lagLimit && contactAge < stallLimit
 	h.serving.Store(v.IsReady() && isCurrent && !raft.Recovering && !raft.IsLagging && !raft.IsDiskStalled && now.Sub(h.leaderSeenAt) < maxLeaderlessTime)
 	h.disconnected.Store(!isCurrent && h.noContactCheckCount >= disconnectedCheckCount)
-	h.canStandbyRead.Store(raft.Leader != "" && !raft.Recovering && !raft.IsLagging && lag < getMaxStandbyReadWait())
+	h.canStandbyRead.Store(raft.Leader != "" && !raft.Recovering && !raft.IsLagging && lag < maxStandbyReadWait)
 }
 
 func (h *healthState) getLag(now time.Time) time.Duration {

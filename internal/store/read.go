@@ -5,16 +5,15 @@ import (
 	"errors"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/pacing"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state"
 	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
 
-// getMaxStandbyReadWait returns how long a read waits for the mirror before it is forwarded instead. A forwarded
+// maxStandbyReadWait is how long a read waits for the mirror before it is forwarded instead. A forwarded
 // read costs about three local ones, so forwarding makes a lag worse if CPU is its cause; see journal/overload.md.
-func getMaxStandbyReadWait() time.Duration { return pacing.ScaleInterval(75 * time.Millisecond) }
+const maxStandbyReadWait = 75 * time.Millisecond
 
 // errNotCurrent means that this cluster's copy cannot answer a linearizable read now.
 var errNotCurrent = errors.New("this copy is not current")
@@ -120,7 +119,7 @@ func (n *Node) waitForSequence(ctx context.Context, v *view, sequence replicatio
 	if latest := n.current.Load(); latest.role == v.role && latest.GetReleased().Sequence >= sequence {
 		return latest, nil
 	}
-	deadline := time.Now().Add(getMaxStandbyReadWait())
+	deadline := time.Now().Add(maxStandbyReadWait)
 	for {
 		released := n.releases.subscribe(sequence)
 		latest := n.current.Load()

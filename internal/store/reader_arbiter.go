@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/pacing"
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
@@ -69,7 +68,7 @@ func (a *readerArbiter) admitReader(now time.Time, bridge string, progress mirro
 			return false
 		}
 		a.lowestLag, a.lowestLagAt = progress.lag, now
-	case progress.lag > pacing.ScaleInterval(maxExclusiveLag) || !a.repliedAt.IsZero() && now.Sub(a.repliedAt) > maxReadGap:
+	case progress.lag > maxExclusiveLag || !a.repliedAt.IsZero() && now.Sub(a.repliedAt) > maxReadGap:
 		a.sharedUntil = now.Add(sharedReadDuration)
 	default:
 		return now.Before(a.sharedUntil)

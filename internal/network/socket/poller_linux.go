@@ -10,8 +10,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/zorvanne/cutover/internal/pacing"
 )
 
 const (
@@ -99,7 +97,7 @@ func (p *poller) run() {
 		case count == len(events):
 			runtime.Gosched()
 		case emptyCount < maxEmptyPollCount:
-			pacing.Sleep(pacing.ScaleInterval(pollInterval))
+			time.Sleep(pollInterval)
 		default:
 			p.waitForEvent(events[:1])
 		}
