@@ -6,6 +6,7 @@ import (
 	"net"
 
 	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/internal/security"
 )
 
@@ -44,6 +45,7 @@ func (c *Config) newDialer(cluster Cluster, onConnect func()) network.DialFunc {
 	dial := limitDialer(func(ctx context.Context, address string) (net.Conn, error) {
 		conn, err := connect(ctx, address)
 		if err == nil {
+			socket.UseLinearTimeouts(conn) // Config.Dial may not be network.DialTCP.
 			onConnect()
 		}
 		return conn, err

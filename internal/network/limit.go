@@ -79,6 +79,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 			_ = replaced.Close()
 		}
 		if isAdmitted {
+			socket.UseLinearTimeouts(conn)
 			raw := socket.WrapRaw(conn)
 			counted := &countedConnection{Conn: raw, TryWriter: socket.NewTryWriter(raw), Parker: socket.NewParker(raw), listener: l}
 			counted.setIdle(true)

@@ -31,6 +31,7 @@ func NewDialer(class Class) DialFunc { return fault.GetGate(class).WrapDialer(Di
 func DialTCP(ctx context.Context, address string) (net.Conn, error) {
 	var dialer net.Dialer
 	conn, err := dialer.DialContext(ctx, "tcp", address)
+	socket.UseLinearTimeouts(conn)
 	return socket.WrapRaw(conn), err
 }
 

@@ -16,3 +16,13 @@ func DelayAcks(conn net.Conn) {
 		_, _, _ = syscall.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&isQuick)), unsafe.Sizeof(isQuick), 0)
 	})
 }
+
+// UseLinearTimeouts keeps the retransmission timeout of conn from doubling for the first six retransmissions, while
+// fewer than four segments are in flight. Such a stream has too few ACKs for a fast retransmit, so k successive losses
+// would cost 2^k timeouts of at least 200 ms. Bulk transfers still back off. See the kernel's tcp-thin documentation.
+// conn may be wrapped as for MarkClient; if it has no TCP socket, nothing changes.
+func UseLinearTimeouts(conn net.Conn) {
+	controlSocket(conn, func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
+	})
+}

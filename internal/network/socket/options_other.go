@@ -6,3 +6,6 @@ import "net"
 
 // DelayAcks has an effect only on Linux.
 func DelayAcks(net.Conn) {}
+
+// UseLinearTimeouts has an effect only on Linux.
+func UseLinearTimeouts(net.Conn) {}
