@@ -3,9 +3,18 @@ package socket
 import (
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
+
+// Statistics describes what one end of a TCP connection has sent.
+type Statistics struct {
+	// SentCount is the number of segments with data, of which RetransmittedCount were retransmissions. Both wrap around.
+	SentCount, RetransmittedCount uint32
+	// RoundTrip is the smoothed round-trip time, which includes the peer's delay of ACKs.
+	RoundTrip time.Duration
+}
 
 // DisableKeepAlive stops the TCP keepalives of a connection that has heartbeats of its own. Go sends them from
 // both ends after 15 s of silence. conn may be wrapped as for MarkClient; if it has no TCP socket, nothing changes.

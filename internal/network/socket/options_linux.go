@@ -3,6 +3,7 @@ package socket
 import (
 	"net"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -25,4 +26,15 @@ func UseLinearTimeouts(conn net.Conn) {
 	controlSocket(conn, func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
 	})
+}
+
+// GetStatistics returns the kernel's statistics of conn, which may be wrapped as for MarkClient.
+// They are zero if conn has no TCP socket or is closed.
+func GetStatistics(conn net.Conn) (statistics Statistics) {
+	controlSocket(conn, func(descriptor uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			statistics = Statistics{SentCount: info.Data_segs_out, RetransmittedCount: info.Total_retrans, RoundTrip: time.Duration(info.Rtt) * time.Microsecond}
+		}
+	})
+	return statistics
 }

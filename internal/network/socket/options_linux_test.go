@@ -42,3 +42,23 @@ func TestBothEndsUseLinearTimeouts(t *testing.T) {
 		}
 	}
 }
+
+func TestStatisticsCountSentSegments(t *testing.T) {
+	dialed, accepted := connectPair(t)
+	const messageCount = 3
+	for range messageCount {
+		if _, err := dialed.Write([]byte{1}); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := accepted.Read(make([]byte, 1)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if actual := socket.GetStatistics(dialed); actual.SentCount-actual.RetransmittedCount != messageCount || actual.RoundTrip <= 0 {
+		t.Errorf("the statistics are %+v; expected %d first transmissions and a round trip", actual, messageCount)
+	}
+	_ = dialed.Close()
+	if actual := socket.GetStatistics(dialed); actual != (socket.Statistics{}) {
+		t.Errorf("a closed connection has the statistics %+v; expected zero", actual)
+	}
+}

@@ -9,3 +9,6 @@ func DelayAcks(net.Conn) {}
 
 // UseLinearTimeouts has an effect only on Linux.
 func UseLinearTimeouts(net.Conn) {}
+
+// GetStatistics returns zero statistics, except on Linux.
+func GetStatistics(net.Conn) Statistics { return Statistics{} }
