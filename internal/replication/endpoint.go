@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/headroom"
 	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -286,6 +287,8 @@ type Status struct {
 	// WriteLatency is the longest that a write took, or has been waiting, on this
 	// node in about the last second.
 	WriteLatency time.Duration `field:"17" json:"write_latency_ns"`
+	// Headroom sets the pace of background work.
+	Headroom headroom.Reading `field:"60" json:"headroom"`
 	// LogWriteAge is for how long the node's log write in progress has lasted, or 0 if there is none.
 	LogWriteAge time.Duration `field:"58" json:"log_write_age_ns,omitempty"`
 	// BulkProgressAge is the time since this node or the other cluster was last seen to advance within one

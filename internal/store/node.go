@@ -15,6 +15,7 @@ import (
 	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/consensus"
 	"github.com/zorvanne/cutover/internal/disk"
+	"github.com/zorvanne/cutover/internal/headroom"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state"
@@ -73,6 +74,7 @@ type Node struct {
 	seed          seedStage
 	sessions      sessionTable
 	health        healthState
+	headroom      atomic.Pointer[headroom.Reading]
 	bulk          bulkTracker
 	compactor     compactor
 
@@ -109,6 +111,7 @@ func Open(config Config) (*Node, error) {
 	for index := range n.grantAdmissions {
 		n.grantAdmissions[index] = newAdmission(maxActiveGrantCount)
 	}
+	n.headroom.Store(&headroom.Reading{})
 	n.publishView()
 
 	initialCommand, err := loadInitialCommand(config.Disk)
@@ -132,7 +135,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.raft.Run(ctx) })
 	for _, task := range []func(context.Context){
 		n.hub.Run, n.renewals.run, n.confirmations.run,
-		n.runStandaloneResume, n.runLeaseClock, n.runAcknowledgements, n.runProbes, n.runUpgrades, n.runCompaction, n.runTrimming, n.runHealthChecks, n.sessions.runSweeps,
+		n.runStandaloneResume, n.runLeaseClock, n.runAcknowledgements, n.runProbes, n.runUpgrades, n.runCompaction, n.runTrimming, n.runHealthChecks, n.runHeadroomMeter, n.sessions.runSweeps,
 	} {
 		group.Go(func() error {
 			task(ctx)

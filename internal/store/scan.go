@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/zorvanne/cutover/internal/headroom"
 	"github.com/zorvanne/cutover/internal/mvcc"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wakeup"
@@ -14,7 +15,7 @@ import (
 
 const (
 	scanPageBytes = 256 << 10
-	// A scan pauses for scanSliceDuration after working for as long, so it takes half of a thread.
+	// At its full rate a scan pauses for scanSliceDuration after working for as long, so it takes half of a thread.
 	scanSliceDuration = 2 * time.Millisecond
 )
 
@@ -46,7 +47,8 @@ func (n *Node) Scan(ctx context.Context, request *replication.ScanRequest) (*rep
 			return nil, err
 		}
 		if time.Since(sliceStart) >= scanSliceDuration {
-			if !wakeup.Sleep(ctx, scanSliceDuration) {
+			interval := n.headroom.Load().GetShare(headroom.MinCopyShare).StretchInterval(2 * scanSliceDuration)
+			if !wakeup.Sleep(ctx, interval-scanSliceDuration) {
 				return nil, ctx.Err()
 			}
 			sliceStart = time.Now()

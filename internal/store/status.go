@@ -21,7 +21,7 @@ func (n *Node) GetStatus(context.Context, *replication.Empty) (*replication.Stat
 		RetainedBytes: v.RetainedBytes, FreeDiskBytes: n.config.Disk.GetFreeBytes(), IsDiskFull: n.config.Disk.IsFull(),
 		ExpiredLeaseCount: v.ExpiredLeaseCount, FailedRequestCount: n.failedRequestCount.Load(),
 		Staged: n.seed.getProgress(), MirroringBridge: n.readers.getActiveBridge(time.Now()),
-		ConnectedPeers: n.raft.ListConnectedPeers(), LogWriteAge: n.raft.GetLogWriteAge(),
+		ConnectedPeers: n.raft.ListConnectedPeers(), LogWriteAge: n.raft.GetLogWriteAge(), Headroom: *n.headroom.Load(),
 	}
 	if v.PinnedSeed != nil {
 		status.PinnedSeed = v.PinnedSeed.Header.Control.Link.SeedID

@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/zorvanne/cutover/internal/fault"
+	"github.com/zorvanne/cutover/internal/headroom"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -111,6 +112,8 @@ type pendingList struct {
 	writes       list.List
 	// longest is the longest duration of a write that ended since takeLongest.
 	longest time.Duration
+	// ended describes the writes that ended since takeSample.
+	ended headroom.Sample
 }
 
 type pendingWrite struct {
@@ -128,7 +131,16 @@ func (p *pendingList) add() *list.Element {
 func (p *pendingList) remove(entry *list.Element) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.longest = max(p.longest, time.Since(p.writes.Remove(entry).(pendingWrite).startedAt))
+	duration := time.Since(p.writes.Remove(entry).(pendingWrite).startedAt)
+	p.longest = max(p.longest, duration)
+	p.ended = headroom.Sample{Total: p.ended.Total + duration, Count: p.ended.Count + 1}
+}
+
+func (p *pendingList) takeSample() (sample headroom.Sample) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	sample, p.ended = p.ended, headroom.Sample{}
+	return sample
 }
 
 // getOldest returns the oldest write in progress, or a zero value.

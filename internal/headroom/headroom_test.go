@@ -1,0 +1,81 @@
+package headroom
+
+import (
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+func drawDuration(t *rapid.T, name string, low, high time.Duration) time.Duration {
+	return time.Duration(rapid.Int64Range(int64(low), int64(high)).Draw(t, name))
+}
+
+func recordWrites(m *Meter, latency, duration time.Duration) Reading {
+	for range duration / SampleInterval {
+		m.RecordSample(Sample{Total: 5 * latency, Count: 5})
+	}
+	return m.GetReading(0)
+}
+
+func TestShareFollowsTheRatioToAnyBaseline(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var meter Meter
+		baseline := drawDuration(t, "baseline", time.Millisecond, time.Second)
+		expectShare := func(latency, duration time.Duration, low, high Share) {
+			if share := recordWrites(&meter, latency, duration).GetShare(MinMoveShare); share < low || share > high {
+				t.Fatalf("share is %v after %v at a latency of %v, expected %v to %v", share, duration, latency, low, high)
+			}
+		}
+		expectShare(baseline, drawDuration(t, "duration", 2*time.Second, 2*time.Minute), 1, 1)
+		expectShare(2*baseline, time.Second, 1, 1)
+		overloaded := 4*baseline + 2*limitSlack
+		expectShare(overloaded, 200*time.Millisecond, 0.25, 0.25)
+		expectShare(overloaded, 50*time.Second, 0.25, 0.25)
+		expectShare(100*overloaded, time.Second, MinMoveShare, MinMoveShare)
+		expectShare(baseline, 200*time.Millisecond, 1, 1)
+		// A lasting latency becomes the baseline.
+		expectShare(overloaded, 61*time.Second, 1, 1)
+	})
+}
+
+func TestStalledNodeHasNoHeadroomAndIdleNodeHasAll(t *testing.T) {
+	var meter Meter
+	recordWrites(&meter, 5*time.Millisecond, 2*time.Second)
+	for range recentSampleCount {
+		meter.RecordSample(Sample{})
+	}
+	if stalled, idle := meter.GetReading(time.Second).GetShare(MinCopyShare), meter.GetReading(0).GetShare(MinCopyShare); stalled != MinCopyShare || idle != 1 {
+		t.Fatalf("shares are %v when stalled and %v when idle, expected %v and 1", stalled, idle, MinCopyShare)
+	}
+}
+
+func TestMedianIsTheReadingOfAMajority(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		draw := func() Reading {
+			return Reading{drawDuration(t, "latency", 1, time.Minute), drawDuration(t, "limit", limitSlack, time.Second)}
+		}
+		majority := draw()
+		readings := rapid.Permutation([]Reading{majority, majority, majority, draw(), draw(), {}, {}, {}}).Draw(t, "order")
+		if actual, expected := GetMedian(readings).GetShare(0), majority.GetShare(0); actual != expected {
+			t.Fatalf("share of %v is %v, expected %v", readings, actual, expected)
+		}
+	})
+}
+
+func TestBacklogEndsWithinItsAgeAtAnyWriteRate(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		changesPerSecond := float64(rapid.IntRange(1000, 1_000_000).Draw(t, "changesPerSecond"))
+		batchSize := rapid.IntRange(500, 5000).Draw(t, "batchSize")
+		initialAge := drawDuration(t, "age", 5*time.Second, 30*time.Second)
+		var elapsed time.Duration
+		for remaining := changesPerSecond * initialAge.Seconds(); remaining > float64(batchSize); {
+			backlog := Backlog{uint64(remaining), time.Duration(remaining / changesPerSecond * float64(time.Second))}
+			interval := backlog.GetMaxInterval(batchSize)
+			remaining += changesPerSecond*interval.Seconds() - float64(batchSize)
+			if elapsed += interval; elapsed > initialAge*101/100 {
+				t.Fatalf("%.0f changes remain after %v, expected none after %v", remaining, elapsed, initialAge)
+			}
+		}
+	})
+}

@@ -1,0 +1,82 @@
+// Package headroom sets the pace of background work from the latency of clients' writes.
+//
+// Each node has a Meter and reports its Reading. Whoever runs background work turns the readings into
+// a Share of that work's full rate. The package has no I/O and no clock; see journal/background-work.md.
+package headroom
+
+import "time"
+
+const (
+	// SampleInterval is the time that one Sample covers.
+	SampleInterval = 20 * time.Millisecond
+	// The current latency is the mean of recentSampleCount samples.
+	recentSampleCount = 10
+	// The baseline is the lowest mean of any second among the last baselineSecondCount.
+	baselineSecondCount = 60
+	// A queue's latency doubles when half of its spare capacity is used, so background work may take that half.
+	limitFactor = 2
+	// limitSlack keeps the jitter of a nearly idle site from counting as load.
+	limitSlack = 10 * time.Millisecond
+)
+
+// Sample describes the writes that ended in one SampleInterval.
+type Sample struct {
+	Total time.Duration
+	Count int
+}
+
+func (s Sample) add(other Sample) Sample { return Sample{s.Total + other.Total, s.Count + other.Count} }
+
+func (s Sample) getMean() time.Duration { return s.Total / time.Duration(max(s.Count, 1)) }
+
+// Reading is the load of one node or cluster. The zero value means that it has no writes to protect.
+type Reading struct {
+	// Latency is the mean duration of the writes of the last 200 ms.
+	Latency time.Duration `field:"1" json:"latency_ns"`
+	// Limit is the Latency up to which background work runs at its full rate.
+	Limit time.Duration `field:"2" json:"limit_ns"`
+}
+
+// Meter compares a node's write latency with its own baseline. The zero value has no baseline yet.
+type Meter struct {
+	sampleCount int
+	recent      [recentSampleCount]Sample
+	seconds     [baselineSecondCount]Sample
+}
+
+const samplesPerSecond = int(time.Second / SampleInterval)
+
+// RecordSample must be called once in each SampleInterval.
+func (m *Meter) RecordSample(sample Sample) {
+	second := &m.seconds[m.getSecondIndex()]
+	*second = second.add(sample)
+	m.recent[m.sampleCount%recentSampleCount] = sample
+	if m.sampleCount++; m.sampleCount%samplesPerSecond == 0 {
+		m.seconds[m.getSecondIndex()] = Sample{}
+	}
+}
+
+func (m *Meter) getSecondIndex() int { return m.sampleCount / samplesPerSecond % baselineSecondCount }
+
+// GetReading returns the current load. oldestWait is the age of the oldest write in progress, which
+// is the latency of a node that completes none.
+func (m *Meter) GetReading(oldestWait time.Duration) Reading {
+	var recent Sample
+	for _, sample := range m.recent {
+		recent = recent.add(sample)
+	}
+	latency := recent.getMean()
+	if recent.Count == 0 {
+		latency = oldestWait
+	}
+	if latency == 0 {
+		return Reading{}
+	}
+	baseline := latency
+	for _, second := range m.seconds {
+		if second.Count > 0 {
+			baseline = min(baseline, second.getMean())
+		}
+	}
+	return Reading{Latency: latency, Limit: limitFactor*baseline + limitSlack}
+}
