@@ -51,7 +51,7 @@ func (r *latencyRecorder) getCount() int {
 }
 
 func (r *latencyRecorder) reportQuantiles(b *testing.B, name string) {
-	for _, quantile := range []float64{50, 99} {
+	for _, quantile := range []float64{50, 99, 100} {
 		b.ReportMetric(float64(r.histogram.ValueAtQuantile(quantile))/1000, fmt.Sprintf("%s-p%v-ms", name, quantile))
 	}
 }
@@ -83,37 +83,31 @@ func getCPUTime(b *testing.B, scope int) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// BenchmarkLoad runs a five-node cluster of each version in this process under an
-// open-loop Poisson load. Rates are per cluster; "cores" is the CPU of all ten
-// nodes, without the generator's thread.
+// BenchmarkLoad runs a five-node cluster of each version in this process under an open-loop Poisson load.
+// Rates are per cluster; "cores" is the CPU of all ten nodes, without the generator's thread.
+// The runtime's timers add about 0.5 ms to a delay, so 1 ms in each direction is a round trip of about 3 ms.
 func BenchmarkLoad(b *testing.B) {
-	for _, load := range []struct{ writeRate, readRate float64 }{{20, 20}, {8000, 40000}, {80000, 40000}} {
-		for _, pacing := range []tuning{
-			{},
-			{stepInterval: time.Millisecond / 2, entryInterval: time.Millisecond},
-			{stepInterval: time.Millisecond / 2, entryInterval: 3 * time.Millisecond},
-			{stepInterval: time.Millisecond, entryInterval: time.Millisecond},
-			{stepInterval: time.Millisecond, entryInterval: 2 * time.Millisecond},
-			{stepInterval: 2 * time.Millisecond, entryInterval: 2 * time.Millisecond},
-		} {
-			name := fmt.Sprintf("writes=%v/reads=%v/step=%v/entry=%v", load.writeRate, load.readRate, pacing.stepInterval, pacing.entryInterval)
-			b.Run(name, func(b *testing.B) {
-				runLoad(b, load.writeRate, load.readRate, pacing)
-			})
+	for _, load := range []struct{ writeRate, readRate float64 }{{20, 20}, {20, 40000}, {8000, 40000}, {80000, 40000}} {
+		for _, link := range []linkConditions{{}, {delay: time.Millisecond}, {lossPercent: 1}, {lossPercent: 10}} {
+			name := fmt.Sprintf("writes=%v/reads=%v/delay=%v/loss=%v", load.writeRate, load.readRate, link.delay, link.lossPercent)
+			b.Run(name, func(b *testing.B) { runLoad(b, load.writeRate, load.readRate, link) })
 		}
 	}
 }
 
-func runLoad(b *testing.B, writeRate, readRate float64, pacing tuning) {
+func runLoad(b *testing.B, writeRate, readRate float64, link linkConditions) {
 	writes, reads := newLatencyRecorder(), newLatencyRecorder()
 	var clusters []*testCluster
+	var sockets socketSet
 	for _, format := range []codec.Format{codec.V1, codec.V2} {
 		c := newTestCluster(b, format, 5)
-		c.tuning.stepInterval, c.tuning.entryInterval = pacing.stepInterval, pacing.entryInterval
+		c.wrapSocket = sockets.add
 		c.newMachine = func(index int, _ *disk.Store) StateMachine { return timingMachine{index: index, writes: writes} }
 		c.startAll()
 		clusters = append(clusters, c)
 	}
+	sockets.setConditions(b, link, clusters...)
+	startPacketCount, startTerm := sockets.countPackets(), clusters[0].getProcess(0).GetState().Term+clusters[1].getProcess(0).GetState().Term
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	getNodeTime := func() time.Duration { return getCPUTime(b, unix.RUSAGE_SELF) - getCPUTime(b, unix.RUSAGE_THREAD) }
@@ -142,12 +136,19 @@ func runLoad(b *testing.B, writeRate, readRate float64, pacing tuning) {
 			}
 		}()
 	}
-	testsupport.WaitUntil(b, testTimeout, "every request has finished", func() bool { return writes.getCount() == writeCount && reads.getCount() == readCount })
 	elapsed := (time.Since(benchmarkEpoch) - start).Seconds()
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric((getNodeTime()-startCPU).Seconds()/elapsed, "cores")
-	b.ReportMetric(float64(writeCount)/2/elapsed, "commands/s")
+	b.ReportMetric(float64(sockets.countPackets()-startPacketCount)/2/elapsed, "packets/s")
 	b.ReportMetric(float64(clusters[1].getProcess(0).GetState().CommitIndex)/elapsed, "entries/s")
+	b.ReportMetric(float64(clusters[0].getProcess(0).GetState().Term+clusters[1].getProcess(0).GetState().Term-startTerm), "elections")
+	testsupport.WaitUntil(b, testTimeout, "every read has finished", func() bool { return reads.getCount() == readCount })
+	for _, c := range clusters {
+		for index := range c.nodes {
+			testsupport.RequireNoError(b, c.getProcess(index).ReadBarrier(b.Context()))
+		}
+	}
+	b.ReportMetric(float64(writeCount-writes.getCount()), "unapplied")
 	writes.reportQuantiles(b, "write")
 	reads.reportQuantiles(b, "read")
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/disk"
 	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/internal/wakeup"
 )
@@ -143,7 +144,7 @@ type testNode struct {
 	isDiskStalled atomic.Bool
 	// diskLatency is a time.Duration that is added to each write to the log.
 	diskLatency atomic.Int64
-	// sentBytes counts the bytes written to the connections that the node has dialled.
+	// sentBytes counts the bytes that the node has sent to its peers.
 	sentBytes atomic.Int64
 	log       logBuffer
 }
@@ -175,6 +176,8 @@ type testCluster struct {
 	nodes  []*testNode
 	// newMachine, if set, replaces listMachine.
 	newMachine func(index int, store *disk.Store) StateMachine
+	// wrapSocket, if set, receives each dialled connection.
+	wrapSocket func(net.Conn) net.Conn
 
 	// recordsRestarts sets Config.NewRestartCommand.
 	recordsRestarts bool
@@ -216,6 +219,11 @@ func (c *testCluster) useSmallLimits() {
 // borrowedListener interrupts Accept on Close, and leaves the port open.
 type borrowedListener struct{ *net.TCPListener }
 
+func (l borrowedListener) Accept() (net.Conn, error) {
+	accepted, err := l.TCPListener.Accept()
+	return socket.WrapRaw(accepted), err
+}
+
 func (l borrowedListener) Close() error { return l.SetDeadline(time.Now()) }
 
 // gatedConnection holds traffic while either end is isolated, as a partition does.
@@ -242,6 +250,7 @@ func (g *gatedConnection) Read(data []byte) (int, error) {
 	if err := g.waitForHeal(); err != nil {
 		return 0, err
 	}
+	g.to.sentBytes.Add(int64(count))
 	return count, err
 }
 
@@ -251,6 +260,15 @@ func (g *gatedConnection) Write(data []byte) (int, error) {
 	}
 	g.from.sentBytes.Add(int64(len(data)))
 	return g.Conn.Write(data)
+}
+
+func (g *gatedConnection) TryWrite(data []byte) int {
+	if g.isCut() {
+		return 0
+	}
+	count := socket.NewTryWriter(g.Conn).TryWrite(data)
+	g.from.sentBytes.Add(int64(count))
+	return count
 }
 
 func (g *gatedConnection) SetReadDeadline(deadline time.Time) error {
@@ -271,7 +289,9 @@ func (c *testCluster) newDialer(from *testNode) network.DialFunc {
 			return nil, errors.New("the node is unreachable")
 		}
 		var err error
-		gated.Conn, err = network.DialTCP(ctx, address)
+		if gated.Conn, err = network.DialTCP(ctx, address); err == nil && c.wrapSocket != nil {
+			gated.Conn = c.wrapSocket(gated.Conn)
+		}
 		return gated, err
 	}
 }
