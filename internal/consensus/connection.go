@@ -8,9 +8,12 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/internal/version"
 )
 
@@ -36,19 +39,30 @@ type connection struct {
 	format codec.Format
 	reader *bufio.Reader
 	// pending holds the frames that flush has not written yet.
-	pending     []byte
-	stopWatcher func() bool
+	pending   []byte
+	tryWriter socket.TryWriter
+	// silentTickCount is reset by every read, also of a part of a frame.
+	silentTickCount atomic.Int32
+	stopWatcher     func() bool
 }
 
-// newConnection wraps socket, which is closed when ctx ends. The preamble goes out with the first flush.
-func newConnection(ctx context.Context, socket net.Conn, format codec.Format) *connection {
-	return &connection{
-		socket:      socket,
+// newConnection wraps conn, which is closed when ctx ends. The preamble goes out with the first flush.
+func newConnection(ctx context.Context, conn net.Conn, format codec.Format) *connection {
+	c := &connection{
+		socket:      conn,
 		format:      format,
-		reader:      bufio.NewReaderSize(socket, readBufferBytes),
+		tryWriter:   socket.NewTryWriter(conn),
 		pending:     []byte(getPreamble(format)),
-		stopWatcher: context.AfterFunc(ctx, func() { _ = socket.Close() }),
+		stopWatcher: context.AfterFunc(ctx, func() { _ = conn.Close() }),
 	}
+	c.reader = bufio.NewReaderSize(c, readBufferBytes)
+	return c
+}
+
+// Read is the source of c.reader.
+func (c *connection) Read(buffer []byte) (int, error) {
+	defer c.silentTickCount.Store(0)
+	return c.socket.Read(buffer)
 }
 
 func (c *connection) close() {
@@ -85,6 +99,21 @@ func (c *connection) appendFrame(frame any) {
 	getByteOrder(c.format).PutUint32(c.pending[start:], uint32(len(c.pending)-start-frameHeaderBytes))
 }
 
+// appendEnvelope encodes a zero envelope as an empty frame, which is a keepalive.
+func (c *connection) appendEnvelope(outgoing *envelope) {
+	if outgoing.Stamp.Boot == 0 {
+		c.pending = append(c.pending, make([]byte, frameHeaderBytes)...)
+	} else {
+		c.appendFrame(outgoing)
+	}
+}
+
+// tryFlush writes without blocking, and reports whether nothing is left for flush.
+func (c *connection) tryFlush() bool {
+	c.pending = slices.Delete(c.pending, 0, c.tryWriter.TryWrite(c.pending))
+	return len(c.pending) == 0
+}
+
 func (c *connection) flush() error {
 	if len(c.pending) == 0 {
 		return nil
@@ -114,6 +143,16 @@ func (c *connection) readFrame(frame any, maxBytes uint32) error {
 		return err
 	}
 	return c.format.Unmarshal(data[frameHeaderBytes:], frame)
+}
+
+// skipEmptyFrame waits for the next frame, and consumes it if it is empty.
+func (c *connection) skipEmptyFrame() (isEmpty bool, err error) {
+	header, err := c.reader.Peek(frameHeaderBytes)
+	if err != nil || getByteOrder(c.format).Uint32(header) != 0 {
+		return false, err
+	}
+	_, err = c.reader.Discard(frameHeaderBytes)
+	return true, err
 }
 
 // hasBufferedFrame reports whether readFrame can return without waiting.

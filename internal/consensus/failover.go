@@ -9,10 +9,10 @@ import (
 // A candidate repeats its request in every tick.
 const supportTicks = 4
 
-// failover is an election that starts without the election timeout, because the leader's process is gone.
+// failover is an election that starts without a random timeout, because the leader's process is gone or it is suspected.
 //
 // A peer that still hears the leader ignores a pre-vote, so a minority that is wrong deposes nobody. All followers
-// find out at the same moment, so each supports one candidate at a time, itself included. Two candidates then
+// find out at about the same moment, so each supports one candidate at a time, itself included. Two candidates then
 // cannot both collect a quorum of pre-votes, and the vote is not split. Only liveness depends on these rules.
 type failover struct {
 	// leader is the lost leader of term, or 0 if there is no failover.

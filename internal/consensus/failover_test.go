@@ -137,12 +137,11 @@ func TestResetConnectionsOfARunningLeaderStartNoFailover(t *testing.T) {
 	for range 10 {
 		c.write(0, 1)
 		for index := range c.nodes {
-			transport := c.getProcess(index).transport
-			transport.mutex.Lock()
-			for _, socket := range transport.inbound {
-				_ = socket.Close() // it may be closed already
+			for _, link := range c.getProcess(index).transport.links {
+				if current := link.current.Load(); current != nil {
+					_ = current.socket.Close() // it may be closed already
+				}
 			}
-			transport.mutex.Unlock()
 		}
 		testsupport.RequireNoError(t, c.getProcess(1).ReadBarrier(t.Context()))
 	}

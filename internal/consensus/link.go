@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/internal/wakeup"
 )
 
@@ -18,44 +18,82 @@ const (
 	// maxForwardedBytes of queued envelopes make a follower hold further commands.
 	maxForwardedBytes = 8 << 20
 	// maxWriteBytes of encoded frames are written without waiting for more.
-	maxWriteBytes     = 1 << 20
-	minRedialInterval = 5 * time.Millisecond
+	maxWriteBytes = 1 << 20
+	// maxInlineBytes of envelopes are encoded and written by the loop itself, which saves waking the writer.
+	maxInlineBytes    = 32 << 10
+	minRedialInterval = time.Millisecond
 	maxRedialInterval = 50 * time.Millisecond
+	// keepaliveTicks without a frame to the peer cause an empty one.
+	keepaliveTicks = 13
 )
 
-// link sends envelopes of one purpose to one peer, and keeps its connection alive.
+var (
+	errSilent   = errors.New("the peer has sent nothing within the longest failure timeout")
+	errReplaced = errors.New("the peer has opened a newer connection")
+)
+
+// link exchanges the envelopes of one purpose with one peer. Both directions share a connection,
+// so that an answer carries TCP's acknowledgement. The member with the lower id opens it.
 type link struct {
-	transport   *transport
-	key         linkKey
+	transport *transport
+	key       linkKey
+	// queue may also hold zero envelopes, which are keepalives.
 	queue       *mailbox[envelope]
 	queuedBytes atomic.Int64
-	isConnected atomic.Bool
+	// current is nil while the link is down, and disconnected is signalled when it goes down.
+	current      atomic.Pointer[linkConnection]
+	disconnected chan struct{}
+	// serveMutex is held while a connection is current.
+	serveMutex sync.Mutex
 	// isRefused means that the last attempt to connect failed, and not by a timeout.
 	isRefused atomic.Bool
-	// inboundCount counts the peer's open connections of this purpose.
-	inboundCount atomic.Int32
-	// peerVersion is the version.Number of the peer's build, or 0 while it is not connected.
-	peerVersion atomic.Uint32
+
+	// The loop owns the other fields. isUnflushed means that it has queued envelopes since the last flush.
+	isUnflushed   bool
+	idleTickCount int
 }
 
+// linkConnection is one connection of a link.
+type linkConnection struct {
+	*connection
+	peerVersion version.Number
+	cancel      context.CancelCauseFunc
+	// writeMutex guards connection.pending and spare, and keeps the queue's envelopes in order.
+	writeMutex sync.Mutex
+	spare      []envelope
+}
+
+func newLink(t *transport, key linkKey) *link {
+	return &link{transport: t, key: key, queue: newMailbox[envelope](), disconnected: make(chan struct{}, 1)}
+}
+
+func (l *link) isConnected() bool { return l.current.Load() != nil }
+
+func (l *link) isDialer() bool { return l.transport.node.members.self < l.key.peer }
+
+// run dials while the link is down. The member with the higher id does so only to learn whether the peer refuses.
 func (l *link) run(ctx context.Context) error {
-	node := l.transport.node
+	if !l.isDialer() && l.key.purpose != purposeControl {
+		return nil
+	}
 	for interval := minRedialInterval; ; interval = min(2*interval, maxRedialInterval) {
 		c, answer, err := l.transport.connect(ctx, l.key.peer, hello{Purpose: l.key.purpose})
 		if isRefused := err != nil && !isTimeout(err); l.isRefused.Swap(isRefused) != isRefused {
-			wakeup.SendSignal(node.inbox.wake)
+			wakeup.SendSignal(l.transport.node.inbox.wake)
 		}
-		if err == nil {
-			l.isConnected.Store(true)
-			l.peerVersion.Store(uint32(answer.Version))
-			err := runDuplex(ctx, c, func(ctx context.Context) error { return l.writeEnvelopes(ctx, c) }, func(context.Context) error { return readKeepalives(c) })
-			l.isConnected.Store(false)
-			l.peerVersion.Store(0)
-			l.subtractSizes(l.queue.take(nil))
-			if ctx.Err() == nil && l.key.purpose == purposeControl {
-				node.logger.Info("lost the connection to a peer", "peer", node.members.getPeer(l.key.peer).Name, "error", err)
-			}
+		if err == nil && l.isDialer() {
+			l.serve(ctx, c, answer.Version)
 			interval = minRedialInterval
+		} else if err == nil {
+			c.close()
+		}
+		for ; l.isConnected(); interval = minRedialInterval {
+			l.isRefused.Store(false)
+			select {
+			case <-l.disconnected:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
 		}
 		if !wakeup.Sleep(ctx, interval) {
 			return ctx.Err()
@@ -68,91 +106,147 @@ func isTimeout(err error) bool {
 	return isNetError && netError.Timeout()
 }
 
-// runDuplex runs both directions of c until either fails, closes c and returns the first error.
-func runDuplex(ctx context.Context, c *connection, write, read func(context.Context) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return write(ctx) })
-	group.Go(func() error { return read(ctx) })
+// serve makes c the link's connection until it fails or is replaced, and closes it.
+func (l *link) serve(nodeContext context.Context, c *connection, peerVersion version.Number) {
+	node := l.transport.node
+	ctx, cancel := context.WithCancelCause(nodeContext)
+	served := &linkConnection{connection: c, peerVersion: peerVersion, cancel: cancel}
+	if previous := l.current.Load(); previous != nil {
+		previous.cancel(errReplaced)
+	}
+	l.serveMutex.Lock()
+	defer l.serveMutex.Unlock()
+	l.current.Store(served)
+	l.isRefused.Store(false)
+	var group sync.WaitGroup
+	group.Go(func() { cancel(l.writeEnvelopes(ctx, served)) })
+	group.Go(func() { cancel(l.receiveEnvelopes(c)) })
 	<-ctx.Done()
 	c.close()
-	return group.Wait()
+	group.Wait()
+	l.current.Store(nil)
+	l.subtractSizes(l.queue.take(nil))
+	wakeup.SendSignal(l.disconnected)
+	wakeup.SendSignal(node.inbox.wake)
+	if nodeContext.Err() == nil && l.key.purpose == purposeControl {
+		node.logger.Info("lost the connection to a peer", "peer", node.members.getPeer(l.key.peer).Name, "error", context.Cause(ctx))
+	}
 }
 
-func (l *link) writeEnvelopes(ctx context.Context, c *connection) error {
-	var envelopes []envelope
+// enqueue adds an envelope for the next flush, or drops it if the link is down or full. Only the loop calls it.
+func (l *link) enqueue(outgoing envelope) {
+	if l.isConnected() && l.queuedBytes.Load() <= maxLinkBytes {
+		l.queuedBytes.Add(int64(outgoing.getSize()))
+		l.queue.add(outgoing)
+		l.isUnflushed = true
+	}
+}
+
+// flush sends the queued envelopes without blocking. Only the loop calls it.
+func (l *link) flush() {
+	c := l.current.Load()
+	if !l.isUnflushed || c == nil {
+		return
+	}
+	l.isUnflushed, l.idleTickCount = false, 0
+	if l.queuedBytes.Load() > maxInlineBytes || !l.tryWrite(c) {
+		wakeup.SendSignal(l.queue.wake)
+	}
+}
+
+// tryWrite reports whether the kernel took everything that was queued.
+func (l *link) tryWrite(c *linkConnection) bool {
+	if !c.writeMutex.TryLock() {
+		return false
+	}
+	defer c.writeMutex.Unlock()
+	if len(c.pending) > 0 {
+		return false
+	}
+	c.spare = l.queue.take(c.spare)
+	for position := range c.spare {
+		c.appendEnvelope(&c.spare[position])
+	}
+	l.subtractSizes(c.spare)
+	return c.tryFlush()
+}
+
+// tick keeps the connection from falling silent, and closes it if the peer has. Only the loop calls it.
+func (l *link) tick() {
+	if l.idleTickCount++; l.idleTickCount >= keepaliveTicks && !l.isUnflushed {
+		l.enqueue(envelope{})
+	}
+	if c := l.current.Load(); c != nil && c.silentTickCount.Add(1) > maxTimeoutTicks {
+		c.cancel(errSilent)
+	}
+}
+
+// writeEnvelopes writes what flush has left.
+func (l *link) writeEnvelopes(ctx context.Context, c *linkConnection) error {
 	for {
 		select {
 		case <-l.queue.wake:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		envelopes = l.queue.take(envelopes)
-		var err error
-		for position := 0; position < len(envelopes) && err == nil; position++ {
-			c.appendFrame(&envelopes[position])
-			if len(c.pending) >= maxWriteBytes || position == len(envelopes)-1 {
-				err = c.flush()
-			}
-		}
-		l.subtractSizes(envelopes)
-		clear(envelopes)
-		if err != nil {
+		if err := l.writeQueue(c); err != nil {
 			return err
 		}
 	}
 }
 
+func (l *link) writeQueue(c *linkConnection) error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	// With TLS, the remainder of a TryWrite needs a Write of its own.
+	err := c.flush()
+	c.spare = l.queue.take(c.spare)
+	for position := 0; position < len(c.spare) && err == nil; position++ {
+		c.appendEnvelope(&c.spare[position])
+		if len(c.pending) >= maxWriteBytes || position == len(c.spare)-1 {
+			err = c.flush()
+		}
+	}
+	l.subtractSizes(c.spare)
+	return err
+}
+
+// subtractSizes releases envelopes that have left the queue.
 func (l *link) subtractSizes(envelopes []envelope) {
 	for position := range envelopes {
 		l.queuedBytes.Add(-int64(envelopes[position].getSize()))
 	}
+	clear(envelopes)
 }
 
-func readKeepalives(c *connection) error {
-	for {
-		if err := c.socket.SetReadDeadline(time.Now().Add(silenceTimeout)); err != nil {
+// receiveEnvelopes passes what the peer sends on c to the loop, until c fails.
+func (l *link) receiveEnvelopes(c *connection) error {
+	node := l.transport.node
+	for needsWake := false; ; {
+		received, err := readEnvelope(c)
+		switch {
+		case err != nil:
 			return err
+		case received == nil:
+		case len(received.Commands) > 0:
+			node.proposals.addForwarded(received.Commands)
+			needsWake = true
+		case node.inbox.getLength() < maxInboxEvents:
+			node.inbox.add(event{from: l.key.peer, envelope: received})
+			needsWake = true
 		}
-		if _, err := c.reader.ReadByte(); err != nil {
-			return err
+		if needsWake && !c.hasBufferedFrame() {
+			wakeup.SendSignal(node.inbox.wake)
+			needsWake = false
 		}
 	}
 }
 
-func writeKeepalives(ctx context.Context, c *connection) error {
-	for {
-		if !wakeup.Sleep(ctx, keepaliveInterval) {
-			return ctx.Err()
-		}
-		if _, err := c.socket.Write([]byte{0}); err != nil {
-			return err
-		}
-	}
-}
-
-// receiveEnvelopes passes what peer sends on c to the loop, until c fails.
-func (t *transport) receiveEnvelopes(ctx context.Context, c *connection, peer nodeID) error {
-	return runDuplex(ctx, c, func(ctx context.Context) error { return writeKeepalives(ctx, c) }, func(context.Context) error {
-		for needsWake := false; ; {
-			received, err := readEnvelope(c)
-			if err != nil {
-				return err
-			}
-			if len(received.Commands) > 0 {
-				t.node.proposals.addForwarded(received.Commands)
-			} else if t.node.inbox.getLength() < maxInboxEvents {
-				t.node.inbox.add(event{from: peer, envelope: received})
-				needsWake = true
-			}
-			if needsWake && !c.hasBufferedFrame() {
-				wakeup.SendSignal(t.node.inbox.wake)
-				needsWake = false
-			}
-		}
-	})
-}
-
+// readEnvelope returns nil for a keepalive.
 func readEnvelope(c *connection) (*envelope, error) {
+	if isEmpty, err := c.skipEmptyFrame(); isEmpty || err != nil {
+		return nil, err
+	}
 	received := new(envelope)
 	if err := c.readFrame(received, maxFrameBytes); err != nil {
 		return nil, err

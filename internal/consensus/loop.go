@@ -76,8 +76,9 @@ type loop struct {
 	// isRefusing is set from when Raft refuses a proposal until the next tick.
 	isRefusing bool
 	// isLeaderBusy is the leader's last envelope.IsBusy.
-	isLeaderBusy bool
-	resignTime   time.Time
+	isLeaderBusy  bool
+	resignTime    time.Time
+	heartbeatTime time.Time
 	// sent describes the messages to each peer since the last tick.
 	sent []sentMessages
 }
@@ -143,7 +144,9 @@ func (l *loop) run(ctx context.Context) error {
 			l.startReadRound()
 		}
 		l.flush()
-		l.node.transport.wakeWriters()
+		for _, link := range l.node.transport.links {
+			link.flush()
+		}
 
 		select {
 		case <-l.node.inbox.wake:
@@ -288,13 +291,13 @@ func (l *loop) tick(now time.Time) {
 	l.throttle.tick(lastIndex, l.node.commitIndex.Load())
 	l.isRefusing = false
 	clear(l.sent)
-	if l.leader != 0 || l.tickCount%getTickDivisor(l.electionCount) == 0 {
-		l.replica.raft.Tick()
+	for _, link := range l.node.transport.links {
+		link.tick()
 	}
+	l.replica.tick(l.tickCount%getTickDivisor(l.electionCount) == 0)
 	if l.leader == 0 {
 		l.leaderlessTickCount++
 	}
-	l.replica.tickFailover()
 	status := l.replica.raft.BasicStatus()
 	isNew := l.tickCount < electionTicks && l.node.members.self == 1 && !l.hasKnownLeader
 	if isNew && status.Lead == raft.None && status.RaftState != raft.StateCandidate {
@@ -302,6 +305,11 @@ func (l *loop) tick(now time.Time) {
 		_ = l.replica.raft.Campaign() // fails only for proposals
 	}
 	if status.RaftState == raft.StateLeader {
+		// Time decides, because a late loop misses ticks.
+		if now.Sub(l.heartbeatTime) > (heartbeatTicks-1)*tickInterval+tickInterval/2 {
+			l.heartbeatTime = now
+			l.replica.stepLocal(raftpb.MsgBeat)
+		}
 		l.resignIfUnfit(now)
 		l.node.lagIndex.Store(0)
 		for _, peer := range l.replica.others {

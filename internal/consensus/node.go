@@ -199,7 +199,7 @@ func (n *Node) GetState() State {
 	return state
 }
 
-// ListConnectedPeers returns the sorted names of the peers that have answered within silenceTimeout on an open connection.
+// ListConnectedPeers returns the sorted names of the peers that have sent something on an open connection within a second.
 func (n *Node) ListConnectedPeers() []string {
 	var names []string
 	for _, peer := range listOthers(n.members.self, len(n.members.peers)) {

@@ -278,7 +278,7 @@ func TestMinorityCommitsNothingAndRedialsAfterPartition(t *testing.T) {
 	leader := c.waitForLeader()
 	testsupport.WaitUntil(t, testTimeout, "the leader has connected to every peer", func() bool {
 		for _, link := range c.getProcess(leader).transport.links {
-			if !link.isConnected.Load() {
+			if !link.isConnected() {
 				return false
 			}
 		}

@@ -70,5 +70,5 @@ func (l *loop) send(peer nodeID, lane purpose, outgoing envelope) {
 	outgoing.Stamp = l.replica.getStamp(peer, l.node.reporter.pollCount.Load())
 	outgoing.Incarnations = l.node.incarnations.list()
 	outgoing.IsBusy = l.node.proposals.isFull.Load()
-	l.node.transport.enqueue(linkKey{peer, lane}, outgoing)
+	l.node.transport.links[linkKey{peer, lane}].enqueue(outgoing)
 }

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// Elections time out after 20 to 40 ticks: 300 to 600 ms.
+	// An election that finds no leader is repeated after 20 to 40 ticks: 300 to 600 ms.
 	tickInterval   = 15 * time.Millisecond
 	electionTicks  = 20
 	heartbeatTicks = 3
@@ -72,6 +72,7 @@ type replica struct {
 
 	restart  restartRecord
 	failover failover
+	liveness liveness
 }
 
 func newReplica(self nodeID, storage *logStorage, own stamp, decision joinDecision, logger *slog.Logger) (*replica, error) {
@@ -105,6 +106,7 @@ func newReplica(self nodeID, storage *logStorage, own stamp, decision joinDecisi
 		floor:        decision.floor,
 		isBehind:     true,
 		isIncomplete: !decision.identity.IsComplete,
+		liveness:     liveness{detectors: make([]failureDetector, storage.clusterSize+1)},
 		grants:       map[nodeID]*raftpb.Message{},
 	}
 	r.own.IsUnproven, r.restart.polled = decision.isUnproven, decision.boots
@@ -181,6 +183,7 @@ func (r *replica) getPlaceholderID() nodeID { return nodeID(len(r.others) + 2) }
 
 // stepPeer delivers a peer's message, whose stamp had the given echo.
 func (r *replica) stepPeer(message *raftpb.Message, echo uint64) {
+	r.liveness.recordMessage(message)
 	isCurrent := echo == r.own.Generation
 	switch message.GetType() {
 	case raftpb.MsgAppResp, raftpb.MsgVoteResp:

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,33 +19,22 @@ import (
 
 const (
 	// connectTimeout covers the dial and the handshake.
-	connectTimeout = time.Second
-	// The acceptor of a connection writes a byte every keepaliveInterval. The
-	// dialer gives the connection up after silenceTimeout without one.
-	keepaliveInterval = 200 * time.Millisecond
-	silenceTimeout    = time.Second
-	acceptRetryDelay  = 50 * time.Millisecond
+	connectTimeout   = time.Second
+	acceptRetryDelay = 50 * time.Millisecond
 )
 
 var errPeerJoining = errors.New("the peer has not joined the cluster yet")
 
-// transport connects a node to its peers. Each node dials every peer twice and
-// only sends on those connections, so entries never delay a heartbeat.
+// transport connects a node to its peers. Each pair has two links, so entries never delay a heartbeat.
 type transport struct {
 	node     *Node
 	cluster  string
 	listener net.Listener
 	dial     network.DialFunc
 	links    map[linkKey]*link
-	// unwoken lists the links with envelopes that their writers have not been told about.
-	unwoken  []*link
 	isJoined atomic.Bool
 	// refusalLog limits the log lines about a misconfigured peer, which keeps redialling.
 	refusalLog rate.Sometimes
-
-	mutex sync.Mutex
-	// inbound holds the newest accepted connection of each link.
-	inbound map[linkKey]net.Conn
 }
 
 type linkKey struct {
@@ -62,11 +50,10 @@ func newTransport(n *Node, config Config) *transport {
 		dial:       config.Dial,
 		links:      map[linkKey]*link{},
 		refusalLog: rate.Sometimes{Interval: waitLogInterval},
-		inbound:    map[linkKey]net.Conn{},
 	}
 	for _, peer := range listOthers(n.members.self, len(n.members.peers)) {
 		for _, key := range []linkKey{{peer, purposeControl}, {peer, purposeData}} {
-			t.links[key] = &link{transport: t, key: key, queue: newMailbox[envelope]()}
+			t.links[key] = newLink(t, key)
 		}
 	}
 	return t
@@ -79,43 +66,22 @@ func (t *transport) startLinks(ctx context.Context, group *errgroup.Group) {
 	}
 }
 
-// enqueue adds an envelope to a link, or drops it if the link is down or full.
-// It is sent after wakeWriters. Only the loop calls the two.
-func (t *transport) enqueue(key linkKey, outgoing envelope) {
-	link := t.links[key]
-	if !link.isConnected.Load() || link.queuedBytes.Load() > maxLinkBytes {
-		return
-	}
-	link.queuedBytes.Add(int64(outgoing.getSize()))
-	link.queue.add(outgoing)
-	if !slices.Contains(t.unwoken, link) {
-		t.unwoken = append(t.unwoken, link)
-	}
-}
-
-func (t *transport) wakeWriters() {
-	for _, link := range t.unwoken {
-		wakeup.SendSignal(link.queue.wake)
-	}
-	t.unwoken = t.unwoken[:0]
-}
-
-// isConnected reports whether member is this node, or has answered within silenceTimeout on an open connection.
+// isConnected reports whether member is this node, or has an open connection that has not fallen silent.
 func (t *transport) isConnected(member nodeID) bool {
-	return member == t.node.members.self || t.links[linkKey{member, purposeControl}].isConnected.Load()
+	return member == t.node.members.self || t.links[linkKey{member, purposeControl}].isConnected()
 }
 
 // isGone reports whether peer has closed its connections, and has refused or reset a new one. A closed
-// connection alone proves nothing: a running peer closes them too, after a pause of either end.
+// connection alone proves nothing: a running peer closes them too, after a partition.
 func (t *transport) isGone(peer nodeID) bool {
 	control, data := t.links[linkKey{peer, purposeControl}], t.links[linkKey{peer, purposeData}]
-	return control.isRefused.Load() && control.inboundCount.Load() == 0 && data.inboundCount.Load() == 0
+	return control.isRefused.Load() && !control.isConnected() && !data.isConnected()
 }
 
 // canForward reports whether commands for peer would be sent promptly.
 func (t *transport) canForward(peer nodeID) bool {
 	link := t.links[linkKey{peer, purposeData}]
-	return link.isConnected.Load() && link.queuedBytes.Load() < maxForwardedBytes
+	return link.isConnected() && link.queuedBytes.Load() < maxForwardedBytes
 }
 
 // connect dials peer and completes the handshake. The caller sets greeting.Purpose and its parameters.
@@ -217,12 +183,9 @@ func (t *transport) serveConnection(ctx context.Context, socket net.Conn) error 
 	case purposeCheckpoint:
 		return t.node.serveCheckpoint(ctx, c, greeting)
 	case purposeControl, purposeData:
-		key := linkKey{greeting.From, greeting.Purpose}
-		t.links[key].inboundCount.Add(1)
-		defer t.links[key].inboundCount.Add(-1)
-		t.replaceInbound(key, socket)
-		err := t.receiveEnvelopes(ctx, c, greeting.From)
-		t.node.logger.Debug("peer connection ended", "peer", t.node.members.getPeer(greeting.From).Name, "error", err)
+		if link := t.links[linkKey{greeting.From, greeting.Purpose}]; !link.isDialer() {
+			link.serve(ctx, c, greeting.Version)
+		}
 	}
 	return nil
 }
@@ -283,15 +246,4 @@ func (t *transport) decideWelcome(greeting hello) welcome {
 		return refuse("node %s belongs to instance %d of cluster %q, not %d", name, instance, t.cluster, greeting.Instance)
 	}
 	return welcome{Incarnations: incarnations}
-}
-
-// replaceInbound closes the connection that the peer has given up.
-func (t *transport) replaceInbound(key linkKey, socket net.Conn) {
-	t.mutex.Lock()
-	previous := t.inbound[key]
-	t.inbound[key] = socket
-	t.mutex.Unlock()
-	if previous != nil {
-		_ = previous.Close() // it may be closed already
-	}
 }

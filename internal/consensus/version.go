@@ -6,8 +6,10 @@ import "github.com/zorvanne/cutover/internal/version"
 func (n *Node) GetSupportedVersion() version.Number {
 	lowest := version.Current
 	for key, link := range n.transport.links {
-		if key.purpose == purposeControl {
-			lowest = min(lowest, version.Number(link.peerVersion.Load()))
+		if c := link.current.Load(); c != nil {
+			lowest = min(lowest, c.peerVersion)
+		} else if key.purpose == purposeControl {
+			return 0
 		}
 	}
 	return lowest
