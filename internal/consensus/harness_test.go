@@ -221,6 +221,9 @@ type borrowedListener struct{ *net.TCPListener }
 
 func (l borrowedListener) Accept() (net.Conn, error) {
 	accepted, err := l.TCPListener.Accept()
+	if err == nil {
+		socket.UseLinearTimeouts(accepted)
+	}
 	return socket.WrapRaw(accepted), err
 }
 
@@ -261,6 +264,8 @@ func (g *gatedConnection) Write(data []byte) (int, error) {
 	g.from.sentBytes.Add(int64(len(data)))
 	return g.Conn.Write(data)
 }
+
+func (g *gatedConnection) NetConn() net.Conn { return g.Conn }
 
 func (g *gatedConnection) TryWrite(data []byte) int {
 	if g.isCut() {

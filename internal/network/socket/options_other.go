@@ -2,7 +2,10 @@
 
 package socket
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 // DelayAcks has an effect only on Linux.
 func DelayAcks(net.Conn) {}
@@ -12,3 +15,6 @@ func UseLinearTimeouts(net.Conn) {}
 
 // GetStatistics returns zero statistics, except on Linux.
 func GetStatistics(net.Conn) Statistics { return Statistics{} }
+
+// SetMinRetransmissionTimeout has an effect only on Linux.
+func SetMinRetransmissionTimeout(net.Conn, time.Duration) {}
