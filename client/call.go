@@ -262,6 +262,10 @@ func (k *call) sendCopy(id route.SessionID) (refused bool) {
 		c.router.HandleAssignment(failure.Assignment)
 		c.stepRouter(now)
 		return c.router.GetAssignment().Epoch == request.GroupEpoch
+	case kv.CodeOverloaded:
+		k.unresolvedCount--
+		k.lastErr = err
+		return true
 	case kv.CodeUnavailable, kv.CodeIncompatible:
 		if k.ctx.Err() != nil {
 			return false

@@ -3,6 +3,7 @@ package kv
 import (
 	"errors"
 	"fmt"
+	"time"
 )
 
 // Code classifies an Error. The values are part of the wire and disk formats.
@@ -43,6 +44,8 @@ const (
 	CodePermissionDenied
 	// CodeReplyTooLarge means that the reply, or the number of keys examined for it, would exceed a stated limit.
 	CodeReplyTooLarge
+	// CodeOverloaded means that the node shed this copy of the request; see Error.RetryAfter. An earlier copy may still take effect.
+	CodeOverloaded
 )
 
 // Error is an error that crosses the network. errors.Is compares only Code.
@@ -55,6 +58,8 @@ type Error struct {
 	Assignment Assignment `field:"4"`
 	// RevisionBytes is the size of the revision that ended a watch with CodeReplyTooLarge.
 	RevisionBytes int64 `field:"5"`
+	// RetryAfter is the wait before another attempt, with CodeOverloaded.
+	RetryAfter time.Duration `field:"6"`
 }
 
 // Targets for errors.Is.
@@ -66,6 +71,7 @@ var (
 	ErrFutureRevision = &Error{Code: CodeFutureRevision, Message: "revision is in the future"}
 	ErrLeaseNotFound  = &Error{Code: CodeLeaseNotFound, Message: "lease not found"}
 	ErrLeaseExists    = &Error{Code: CodeLeaseExists, Message: "lease already exists"}
+	ErrOverloaded     = &Error{Code: CodeOverloaded, Message: "node is overloaded"}
 	ErrRefused        = &Error{Code: CodeRefused, Message: "call refused"}
 	ErrIncompatible   = &Error{Code: CodeIncompatible, Message: "incompatible protocol version"}
 )

@@ -62,6 +62,8 @@ type Request struct {
 	// MaxReplyBytes, if positive, lowers MaxReadReplyBytes for this read. Each server on the way reserves
 	// that much memory for the reply. Leave it 0 to let the first server find the size.
 	MaxReplyBytes int64 `field:"15"`
+	// Timeout, if positive, is how much longer the sender waits. A node then stops working on the request.
+	Timeout time.Duration `field:"21"`
 }
 
 // IsWrite reports whether r changes state and therefore needs a RequestID.

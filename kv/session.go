@@ -6,9 +6,13 @@ import (
 )
 
 const (
-	// ActiveHeartbeatInterval is the longest time for which the connection of an active
-	// session carries no reply and no Update. The transport fills the gaps with empty Updates.
+	// ActiveHeartbeatInterval is the longest time for which the connection of an active session carries no reply
+	// and no Update, unless a Flow sets another. The transport fills the gaps with empty Updates.
 	ActiveHeartbeatInterval = 600 * time.Millisecond
+	// MaxHeartbeatInterval is the largest Flow.HeartbeatInterval.
+	MaxHeartbeatInterval = time.Second
+	// MaxCredit is the largest Flow.Credit, and the credit of a session that has had no Flow.
+	MaxCredit = 4096
 	// ProgressInterval is the longest time between two Updates with Progress on an active session.
 	// The transport adds up to one heartbeat interval; see Update.IsPeriodic.
 	ProgressInterval = 3 * time.Second
@@ -161,4 +165,16 @@ type Update struct {
 	// IsPeriodic marks an Update of an active session that has only progress, and that nobody has asked for.
 	// The transport sends it with the next reply or as the next heartbeat, unless a later Update replaces it.
 	IsPeriodic bool `field:"21"`
+	// Flow replaces the previous one. The transport sets it.
+	Flow *Flow `field:"22"`
+}
+
+// Flow tells a client what a node can take, and how long to wait before it counts the node as failed.
+type Flow struct {
+	// Credit is the number of writes, of linearizable reads and of monotonic reads that the client may each have in progress.
+	Credit int64 `field:"1"`
+	// HeartbeatInterval replaces ActiveHeartbeatInterval.
+	HeartbeatInterval time.Duration `field:"2"`
+	// Delay is how late the node's messages to this client may be, although it is running.
+	Delay time.Duration `field:"3"`
 }

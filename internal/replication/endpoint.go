@@ -250,6 +250,10 @@ type GroupClients struct {
 	MisplacedCount int64 `field:"6" json:"misplaced_count"`
 	// ReportedEpoch is the highest group epoch that a client has reported to this node, up to MaxReportedEpoch.
 	ReportedEpoch kv.GroupEpoch `field:"7" json:"-"`
+	// ShedCount counts the group's requests that the node has shed since it started.
+	ShedCount int64 `field:"8" json:"shed_count"`
+	// QueueDelay is the longest recent wait of one of the group's requests for admission.
+	QueueDelay time.Duration `field:"9" json:"queue_delay_ns"`
 }
 
 // Status is one node's view of itself and its cluster.
@@ -285,10 +289,12 @@ type Status struct {
 	// far as this node knows. A primary and a standby both report it.
 	Lag time.Duration `field:"16" json:"lag_ns"`
 	// WriteLatency is the longest that a write took, or has been waiting, on this
-	// node in about the last second.
+	// node in about the last second, without its wait for admission.
 	WriteLatency time.Duration `field:"17" json:"write_latency_ns"`
 	// Headroom sets the pace of background work.
 	Headroom headroom.Reading `field:"60" json:"headroom"`
+	// QueueDelay is the lowest GroupClients.QueueDelay of the groups in use: the wait of one that is within its fair share.
+	QueueDelay time.Duration `field:"61" json:"queue_delay_ns"`
 	// LogWriteAge is for how long the node's log write in progress has lasted, or 0 if there is none.
 	LogWriteAge time.Duration `field:"58" json:"log_write_age_ns,omitempty"`
 	// BulkProgressAge is the time since this node or the other cluster was last seen to advance within one

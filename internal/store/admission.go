@@ -2,63 +2,82 @@ package store
 
 import (
 	"context"
-	"time"
+	"slices"
+	"strings"
 
-	"golang.org/x/sync/semaphore"
+	"github.com/zorvanne/cutover/internal/admission"
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
 )
 
-// The limits on the requests that a node works on at once. The others wait in arrival order, without
-// a timer or a retry, so the backlog of an outage costs nothing until its turn; see journal/fault-matrix.md.
-const (
-	maxActiveWriteCount = 1024
-	maxActiveReadCount  = 4096
-	// maxActiveGrantCount applies to each group. It paces clients that start together, each of
-	// which waits for its lease before it writes, so that other groups do not queue behind them.
-	maxActiveGrantCount = 16
-	// grantAdmissionCount is the number of queues that group names are hashed to.
-	grantAdmissionCount = 256
-)
+// localOrigin is the sender epoch of a request that came straight from a client.
+const localOrigin replication.Epoch = 0
 
-// A request that crosses the link holds its slot for longer. Each linkStep of the round trip therefore
-// adds the limit once more, up to maxLinkFactor times in all; see journal/other-shapes.md.
-const (
-	linkStep      = 20 * time.Millisecond
-	maxLinkFactor = 16
-	// slotWeight is what a request takes while the link adds nothing.
-	slotWeight = 1 << 10
-)
-
-// admission keeps forwarded requests apart, so that two clusters that forward to each other cannot deadlock.
-type admission struct{ local, forwarded *semaphore.Weighted }
-
-func newAdmission(capacity int64) admission {
-	return admission{semaphore.NewWeighted(capacity * slotWeight), semaphore.NewWeighted(capacity * slotWeight)}
+// dispatch executes request once it is admitted. A renewal does not wait for that.
+func (n *Node) dispatch(ctx context.Context, request *kv.Request, senderEpoch replication.Epoch) (response *kv.Response, err error) {
+	if err := request.Validate(); err != nil {
+		return nil, err
+	}
+	if request.Timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, request.Timeout)
+		defer cancel()
+		// The log must not hold it. A forwarded copy is cancelled with ctx.
+		request = new(*request)
+		request.Timeout = 0
+	}
+	switch {
+	case request.Renew != nil && senderEpoch == localOrigin:
+		return n.renew(ctx, request.Renew)
+	case request.Renew != nil:
+		return n.write(ctx, request, senderEpoch)
+	}
+	isWrite := request.IsWrite()
+	permit, err := n.admission.Acquire(ctx, request.Group, getClass(isWrite, request.Monotonic, senderEpoch != localOrigin), request.GetSize())
+	if err != nil {
+		return nil, err
+	}
+	if isWrite {
+		response, err = n.write(ctx, request, senderEpoch)
+	} else {
+		response, err = n.read(ctx, request, senderEpoch)
+	}
+	replySize := 0
+	if response != nil {
+		replySize = response.Result.GetSize()
+	}
+	n.admission.Release(permit, replySize)
+	return response, err
 }
 
-// slot is one request's share of an admission.
-type slot struct {
-	semaphore *semaphore.Weighted
-	weight    int64
+func getClass(isWrite, isMonotonic, isForwarded bool) admission.Class {
+	switch {
+	case isWrite && isForwarded:
+		return admission.ForwardedWrite
+	case isWrite:
+		return admission.Write
+	case isForwarded:
+		return admission.ForwardedRead
+	case isMonotonic:
+		return admission.MonotonicRead
+	}
+	return admission.Read
 }
 
-// acquireSlot waits for a request's turn. roundTrip is that of the link which the request depends on, or 0.
-func (a admission) acquireSlot(ctx context.Context, isLocal bool, roundTrip time.Duration) (slot, error) {
-	s := slot{a.forwarded, slotWeight / min(1+int64(roundTrip/linkStep), maxLinkFactor)}
-	if isLocal {
-		s.semaphore = a.local
+// fillGroups sets the sessions and the load of each group that has either.
+func (n *Node) fillGroups(status *replication.Status) {
+	groups := n.sessions.getCounts()
+	var loads map[string]admission.GroupLoad
+	loads, status.QueueDelay = n.admission.ListLoads()
+	for name, load := range loads {
+		if load.ShedCount == 0 && load.QueueDelay == 0 {
+			continue
+		}
+		index, found := slices.BinarySearchFunc(groups, name, func(group replication.GroupClients, name string) int { return strings.Compare(group.Group, name) })
+		if !found {
+			groups = slices.Insert(groups, index, replication.GroupClients{Group: name})
+		}
+		groups[index].ShedCount, groups[index].QueueDelay = load.ShedCount, load.QueueDelay
 	}
-	if s.semaphore.TryAcquire(s.weight) {
-		return s, nil
-	}
-	return s, s.semaphore.Acquire(ctx, s.weight)
-}
-
-func (s slot) release() { s.semaphore.Release(s.weight) }
-
-// getRequestRoundTrip returns the link's round trip if requests on this node depend on it, and otherwise 0.
-func (n *Node) getRequestRoundTrip() time.Duration {
-	if n.current.Load().IsAuthoritative() {
-		return 0
-	}
-	return n.health.roundTrip.getMinimum()
+	status.Groups = groups
 }

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zorvanne/cutover/internal/admission"
 	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/consensus"
 	"github.com/zorvanne/cutover/internal/disk"
@@ -62,6 +63,7 @@ type Node struct {
 	// releases fires like released, but only for the sequences that are released, unless the role changes.
 	releases releaseQueue
 
+	admission     *admission.Queue
 	proposals     proposalTable
 	ownWriter     kv.WriterID
 	ownWrites     pendingList
@@ -81,9 +83,6 @@ type Node struct {
 	// checkpointRevision holds back trimming, so that the next checkpoint can be incremental.
 	checkpointRevision atomic.Int64
 	failedRequestCount atomic.Int64
-
-	writeAdmission, readAdmission admission
-	grantAdmissions               [grantAdmissionCount]admission
 }
 
 // view is what requests see of the node. It is immutable.
@@ -107,10 +106,7 @@ func Open(config Config) (*Node, error) {
 	n.renewals = newBatcher(renewalInterval, maxRenewalRounds, n.renewBatch)
 	n.confirmations = newBatcher(confirmInterval, maxConfirmRounds, n.confirmWithPeer)
 	n.relays.dial = config.DialRelay
-	n.writeAdmission, n.readAdmission = newAdmission(maxActiveWriteCount), newAdmission(maxActiveReadCount)
-	for index := range n.grantAdmissions {
-		n.grantAdmissions[index] = newAdmission(maxActiveGrantCount)
-	}
+	n.admission = admission.NewQueue()
 	n.headroom.Store(&headroom.Reading{})
 	n.publishView()
 
@@ -134,7 +130,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.raft.Run(ctx) })
 	for _, task := range []func(context.Context){
-		n.hub.Run, n.renewals.run, n.confirmations.run,
+		n.hub.Run, n.admission.Run, n.renewals.run, n.confirmations.run,
 		n.runStandaloneResume, n.runLeaseClock, n.runAcknowledgements, n.runProbes, n.runUpgrades, n.runCompaction, n.runTrimming, n.runHealthChecks, n.runHeadroomMeter, n.sessions.runSweeps,
 	} {
 		group.Go(func() error {
@@ -205,20 +201,4 @@ func (n *Node) GetDrainState() replication.DrainState {
 		drain.UnusableReason = "cluster " + string(v.Name) + " has no copy that is known to be current, and reaches no other cluster; see `cutover status`"
 	}
 	return drain
-}
-
-// localOrigin is the sender epoch of a request that came straight from a client.
-const localOrigin replication.Epoch = 0
-
-func (n *Node) dispatch(ctx context.Context, request *kv.Request, senderEpoch replication.Epoch) (*kv.Response, error) {
-	if err := request.Validate(); err != nil {
-		return nil, err
-	}
-	switch {
-	case request.Renew != nil && senderEpoch == localOrigin:
-		return n.renew(ctx, request.Renew)
-	case request.Renew != nil || request.IsWrite():
-		return n.write(ctx, request, senderEpoch)
-	}
-	return n.read(ctx, request, senderEpoch)
 }

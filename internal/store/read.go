@@ -19,14 +19,6 @@ const maxStandbyReadWait = 75 * time.Millisecond
 var errNotCurrent = errors.New("this copy is not current")
 
 func (n *Node) read(ctx context.Context, request *kv.Request, senderEpoch replication.Epoch) (*kv.Response, error) {
-	// A monotonic read must not wait behind reads that need a quorum.
-	if !request.Monotonic {
-		slot, err := n.readAdmission.acquireSlot(ctx, senderEpoch == localOrigin, n.getRequestRoundTrip())
-		if err != nil {
-			return nil, err
-		}
-		defer slot.release()
-	}
 	for {
 		v := n.current.Load()
 		usable := v.IsReady() && !v.IsSuperseded()

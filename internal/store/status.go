@@ -29,6 +29,6 @@ func (n *Node) GetStatus(context.Context, *replication.Empty) (*replication.Stat
 	n.health.fillStatus(status)
 	n.bulk.fillStatus(status)
 	n.config.Space.fillStatus(v.View, status)
-	status.Groups = n.sessions.getCounts()
+	n.fillGroups(status)
 	return status, nil
 }

@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/zorvanne/cutover/internal/fault"
 	"github.com/zorvanne/cutover/internal/headroom"
 	"github.com/zorvanne/cutover/internal/replication"
@@ -21,20 +19,8 @@ const refusalRetryDelay = 10 * time.Millisecond
 
 // write executes a write or a renewal on whichever cluster is the primary.
 func (n *Node) write(ctx context.Context, request *kv.Request, senderEpoch replication.Epoch) (*kv.Response, error) {
-	if request.Grant != nil && senderEpoch == localOrigin {
-		slot, err := n.grantAdmissions[xxh3.HashString(request.Group)%grantAdmissionCount].acquireSlot(ctx, true, n.getRequestRoundTrip())
-		if err != nil {
-			return nil, err
-		}
-		defer slot.release()
-	}
 	if request.Renew == nil {
 		defer n.writes.remove(n.writes.add())
-		slot, err := n.writeAdmission.acquireSlot(ctx, senderEpoch == localOrigin, n.getRequestRoundTrip())
-		if err != nil {
-			return nil, err
-		}
-		defer slot.release()
 	}
 	if request.Renew == nil && request.ID.Writer == 0 {
 		entry := n.ownWrites.add()

@@ -1,0 +1,52 @@
+package admission
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/zorvanne/cutover/kv"
+)
+
+const (
+	// groupCapacity is the number of requests that the sessions of one group should have on a node in all.
+	groupCapacity = kv.MaxCredit
+	// heartbeatSpacing is the share of the heartbeat interval that each session adds, so that their rate is bounded.
+	heartbeatSpacing = 125 * time.Microsecond
+	// delayStep is the resolution of the times in a kv.Flow. Each change costs a message in every session.
+	delayStep = 100 * time.Millisecond
+)
+
+// NodeLoad is what a node measures of itself.
+type NodeLoad struct {
+	ActiveSessionCount int64
+	// Delay is how late its messages may be, for lack of CPU or through packet loss.
+	Delay time.Duration
+}
+
+// GetFlow returns what to tell a session that was last told previous, and has requestCount requests on the node.
+func GetFlow(previous kv.Flow, requestCount int64, group GroupLoad, node NodeLoad) kv.Flow {
+	interval := (time.Duration(node.ActiveSessionCount) * heartbeatSpacing).Round(delayStep)
+	return kv.Flow{
+		Credit:            getCredit(previous.Credit, requestCount, group.RequestCount),
+		HeartbeatInterval: min(max(interval, kv.ActiveHeartbeatInterval), kv.MaxHeartbeatInterval),
+		Delay:             roundDelay(max(group.QueueDelay, node.Delay)),
+	}
+}
+
+// getCredit scales a session's requests by the factor that would bring its group to groupCapacity. The one
+// request that it adds makes the shares of busy sessions converge. Small changes are not worth a message.
+func getCredit(previous, sessionCount, groupCount int64) int64 {
+	credit := min(1+max(sessionCount, 1)*groupCapacity/max(groupCount, 1), kv.MaxCredit)
+	if credit < previous && groupCount > groupCapacity || credit >= min(2*previous, kv.MaxCredit) {
+		return credit
+	}
+	return previous
+}
+
+// roundDelay rounds down to 0, or to delayStep times a power of 2.
+func roundDelay(delay time.Duration) time.Duration {
+	if delay < delayStep {
+		return 0
+	}
+	return delayStep << (bits.Len64(uint64(delay/delayStep)) - 1)
+}

@@ -1,0 +1,155 @@
+package admission
+
+import (
+	"context"
+	"runtime"
+	"runtime/metrics"
+	"sync"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/wakeup"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// Go has no goroutine priorities, so Raft, the mirror and renewals are prompt only while the run queue is short.
+// A Queue therefore hands out turns only then. See journal/admission.md.
+const (
+	// turnsPerProcessor bounds the requests that start between two looks at the run queue.
+	turnsPerProcessor = 32
+	// maxRunnablePerProcessor is the longest run queue that counts as short.
+	maxRunnablePerProcessor = 16
+	// maxYieldCount gives requests a minimum share of a process whose run queue other work keeps long.
+	maxYieldCount = 16
+
+	sweepInterval = 100 * time.Millisecond
+	// retryDelay is the kv.Error.RetryAfter of a shed request.
+	retryDelay = time.Second
+)
+
+// Queue makes requests wait for their turn. Requests start only while Run is running.
+type Queue struct {
+	maxTurnCount Cost
+	// turnsNeeded wakes Run once half of the turns are used.
+	turnsNeeded chan struct{}
+
+	mutex     sync.Mutex
+	scheduler Scheduler[chan bool]
+	fairDelay time.Duration
+}
+
+// Permit is the right of one request to run. Its Value tells a waiting request whether it was admitted.
+type Permit = Ticket[chan bool]
+
+// NewQueue returns an empty Queue.
+func NewQueue() *Queue {
+	q := &Queue{maxTurnCount: Cost(turnsPerProcessor * runtime.GOMAXPROCS(0)), turnsNeeded: make(chan struct{}, 1)}
+	q.scheduler.AddTurns(q.maxTurnCount)
+	return q
+}
+
+// Acquire waits for the turn of a request of size bytes. It returns ctx's error, or
+// kv.CodeOverloaded if the request was shed. Otherwise the caller must call Release.
+func (q *Queue) Acquire(ctx context.Context, group string, class Class, size int) (*Permit, error) {
+	permit := new(Permit)
+	q.mutex.Lock()
+	if q.scheduler.Add(permit, group, class, 1+GetCost(size), time.Now) {
+		q.startWaiting()
+		q.mutex.Unlock()
+		return permit, nil
+	}
+	permit.Value = make(chan bool, 1)
+	q.mutex.Unlock()
+
+	var isAdmitted bool
+	select {
+	case isAdmitted = <-permit.Value:
+	case <-ctx.Done():
+		q.mutex.Lock()
+		wasWaiting := permit.IsWaiting()
+		if wasWaiting {
+			q.scheduler.Remove(permit)
+		}
+		q.mutex.Unlock()
+		isAdmitted = !wasWaiting && <-permit.Value
+	}
+	switch err := ctx.Err(); {
+	case err != nil && isAdmitted:
+		q.Release(permit, 0)
+		return nil, err
+	case err != nil:
+		return nil, err
+	case !isAdmitted:
+		shed := kv.NewError(kv.CodeOverloaded, "the node is overloaded: a request of group %q waited %v for its turn", group, MaxQueueDelay)
+		shed.RetryAfter = retryDelay
+		return nil, shed
+	}
+	return permit, nil
+}
+
+// Release ends a request whose reply has replySize bytes.
+func (q *Queue) Release(permit *Permit, replySize int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.scheduler.Finish(permit, GetCost(replySize))
+	q.startWaiting()
+}
+
+// startWaiting follows each use of the scheduler that may free or take a turn or a slot. The caller holds q.mutex.
+func (q *Queue) startWaiting() {
+	for next := q.scheduler.TakeNext(time.Now); next != nil; next = q.scheduler.TakeNext(time.Now) {
+		next.Value <- true
+	}
+	if q.scheduler.GetTurnCount() <= q.maxTurnCount/2 {
+		wakeup.SendSignal(q.turnsNeeded)
+	}
+}
+
+// Run hands out turns and sheds requests until ctx ends.
+func (q *Queue) Run(ctx context.Context) {
+	sweeps := time.NewTicker(sweepInterval)
+	defer sweeps.Stop()
+	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-sweeps.C:
+			q.sweep()
+		case <-q.turnsNeeded:
+			for range maxYieldCount {
+				if metrics.Read(runnable); runnable[0].Value.Uint64() <= uint64(q.maxTurnCount)*maxRunnablePerProcessor/turnsPerProcessor {
+					break
+				}
+				runtime.Gosched()
+			}
+			q.mutex.Lock()
+			q.scheduler.AddTurns(q.maxTurnCount - q.scheduler.GetTurnCount())
+			q.startWaiting()
+			q.mutex.Unlock()
+		}
+	}
+}
+
+func (q *Queue) sweep() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	var shed []*Permit
+	shed, q.fairDelay = q.scheduler.Sweep(time.Now())
+	for _, permit := range shed {
+		permit.Value <- false
+	}
+}
+
+// GetLoad returns the load of one group.
+func (q *Queue) GetLoad(group string) GroupLoad {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.scheduler.GetLoad(group)
+}
+
+// ListLoads returns the load of each group, and the recent wait of a group that is within its share.
+func (q *Queue) ListLoads() (loads map[string]GroupLoad, fairDelay time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.scheduler.ListLoads(), q.fairDelay
+}

@@ -1,0 +1,266 @@
+// Package admission decides which of a node's waiting requests runs next, and what its clients may send.
+// Scheduler and the functions of flow.go do no I/O and read no clock; Queue is their driver.
+package admission
+
+import (
+	"container/heap"
+	"container/list"
+	"time"
+)
+
+// Class separates requests that wait for different things, so that a stall of one class holds up no other.
+type Class uint8
+
+// The classes. Forwarded requests have their own, so that two clusters that forward to each other cannot deadlock.
+const (
+	Write Class = iota
+	Read
+	MonotonicRead
+	ForwardedWrite
+	ForwardedRead
+	classCount
+)
+
+// slotCounts bounds the total Cost of the running requests of each class.
+var slotCounts = [classCount]Cost{Write: 2048, Read: 4096, MonotonicRead: 4096, ForwardedWrite: 2048, ForwardedRead: 4096}
+
+// MaxQueueDelay is the wait after which a request is shed. A forwarded one never is: its sender's slots bound their number.
+const MaxQueueDelay = 5 * time.Second
+
+// Cost measures work in small requests.
+type Cost int64
+
+// costBytes of a request or a reply take about as long as a small request.
+const costBytes = 16 << 10
+
+// GetCost returns what size bytes add to the cost of a request.
+func GetCost(size int) Cost { return Cost(size / costBytes) }
+
+// Ticket is one request, from Scheduler.Add until Scheduler.Finish or Scheduler.Remove.
+type Ticket[T any] struct {
+	Value    T
+	flow     *flow[T]
+	cost     Cost
+	queuedAt time.Time
+	// element is nil unless the ticket is waiting.
+	element *list.Element
+}
+
+// IsWaiting reports whether t is still queued.
+func (t *Ticket[T]) IsWaiting() bool { return t.element != nil }
+
+// flow is the requests of one class of one group.
+type flow[T any] struct {
+	group   *group[T]
+	class   Class
+	waiting list.List
+	// virtualTime is the total cost that the flow has been served, without the time that it was idle.
+	virtualTime Cost
+	heapIndex   int
+}
+
+type group[T any] struct {
+	flows [classCount]flow[T]
+	GroupLoad
+	// admittedDelay is the longest wait of the requests that were admitted since the last Sweep, if isUsed.
+	admittedDelay time.Duration
+	isUsed        bool
+}
+
+// GroupLoad describes the requests of one group on one node.
+type GroupLoad struct {
+	// RequestCount counts the waiting and the running requests.
+	RequestCount int64
+	// QueueDelay is the longest wait that the last Sweep found.
+	QueueDelay time.Duration
+	ShedCount  int64
+}
+
+// Scheduler shares turns and slots among flows by start-time fair queueing. A turn is the permission to start
+// one unit of cost, and stands for CPU time; a slot is held until the request finishes. The zero value is ready to use.
+type Scheduler[T any] struct {
+	groups map[string]*group[T]
+	// backlogs holds the flows that have a waiting ticket.
+	backlogs    [classCount]flowHeap[T]
+	usedSlots   [classCount]Cost
+	virtualTime Cost
+	turnCount   Cost
+}
+
+// AddTurns lets requests of that total cost start.
+func (s *Scheduler[T]) AddTurns(count Cost) { s.turnCount += count }
+
+// GetTurnCount returns the unused turns. It is negative after a large request.
+func (s *Scheduler[T]) GetTurnCount() Cost { return s.turnCount }
+
+// Add starts ticket if it can, and otherwise queues it. The caller calls TakeNext until
+// it returns nil after each AddTurns and Finish, so no waiting ticket can start instead.
+func (s *Scheduler[T]) Add(ticket *Ticket[T], groupName string, class Class, cost Cost, getTime func() time.Time) (isStarted bool) {
+	g := s.getGroup(groupName)
+	f := &g.flows[class]
+	ticket.flow, ticket.cost = f, cost
+	g.RequestCount++
+	g.isUsed = true
+	if f.waiting.Len() == 0 {
+		f.virtualTime = max(f.virtualTime, s.virtualTime)
+	}
+	if s.canStart(class) {
+		// Without a backlog nobody has waited for the flow's earlier requests, so they do not count.
+		f.virtualTime = s.virtualTime
+		s.startTicket(ticket)
+		return true
+	}
+	ticket.queuedAt, ticket.element = getTime(), f.waiting.PushBack(ticket)
+	if f.waiting.Len() == 1 {
+		heap.Push(&s.backlogs[class], f)
+	}
+	return false
+}
+
+func (s *Scheduler[T]) getGroup(name string) *group[T] {
+	g := s.groups[name]
+	if g == nil {
+		g = new(group[T])
+		for class := range g.flows {
+			g.flows[class].group, g.flows[class].class = g, Class(class)
+		}
+		if s.groups == nil {
+			s.groups = map[string]*group[T]{}
+		}
+		s.groups[name] = g
+	}
+	return g
+}
+
+func (s *Scheduler[T]) canStart(class Class) bool {
+	return s.turnCount > 0 && s.usedSlots[class] < slotCounts[class]
+}
+
+func (s *Scheduler[T]) startTicket(ticket *Ticket[T]) {
+	s.usedSlots[ticket.flow.class] += ticket.cost
+	s.chargeFlow(ticket.flow, ticket.cost)
+}
+
+func (s *Scheduler[T]) chargeFlow(f *flow[T], cost Cost) {
+	s.turnCount -= cost
+	if f.virtualTime += cost; f.waiting.Len() > 0 {
+		heap.Fix(&s.backlogs[f.class], f.heapIndex)
+	}
+}
+
+// TakeNext starts and returns the oldest ticket of the flow that has been served least, or nil if none can start.
+func (s *Scheduler[T]) TakeNext(getTime func() time.Time) *Ticket[T] {
+	var next *flow[T]
+	for class, backlog := range s.backlogs {
+		if len(backlog) > 0 && s.canStart(Class(class)) && (next == nil || backlog[0].virtualTime < next.virtualTime) {
+			next = backlog[0]
+		}
+	}
+	if next == nil {
+		return nil
+	}
+	// A flow whose class had no slot must not make up for that time at the expense of the other classes.
+	s.virtualTime = max(s.virtualTime, next.virtualTime)
+	next.virtualTime = s.virtualTime
+	ticket := next.getOldest()
+	next.group.admittedDelay = max(next.group.admittedDelay, getTime().Sub(ticket.queuedAt))
+	s.unlinkTicket(ticket)
+	s.startTicket(ticket)
+	return ticket
+}
+
+func (f *flow[T]) getOldest() *Ticket[T] { return f.waiting.Front().Value.(*Ticket[T]) }
+
+func (s *Scheduler[T]) unlinkTicket(ticket *Ticket[T]) {
+	f := ticket.flow
+	f.waiting.Remove(ticket.element)
+	if ticket.element = nil; f.waiting.Len() == 0 {
+		heap.Remove(&s.backlogs[f.class], f.heapIndex)
+	}
+}
+
+// Finish frees the slots of a started ticket, and charges its flow for the work that was not known at the start.
+func (s *Scheduler[T]) Finish(ticket *Ticket[T], extraCost Cost) {
+	ticket.flow.group.RequestCount--
+	s.usedSlots[ticket.flow.class] -= ticket.cost
+	if extraCost > 0 {
+		s.chargeFlow(ticket.flow, extraCost)
+	}
+}
+
+// Remove drops a waiting ticket.
+func (s *Scheduler[T]) Remove(ticket *Ticket[T]) {
+	ticket.flow.group.RequestCount--
+	s.unlinkTicket(ticket)
+}
+
+// Sweep removes and returns the tickets to shed, and measures each group's QueueDelay.
+// fairDelay is the shortest of those among the groups in use: what a group within its share waits.
+func (s *Scheduler[T]) Sweep(now time.Time) (shed []*Ticket[T], fairDelay time.Duration) {
+	isMeasured := false
+	for name, g := range s.groups {
+		g.QueueDelay = g.admittedDelay
+		for class := range g.flows {
+			for f := &g.flows[class]; f.waiting.Len() > 0; {
+				ticket := f.getOldest()
+				delay := now.Sub(ticket.queuedAt)
+				if g.QueueDelay = max(g.QueueDelay, delay); delay < MaxQueueDelay || f.class >= ForwardedWrite {
+					break
+				}
+				s.Remove(ticket)
+				g.ShedCount++
+				shed = append(shed, ticket)
+			}
+		}
+		switch {
+		case g.isUsed || g.RequestCount > 0:
+			if !isMeasured || g.QueueDelay < fairDelay {
+				fairDelay, isMeasured = g.QueueDelay, true
+			}
+		case g.ShedCount == 0:
+			delete(s.groups, name)
+		}
+		g.admittedDelay, g.isUsed = 0, false
+	}
+	return shed, fairDelay
+}
+
+// GetLoad returns the load of one group.
+func (s *Scheduler[T]) GetLoad(groupName string) GroupLoad {
+	if g := s.groups[groupName]; g != nil {
+		return g.GroupLoad
+	}
+	return GroupLoad{}
+}
+
+// ListLoads returns the load of each group that is in use or has had a request shed.
+func (s *Scheduler[T]) ListLoads() map[string]GroupLoad {
+	loads := make(map[string]GroupLoad, len(s.groups))
+	for name, g := range s.groups {
+		loads[name] = g.GroupLoad
+	}
+	return loads
+}
+
+// flowHeap orders flows by virtualTime.
+type flowHeap[T any] []*flow[T]
+
+func (h flowHeap[T]) Len() int           { return len(h) }
+func (h flowHeap[T]) Less(i, j int) bool { return h[i].virtualTime < h[j].virtualTime }
+
+func (h flowHeap[T]) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].heapIndex, h[j].heapIndex = i, j
+}
+
+func (h *flowHeap[T]) Push(element any) {
+	f := element.(*flow[T])
+	f.heapIndex, *h = len(*h), append(*h, f)
+}
+
+func (h *flowHeap[T]) Pop() any {
+	last := len(*h) - 1
+	f := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	return f
+}
