@@ -1,58 +1,95 @@
 package lease
 
-import "time"
+import (
+	"slices"
+	"time"
 
-const (
-	// Renewals are congested if, in one congestionWindow, at least minLateCount
-	// and one in lateShareDivisor are late. One slow holder is not enough.
-	congestionWindow = 500 * time.Millisecond
-	minLateCount     = 8
-	lateShareDivisor = 100
-	// The clock then runs at 1/slowdownFactor of its rate. It does not stop, so a dead lease still ends.
-	slowdownFactor = 8
-	// No renewal is late by a slow clock, so a slowdown continues for as long again as its episode has lasted, within these bounds.
-	minSlowdownDuration = 2 * congestionWindow
-	maxSlowdownDuration = 10 * time.Second
-	// An episode ends after episodeGap at the normal rate.
-	episodeGap = 5 * time.Second
+	"github.com/zorvanne/cutover/internal/replication"
 )
 
-// RenewalCounts counts the renewals that a Table has applied for holders that renew every third
-// of the TTL. One request counts once. The counts are not replicated, and start at 0 in a restored table.
-type RenewalCounts struct {
-	Total int64
-	// Late counts those that found less than half the TTL remaining.
-	Late int64
+// Only a live holder can send a late renewal. Late renewals therefore show that the overdue leases of the same
+// group may have live holders too, and crashes, however many, show nothing; see journal/lease-deferral.md.
+const (
+	// MaxExpiryDelay is the most that a lease outlives its deadline, on the lease clock.
+	MaxExpiryDelay = 25 * time.Second
+
+	// A group is congested from its minLateCount-th late renewal, while over one in lateWeight is late.
+	minLateCount = 3
+	lateWeight   = 100
+	// Each late renewal of a congested group defers expiry by as long as the congestion has lasted, within these bounds.
+	// A stalled connection backs off exponentially, so it can stay silent for that long again.
+	minDeferralDuration = replication.LeaseTime(time.Second)
+	maxDeferralDuration = replication.LeaseTime(10 * time.Second)
+
+	// maxDeferredGroupCount bounds the size of a Tick.
+	maxDeferredGroupCount = 1024
+)
+
+// Deferral names the groups whose leases a tick expires only MaxExpiryDelay after their deadlines.
+type Deferral struct {
+	// Groups is sorted. Its elements are never overwritten.
+	Groups     []replication.LeaseGroup `field:"1"`
+	IsSiteWide bool                     `field:"2"`
 }
 
-// Congestion slows the lease clock while renewals arrive late. Only a live holder can send a late
-// renewal, so crashes, however many, never cause that; see journal/overload-leases.md.
-type Congestion struct {
-	windowStart       time.Time
-	windowStartCounts RenewalCounts
-	episodeStart      time.Time
-	slowUntil         time.Time
+func (d Deferral) getExpiryDelay(id replication.LeaseGroup) replication.LeaseTime {
+	if _, found := slices.BinarySearch(d.Groups, id); found || d.IsSiteWide {
+		return replication.LeaseTime(MaxExpiryDelay)
+	}
+	return 0
 }
 
-// RecordCounts takes the table's counts at now. A node calls it in every role, before each tick.
-func (c *Congestion) RecordCounts(counts RenewalCounts, now time.Time) {
-	if now.Sub(c.windowStart) < congestionWindow {
+// congestion is what one replica has observed of a group's renewals. It is not replicated: it affects
+// the state only through the Deferral that the primary's leader puts in a tick.
+type congestion struct {
+	// lateScore rises by lateWeight with a late renewal, and falls by 1 with any other.
+	lateScore int
+	// The group's expiry is deferred for duration after lastLate.
+	lastLate, duration replication.LeaseTime
+}
+
+func (c *congestion) recordRenewal(isLate bool, clock replication.LeaseTime) {
+	if !isLate {
+		c.lateScore = max(c.lateScore-1, 0)
 		return
 	}
-	totalCount, lateCount := counts.Total-c.windowStartCounts.Total, counts.Late-c.windowStartCounts.Late
-	if !c.windowStart.IsZero() && lateCount >= minLateCount && lateCount*lateShareDivisor >= totalCount {
-		if now.Sub(c.slowUntil) > episodeGap {
-			c.episodeStart = now
-		}
-		c.slowUntil = now.Add(min(max(now.Sub(c.episodeStart), minSlowdownDuration), maxSlowdownDuration))
+	if c.lateScore = min(c.lateScore+lateWeight, minLateCount*lateWeight); c.lateScore <= (minLateCount-1)*lateWeight {
+		return
 	}
-	c.windowStart, c.windowStartCounts = now, counts
+	gap := clock - c.lastLate
+	if c.duration == 0 || gap > maxDeferralDuration {
+		c.duration, gap = minDeferralDuration, 0
+	}
+	c.lastLate, c.duration = clock, min(c.duration+min(gap, minDeferralDuration), maxDeferralDuration)
 }
 
-// ScaleTick returns the tick to propose at now in place of tick.
-func (c *Congestion) ScaleTick(tick Tick, now time.Time) Tick {
-	if now.Before(c.slowUntil) {
-		tick.Elapsed /= slowdownFactor
+func (c *congestion) isDeferred(clock replication.LeaseTime) bool {
+	return clock < c.lastLate+c.duration
+}
+
+// isLate reports whether a renewal that finds remaining of ttl is late. previousRemaining is what the previous one found, or 0.
+// A holder that sends its clock renews every third of the TTL. Any other has its own schedule, and is compared with that.
+func isLate(ttl, remaining, previousRemaining time.Duration, hasSendClock bool) bool {
+	return remaining < ttl/2 && (hasSendClock || remaining < max(previousRemaining-ttl/6, deadlineMargin))
+}
+
+// GetDeferral returns the Deferral for the next tick.
+func (t *Table) GetDeferral() Deferral { return t.deferral }
+
+// updateDeferral defers every group if several are congested and hold most leases. The cause is then
+// common to the site, and a small group may have sent too few renewals to show it.
+func (t *Table) updateDeferral() {
+	var groups []replication.LeaseGroup
+	leaseCount := 0
+	for id, g := range t.groups {
+		if g.congestion.isDeferred(t.clock) {
+			groups, leaseCount = append(groups, id), leaseCount+g.byDeadline.Len()
+		}
 	}
-	return tick
+	if len(groups) > maxDeferredGroupCount || len(groups) > 1 && leaseCount > t.GetCount()/2 {
+		t.deferral = Deferral{IsSiteWide: true}
+		return
+	}
+	slices.Sort(groups)
+	t.deferral = Deferral{Groups: groups}
 }

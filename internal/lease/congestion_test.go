@@ -1,122 +1,158 @@
 package lease
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
 
 const (
-	holderCount  = 1000
-	holderTTL    = 9 * time.Second
 	stepInterval = 100 * time.Millisecond
-	// The holders behave normally until faultStart.
-	faultStart = 12 * time.Second
-	never      = time.Hour
+	// The holders renew on schedule outside the fault.
+	faultStart, faultEnd = 12 * time.Second, 72 * time.Second
+	never                = time.Hour
 )
 
-// simulateHolders returns, for each lease that expired, the time from its last renewal to its expiry.
-// getGap returns the time to the next renewal of a holder that renews at elapsed after faultStart.
-func simulateHolders(getGap func(holder int, elapsed time.Duration) time.Duration) map[int]time.Duration {
-	table, lifetimes := NewTable(1), map[int]time.Duration{}
-	var ticker Ticker
-	var congestion Congestion
-	var renewedAt, renewAt [holderCount]time.Duration
-	for holder := range holderCount {
-		table.Put(table.NewLease(kv.LeaseID(holder+1), int64(holderTTL/time.Second)))
-		renewAt[holder] = holderTTL / 3 * time.Duration(holder) / holderCount
+// holders is a number of holders that behave alike, with one lease each.
+type holders struct {
+	group        replication.LeaseGroup
+	count        int
+	ttl          time.Duration
+	hasSendClock bool
+	// period is the time between renewals, or 0 for a third of ttl. drawGap, if set, replaces it during the fault.
+	period  time.Duration
+	drawGap func(random *rand.Rand, ttl time.Duration) time.Duration
+}
+
+func drawCrash(*rand.Rand, time.Duration) time.Duration { return never }
+
+// drawCongestedGap spreads the gaps from a third of the TTL to more than twice the TTL.
+func drawCongestedGap(random *rand.Rand, ttl time.Duration) time.Duration {
+	return ttl/3 + time.Duration(random.Int64N(int64(2*ttl)))
+}
+
+// simulateHolders returns, for each element of populations, by how much each expired lease outlived its TTL.
+func simulateHolders(populations ...holders) [][]time.Duration {
+	type holder struct {
+		population         int
+		renewedAt, renewAt time.Duration
 	}
-	for elapsed := time.Duration(0); elapsed < 2*time.Minute; elapsed += stepInterval {
-		for holder := range holderCount {
-			if elapsed < renewAt[holder] {
+	table, random := NewTable(0), rand.New(rand.NewPCG(1, 2))
+	var all []holder
+	for index := range populations {
+		p := &populations[index]
+		if p.period == 0 {
+			p.period = p.ttl / 3
+		}
+		for range p.count {
+			granted := table.NewLease(kv.LeaseID(len(all)), int64(p.ttl/time.Second))
+			granted.Group = p.group
+			table.Put(granted)
+			all = append(all, holder{population: index, renewAt: time.Duration(random.Int64N(int64(p.ttl / 3)))})
+		}
+	}
+	delays := make([][]time.Duration, len(populations))
+	for now := stepInterval; now < 2*faultEnd; now += stepInterval {
+		deferral := table.GetDeferral()
+		table.SetClock(replication.LeaseTime(now))
+		for id := range table.DrainExpired(deferral) {
+			table.Delete(id)
+			h := all[id]
+			delays[h.population] = append(delays[h.population], now-h.renewedAt-populations[h.population].ttl)
+		}
+		for id := range all {
+			h, p := &all[id], &populations[all[id].population]
+			if now < h.renewAt {
 				continue
 			}
-			id := kv.RequestID{Writer: kv.WriterID(holder + 1), Sequence: kv.RequestSequence(elapsed + 1)}
-			table.Renew(kv.LeaseRenewal{Lease: kv.LeaseID(holder + 1), ID: id, SendClock: time.Duration(table.GetClock())})
-			if renewedAt[holder], renewAt[holder] = elapsed, elapsed+holderTTL/3; elapsed >= faultStart {
-				renewAt[holder] = elapsed + getGap(holder, elapsed-faultStart)
+			renewal := kv.LeaseRenewal{Lease: kv.LeaseID(id)}
+			if p.hasSendClock {
+				renewal.SendClock = now
+			}
+			table.Renew(renewal)
+			if h.renewedAt, h.renewAt = now, now+p.period; p.drawGap != nil && now >= faultStart && now < faultEnd {
+				h.renewAt = now + p.drawGap(random, p.ttl)
 			}
 		}
-		now := time.Unix(1, 0).Add(elapsed)
-		congestion.RecordCounts(table.GetRenewalCounts(), now)
-		if tick, due := ticker.GetTick(0, table.GetClock(), now); due {
-			ticker.RecordApplied(congestion.ScaleTick(tick, now), now)
-			table.SetClock(ticker.reading)
-		}
-		for id, expired := table.GetFirstExpired(); expired; id, expired = table.GetFirstExpired() {
-			table.Delete(id)
-			lifetimes[int(id-1)] = elapsed - renewedAt[id-1]
-		}
 	}
-	return lifetimes
+	return delays
 }
 
-func TestCongestionKeepsLiveLeasesAndEndsADeadOne(t *testing.T) {
-	lifetimes := simulateHolders(func(holder int, elapsed time.Duration) time.Duration {
-		if holder == 0 {
-			return never
-		}
-		// The gaps are spread evenly from a third of the TTL to more than twice the TTL.
-		return holderTTL/3 + 2*holderTTL*time.Duration((holder*37+int(elapsed/stepInterval))%100)/100
-	})
-	if lifetime, maximum := lifetimes[0], slowdownFactor*(holderTTL+deadlineMargin); len(lifetimes) != 1 || lifetime < holderTTL || lifetime > maximum {
-		t.Errorf("%d leases expired and the dead one lasted %v, expected only that one, within %v", len(lifetimes), lifetime, maximum)
+func requireExpiries(t *testing.T, delays []time.Duration, expectedCount int, maxDelay time.Duration) {
+	t.Helper()
+	if len(delays) != expectedCount {
+		t.Fatalf("%d leases expired, expected %d", len(delays), expectedCount)
 	}
-}
-
-func TestCrashesAndAFewLateHoldersDelayNoExpiry(t *testing.T) {
-	const crashedCount = 900
-	lifetimes := simulateHolders(func(holder int, _ time.Duration) time.Duration {
-		switch {
-		case holder < crashedCount:
-			return never
-		case holder < crashedCount+minLateCount-1:
-			return holderTTL - time.Second
-		}
-		return holderTTL / 3
-	})
-	if len(lifetimes) != crashedCount {
-		t.Errorf("%d leases expired, expected %d", len(lifetimes), crashedCount)
-	}
-	for holder, lifetime := range lifetimes {
-		if lifetime > holderTTL+deadlineMargin {
-			t.Fatalf("the lease of holder %d lasted %v, expected at most %v", holder, lifetime, holderTTL+deadlineMargin)
+	for _, delay := range delays {
+		if delay < 0 || delay > maxDelay {
+			t.Fatalf("a lease outlived its TTL by %v, expected 0 to %v", delay, maxDelay)
 		}
 	}
 }
 
-func TestSlowdownOutlastsCongestionByItsDurationWithinBounds(t *testing.T) {
-	var congestion Congestion
-	var counts RenewalCounts
-	now := time.Unix(1, 0)
-	for _, episode := range []struct{ duration, expected time.Duration }{
-		{time.Minute, maxSlowdownDuration}, {0, minSlowdownDuration}, {3 * time.Second, 3 * time.Second},
+func TestCongestedGroupKeepsLiveLeasesAndDelaysNoOtherGroup(t *testing.T) {
+	for name, congested := range map[string]holders{
+		"library":            {ttl: 9 * time.Second, hasSendClock: true},
+		"without send clock": {ttl: 9 * time.Second},
+		"minimum TTL":        {ttl: MinTTLSeconds * time.Second},
 	} {
-		now = now.Add(maxSlowdownDuration + episodeGap)
-		congestion.RecordCounts(counts, now)
-		for range 1 + episode.duration/congestionWindow {
-			now, counts = now.Add(congestionWindow), RenewalCounts{counts.Total + minLateCount*lateShareDivisor, counts.Late + minLateCount}
-			congestion.RecordCounts(counts, now)
-		}
-		tick, end := Tick{Elapsed: MaxTick}, now.Add(episode.expected)
-		if congestion.ScaleTick(tick, end.Add(-1)) == tick || congestion.ScaleTick(tick, end) != tick {
-			t.Errorf("the slowdown outlasts %v of congestion by %v, expected %v", episode.duration, congestion.slowUntil.Sub(now), episode.expected)
-		}
+		t.Run(name, func(t *testing.T) {
+			congested.group, congested.count, congested.drawGap = 1, 1000, drawCongestedGap
+			delays := simulateHolders(congested,
+				holders{group: 1, count: 1, ttl: 9 * time.Second, drawGap: drawCrash},
+				holders{group: 2, count: 20, ttl: 9 * time.Second, drawGap: drawCrash})
+			requireExpiries(t, delays[0], 0, 0)
+			requireExpiries(t, delays[1], 1, deadlineMargin+MaxExpiryDelay)
+			requireExpiries(t, delays[2], 20, deadlineMargin)
+		})
 	}
 }
 
-func TestLateRequestCountsOnceAndOnlyWithASendClock(t *testing.T) {
-	table := NewTable(0)
-	for id := range kv.LeaseID(100) {
-		table.Put(table.NewLease(id+1, 10))
+func TestSiteWideCongestionKeepsTheLeaseOfAGroupThatShowsNone(t *testing.T) {
+	congested := func(group replication.LeaseGroup) holders {
+		return holders{group: group, count: 300, ttl: 9 * time.Second, drawGap: drawCongestedGap}
 	}
-	table.SetClock(table.NewLease(1, 8).Deadline)
-	table.Renew(kv.LeaseRenewal{Lease: 100, ID: kv.RequestID{Writer: 2, Sequence: 1}})
-	for id := range kv.LeaseID(99) {
-		table.Renew(kv.LeaseRenewal{Lease: id + 1, ID: kv.RequestID{Writer: 1, Sequence: 1}, SendClock: time.Second})
+	stalled := holders{group: 3, count: 1, ttl: 9 * time.Second, drawGap: func(_ *rand.Rand, ttl time.Duration) time.Duration { return 2 * ttl }}
+	requireExpiries(t, simulateHolders(congested(1), congested(2), stalled)[2], 0, 0)
+
+	majority := holders{group: 4, count: 700, ttl: 9 * time.Second}
+	requireExpiries(t, simulateHolders(congested(1), congested(2), stalled, majority)[2], 1, deadlineMargin)
+}
+
+func TestHealthyGroupExpiresDeadLeasesOnTime(t *testing.T) {
+	const ttl = 9 * time.Second
+	for name, others := range map[string]holders{
+		"mass crash":                   {count: 900, drawGap: drawCrash},
+		"a few late holders":           {count: 3, hasSendClock: true, period: ttl - time.Second},
+		"holders with a slow schedule": {count: 900, period: ttl - time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			others.ttl = ttl
+			delays := simulateHolders(holders{count: 50, ttl: 3 * ttl, drawGap: drawCrash}, holders{count: 1000, ttl: ttl}, others)
+			requireExpiries(t, delays[0], 50, deadlineMargin)
+		})
 	}
-	if actual, expected := table.GetRenewalCounts(), (RenewalCounts{Total: 1, Late: 1}); actual != expected {
-		t.Errorf("the counts are %+v, expected %+v", actual, expected)
+}
+
+func TestDeferralOutlastsCongestionByItsDurationWithinBounds(t *testing.T) {
+	const second = replication.LeaseTime(time.Second)
+	var c congestion
+	var clock replication.LeaseTime
+	for _, episode := range []struct{ duration, expected replication.LeaseTime }{
+		{60 * second, maxDeferralDuration}, {0, minDeferralDuration}, {3 * second, minDeferralDuration + 3*second},
+	} {
+		clock += maxDeferralDuration
+		for range 1 + episode.duration/second {
+			clock += second
+			for range minLateCount {
+				c.recordRenewal(true, clock)
+			}
+		}
+		if end := clock + episode.expected; !c.isDeferred(end-1) || c.isDeferred(end) {
+			t.Errorf("the deferral outlasts %v of congestion by %v, expected %v", time.Duration(episode.duration), time.Duration(c.duration), time.Duration(episode.expected))
+		}
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidwall/btree"
 	"github.com/zeebo/xxh3"
 
 	"github.com/zorvanne/cutover/internal/pagedmap"
@@ -36,37 +35,24 @@ const (
 
 // Table is the set of leases. It is not safe for concurrent use.
 type Table struct {
-	clock replication.LeaseTime
-	byID  pagedmap.Map[kv.LeaseID, record]
-	// byDeadline has an entry for each lease, at or before its deadline. A renewal leaves
-	// the entry alone, and the entry moves when the clock reaches it.
-	byDeadline *btree.BTreeG[deadlineEntry]
-	digest     uint64
-
-	renewalCounts RenewalCounts
-	// lastCounted and lastLate identify the latest request in each count. A request's renewals are consecutive.
-	lastCounted, lastLate kv.RequestID
+	clock    replication.LeaseTime
+	byID     pagedmap.Map[kv.LeaseID, record]
+	groups   map[replication.LeaseGroup]*group
+	digest   uint64
+	deferral Deferral
 }
 
+// record is a lease with the state that is not replicated.
 type record struct {
 	replication.Lease
 	indexedDeadline replication.LeaseTime
-}
-
-type deadlineEntry struct {
-	deadline replication.LeaseTime
-	id       kv.LeaseID
+	// previousRemaining is the time that the last renewal found remaining, or 0.
+	previousRemaining time.Duration
 }
 
 // NewTable returns an empty table whose clock reads clock.
 func NewTable(clock replication.LeaseTime) *Table {
-	expiresFirst := func(a, b deadlineEntry) bool {
-		return a.deadline < b.deadline || a.deadline == b.deadline && a.id < b.id
-	}
-	return &Table{
-		clock:      clock,
-		byDeadline: btree.NewBTreeGOptions(expiresFirst, btree.Options{NoLocks: true}),
-	}
+	return &Table{clock: clock, groups: map[replication.LeaseGroup]*group{}}
 }
 
 // Capture returns a function that lists the present leases in ID order. That function is safe for
@@ -90,7 +76,10 @@ func (t *Table) GetClock() replication.LeaseTime { return t.clock }
 func (t *Table) SetClock(clock replication.LeaseTime) {
 	t.clock = clock
 	// A standby never asks for an expired lease, and must not leave all entries to move at its promote.
-	t.GetFirstExpired()
+	for _, g := range t.groups {
+		t.findFirstExpired(g, clock)
+	}
+	t.updateDeferral()
 }
 
 // GetCount returns the number of leases.
@@ -121,7 +110,10 @@ func (t *Table) NewLease(id kv.LeaseID, ttlSeconds int64) replication.Lease {
 func (t *Table) Put(lease replication.Lease) {
 	t.Delete(lease.ID)
 	t.byID.Set(lease.ID, record{Lease: lease, indexedDeadline: lease.Deadline})
-	t.byDeadline.Set(deadlineEntry{lease.Deadline, lease.ID})
+	if t.groups[lease.Group] == nil {
+		t.groups[lease.Group] = newGroup(lease.Group)
+	}
+	t.groups[lease.Group].byDeadline.Set(deadlineEntry{lease.Deadline, lease.ID})
 	t.digest += hashLease(lease)
 }
 
@@ -133,12 +125,14 @@ func (t *Table) Renew(renewal kv.LeaseRenewal) {
 	if !found || renewal.ID.Writer != 0 && renewal.ID.Writer == last.Writer && renewal.ID.Sequence <= last.Sequence {
 		return
 	}
+	ttl, remaining := time.Duration(lease.TTLSeconds)*time.Second, time.Duration(lease.Deadline-t.clock)
+	t.groups[lease.Group].congestion.recordRenewal(isLate(ttl, remaining, lease.previousRemaining, renewal.SendClock > 0), t.clock)
+	lease.previousRemaining = remaining
 	deadline := t.NewLease(lease.ID, lease.TTLSeconds).Deadline
 	if renewal.SendClock > 0 {
-		t.countRenewal(renewal.ID, lease.Lease)
 		// Half the TTL always remains, so a holder that renews every third of it survives any constant delay.
 		delay := max(0, time.Duration(t.clock)-renewal.SendClock)
-		deadline -= replication.LeaseTime(min(delay, time.Duration(lease.TTLSeconds)*time.Second/2))
+		deadline -= replication.LeaseTime(min(delay, ttl/2))
 	}
 	t.digest -= hashLease(lease.Lease)
 	lease.Deadline, lease.LastRenewal = max(lease.Deadline, deadline), renewal.ID
@@ -146,45 +140,15 @@ func (t *Table) Renew(renewal kv.LeaseRenewal) {
 	t.byID.Set(lease.ID, lease)
 }
 
-// countRenewal counts the request with id, which is about to renew lease.
-func (t *Table) countRenewal(id kv.RequestID, lease replication.Lease) {
-	if id != t.lastCounted {
-		t.lastCounted = id
-		t.renewalCounts.Total++
-	}
-	if id != t.lastLate && time.Duration(lease.Deadline-t.clock) < time.Duration(lease.TTLSeconds)*time.Second/2 {
-		t.lastLate = id
-		t.renewalCounts.Late++
-	}
-}
-
-// GetRenewalCounts returns the input of Congestion.
-func (t *Table) GetRenewalCounts() RenewalCounts { return t.renewalCounts }
-
 // Delete removes the lease with id, if it exists.
 func (t *Table) Delete(id kv.LeaseID) {
 	if lease, found := t.byID.Get(id); found {
 		t.byID.Delete(id)
-		t.byDeadline.Delete(deadlineEntry{lease.indexedDeadline, id})
+		index := t.groups[lease.Group].byDeadline
+		if index.Delete(deadlineEntry{lease.indexedDeadline, id}); index.Len() == 0 {
+			delete(t.groups, lease.Group)
+		}
 		t.digest -= hashLease(lease.Lease)
-	}
-}
-
-// GetFirstExpired returns the lease with the earliest deadline, if that has passed.
-func (t *Table) GetFirstExpired() (kv.LeaseID, bool) {
-	for {
-		first, found := t.byDeadline.Min()
-		if !found || first.deadline > t.clock {
-			return 0, false
-		}
-		lease, _ := t.byID.Get(first.id)
-		if lease.Deadline == first.deadline {
-			return first.id, true
-		}
-		lease.indexedDeadline = lease.Deadline
-		t.byID.Set(lease.ID, lease)
-		t.byDeadline.PopMin()
-		t.byDeadline.Set(deadlineEntry{lease.Deadline, lease.ID})
 	}
 }
 

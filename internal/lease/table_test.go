@@ -33,30 +33,59 @@ func TestDelayedRenewalIsBackdated(t *testing.T) {
 	}
 }
 
-func TestFirstExpiredHasTheEarliestDeadline(t *testing.T) {
+func hasExpiredLease(table *Table) bool {
+	for range table.DrainExpired(Deferral{}) {
+		return true
+	}
+	return false
+}
+
+// A table that is rebuilt from the leases stands for a replica that has loaded a checkpoint.
+func TestGroupsTakeTurnsToExpireInDeadlineOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		table := NewTable(0)
-		drawID := func(t *rapid.T) kv.LeaseID { return kv.LeaseID(rapid.IntRange(1, 5).Draw(t, "id")) }
+		drawID := func(t *rapid.T) kv.LeaseID { return kv.LeaseID(rapid.IntRange(1, 8).Draw(t, "id")) }
+		drawGroup := rapid.SampledFrom([]replication.LeaseGroup{0, 1, 2})
 		t.Repeat(map[string]func(*rapid.T){
-			"grant":  func(t *rapid.T) { table.Put(table.NewLease(drawID(t), rapid.Int64Range(2, 4).Draw(t, "ttl"))) },
+			"grant": func(t *rapid.T) {
+				granted := table.NewLease(drawID(t), rapid.Int64Range(2, 20).Draw(t, "ttl"))
+				granted.Group = drawGroup.Draw(t, "group")
+				table.Put(granted)
+			},
 			"renew":  func(t *rapid.T) { table.Renew(kv.LeaseRenewal{Lease: drawID(t)}) },
 			"revoke": func(t *rapid.T) { table.Delete(drawID(t)) },
-			"tick":   func(*rapid.T) { table.SetClock(table.GetClock() + replication.LeaseTime(time.Second)) },
-			"": func(t *rapid.T) {
-				leases, rebuilt := table.Capture()(), NewTable(0)
+			"tick":   func(*rapid.T) { table.SetClock(table.GetClock() + replication.LeaseTime(9*time.Second)) },
+			"expire": func(t *rapid.T) {
+				leases, rebuilt := table.Capture()(), NewTable(table.GetClock())
 				for _, lease := range leases {
 					rebuilt.Put(lease)
 				}
-				if rebuilt.GetDigest() != table.GetDigest() || table.byDeadline.Len() != len(leases) {
-					t.Fatalf("leases %+v have digest %x and %d index entries; expected digest %x", leases, table.GetDigest(), table.byDeadline.Len(), rebuilt.GetDigest())
+				if rebuilt.GetDigest() != table.GetDigest() || len(rebuilt.groups) != len(table.groups) {
+					t.Fatalf("leases %+v have digest %x and %d groups; expected %x and %d", leases, table.GetDigest(), len(table.groups), rebuilt.GetDigest(), len(rebuilt.groups))
 				}
+				deferral := Deferral{Groups: []replication.LeaseGroup{drawGroup.Draw(t, "deferred")}}
+				leases = slices.DeleteFunc(leases, func(lease replication.Lease) bool {
+					return lease.Deadline > table.GetClock() || lease.Group == deferral.Groups[0] && time.Duration(table.GetClock()-lease.Deadline) < MaxExpiryDelay
+				})
 				slices.SortStableFunc(leases, func(a, b replication.Lease) int { return cmp.Compare(a.Deadline, b.Deadline) })
-				var expected kv.LeaseID
-				if len(leases) > 0 && leases[0].Deadline <= table.GetClock() {
-					expected = leases[0].ID
+				turns, counts := map[kv.LeaseID]int{}, map[replication.LeaseGroup]int{}
+				for _, lease := range leases {
+					turns[lease.ID] = counts[lease.Group]
+					counts[lease.Group]++
 				}
-				if id, expired := table.GetFirstExpired(); id != expected || expired != (expected != 0) {
-					t.Fatalf("first expired lease at %d is %d, expected %d of %+v", table.GetClock(), id, expected, leases)
+				slices.SortFunc(leases, func(a, b replication.Lease) int {
+					return cmp.Or(turns[a.ID]-turns[b.ID], cmp.Compare(a.Group, b.Group))
+				})
+				for _, replica := range []*Table{table, rebuilt} {
+					var expired []replication.Lease
+					for id := range replica.DrainExpired(deferral) {
+						lease, _ := replica.Get(id)
+						expired = append(expired, lease)
+						replica.Delete(id)
+					}
+					if !slices.Equal(expired, leases) {
+						t.Fatalf("the leases %+v expired at %d, expected %+v", expired, table.GetClock(), leases)
+					}
 				}
 			},
 		})

@@ -8,8 +8,9 @@ import (
 
 // Tick advances the lease clock by Elapsed, if it still reads From.
 type Tick struct {
-	From    replication.LeaseTime `field:"1"`
-	Elapsed time.Duration         `field:"2"`
+	From     replication.LeaseTime `field:"1"`
+	Elapsed  time.Duration         `field:"2"`
+	Deferral Deferral              `field:"3"`
 }
 
 // Ticker decides the ticks that a leader proposes. Any number of tickers may

@@ -12,12 +12,6 @@ import (
 // Several tickers propose at once, and their ticks and the renewals commit after
 // arbitrary delays. No lease may expire sooner than its TTL after a renewal was sent.
 func TestLeaseNeverExpiresEarly(t *testing.T) {
-	t.Run("normal clock", func(t *testing.T) { checkLeaseNeverExpiresEarly(t, false) })
-	t.Run("slowed clock", func(t *testing.T) { checkLeaseNeverExpiresEarly(t, true) })
-}
-
-// If hasSlowdown is true, the second ticker starts in a slowdown of random length.
-func checkLeaseNeverExpiresEarly(t *testing.T, hasSlowdown bool) {
 	rapid.Check(t, func(t *rapid.T) {
 		type proposal struct {
 			tick       Tick
@@ -27,10 +21,6 @@ func checkLeaseNeverExpiresEarly(t *testing.T, hasSlowdown bool) {
 		table.Put(table.NewLease(1, MinTTLSeconds))
 		renewedAt, sample := now, kv.LeaseClockSample{}
 		tickers, pending := make([]Ticker, 2), make([]*proposal, 2)
-		var congestions [2]Congestion
-		if hasSlowdown {
-			congestions[1].slowUntil = now.Add(time.Duration(rapid.Int64Range(0, int64(maxSlowdownDuration/time.Millisecond)).Draw(t, "slowdown_ms")) * time.Millisecond)
-		}
 		for range 400 {
 			now = now.Add(time.Duration(rapid.IntRange(0, 300).Draw(t, "elapsed_ms")) * time.Millisecond)
 			index := rapid.IntRange(0, 1).Draw(t, "ticker")
@@ -41,7 +31,7 @@ func checkLeaseNeverExpiresEarly(t *testing.T, hasSlowdown bool) {
 				renewedAt, sample = sentAt, kv.LeaseClockSample{Reading: time.Duration(table.GetClock()), SentAt: sentAt}
 			case pending[index] == nil:
 				if tick, due := tickers[index].GetTick(0, table.GetClock(), now); due {
-					pending[index] = &proposal{congestions[index].ScaleTick(tick, now), now}
+					pending[index] = &proposal{tick, now}
 				}
 			default:
 				if p := pending[index]; p.tick.From == table.GetClock() {
@@ -50,7 +40,7 @@ func checkLeaseNeverExpiresEarly(t *testing.T, hasSlowdown bool) {
 				}
 				pending[index] = nil
 			}
-			if _, expired := table.GetFirstExpired(); expired && now.Sub(renewedAt) < MinTTLSeconds*time.Second {
+			if hasExpiredLease(table) && now.Sub(renewedAt) < MinTTLSeconds*time.Second {
 				t.Fatalf("lease expired %v after its renewal", now.Sub(renewedAt))
 			}
 		}
@@ -70,7 +60,7 @@ func TestDeadLeaseExpiresAlthoughLeadersChangeFasterThanItsTTL(t *testing.T) {
 			}
 		}
 	}
-	if id, expired := table.GetFirstExpired(); !expired || id != 1 {
+	if !hasExpiredLease(table) {
 		t.Fatalf("a 10 s lease is alive after 12 leaders of 1 s each; the clock reads %v", time.Duration(table.GetClock()))
 	}
 }
@@ -96,7 +86,7 @@ func TestReadingOfAnotherCopyIsTimedAgain(t *testing.T) {
 func TestLongestTTLDoesNotOverflow(t *testing.T) {
 	table := NewTable(1 << 60)
 	table.Put(table.NewLease(1, MaxTTLSeconds))
-	if _, expired := table.GetFirstExpired(); expired {
+	if hasExpiredLease(table) {
 		t.Fatal("a lease with the maximum TTL expired at once")
 	}
 }

@@ -81,7 +81,12 @@ type Lease struct {
 	Deadline   LeaseTime  `field:"3"`
 	// LastRenewal identifies the last renewal that took effect, or is zero. It is not part of the digest.
 	LastRenewal kv.RequestID `field:"4"`
+	// Group is not part of the digest either.
+	Group LeaseGroup `field:"5"`
 }
+
+// LeaseGroup is a hash of the name of the client group that was granted a lease, or 0 if release v0.1.0 granted it.
+type LeaseGroup uint32
 
 // Reply is the recorded result of a write. Either Response or Error is set.
 type Reply struct {

@@ -49,7 +49,6 @@ type nodeMemory struct {
 	watchCursor kv.Revision
 
 	ticker       lease.Ticker
-	congestion   lease.Congestion
 	tickDeadline time.Duration
 
 	contactAt, confirmStartedAt, leaderSeenAt, lagSince time.Duration
@@ -250,12 +249,11 @@ func (n *node) tickLeaseClock() {
 		return
 	}
 	proposedAt := n.getTime()
-	n.congestion.RecordCounts(n.view.RenewalCounts, proposedAt)
 	tick, due := n.ticker.GetTick(n.view.Local.Origin, n.view.LeaseClock, proposedAt)
 	if !due || !n.isLeader() || !n.view.IsPrimary() || n.view.LeaseCount == 0 {
 		return
 	}
-	tick = n.congestion.ScaleTick(tick, proposedAt)
+	tick.Deferral = n.view.LeaseDeferral
 	deadline := n.now + callTimeout
 	n.tickDeadline = deadline
 	n.commitCommand(deadline, &state.Command{Tick: &tick}, func(result state.Result) {

@@ -58,7 +58,7 @@ func (c *testCluster) requireApply(command state.Command) state.Result {
 }
 
 func (c *testCluster) getNextTick() state.Command {
-	return state.Command{Tick: &lease.Tick{From: c.getView().LeaseClock, Elapsed: lease.MaxTick}}
+	return state.Command{Tick: &lease.Tick{From: c.getView().LeaseClock, Elapsed: lease.MaxTick, Deferral: c.getView().LeaseDeferral}}
 }
 
 func (c *testCluster) advanceLeaseClock(duration time.Duration) {

@@ -72,7 +72,7 @@ func (m *Machine) executeWrite(command *Command, change *replication.Change, res
 		if err := cmp.Or(spaceErr, m.checkLeaseCount()); err != nil {
 			return err
 		}
-		if change.Granted, err = m.prepareLease(request); err == nil {
+		if change.Granted, err = m.prepareLease(request, command.isUnversioned); err == nil {
 			response.Leases = []kv.Lease{{ID: change.Granted.ID, TTLSeconds: change.Granted.TTLSeconds}}
 			response.LeaseClock = time.Duration(m.leases.GetClock())
 		}
@@ -96,7 +96,7 @@ func (m *Machine) executeWrite(command *Command, change *replication.Change, res
 	return err
 }
 
-func (m *Machine) prepareLease(request *kv.Request) (*replication.Lease, error) {
+func (m *Machine) prepareLease(request *kv.Request, isUnversioned bool) (*replication.Lease, error) {
 	id, ttlSeconds := request.Grant.ID, max(request.Grant.TTLSeconds, lease.MinTTLSeconds)
 	if ttlSeconds > lease.MaxTTLSeconds {
 		return nil, kv.NewError(kv.CodeLeaseTTLTooLarge, "lease TTL of %d s exceeds the maximum of %d s", ttlSeconds, int64(lease.MaxTTLSeconds))
@@ -109,7 +109,12 @@ func (m *Machine) prepareLease(request *kv.Request) (*replication.Lease, error) 
 		identity = binary.LittleEndian.AppendUint64(identity, uint64(request.ID.Sequence))
 		id = kv.LeaseID(xxh3.HashSeed(identity, attempt) >> 1)
 	}
-	return new(m.leases.NewLease(id, ttlSeconds)), nil
+	granted := m.leases.NewLease(id, ttlSeconds)
+	// A replica that replays a grant of v0.1.0 must agree with one whose checkpoint, which has no groups, holds it.
+	if !isUnversioned {
+		granted.Group = lease.HashGroupName(request.Group)
+	}
+	return &granted, nil
 }
 
 // renewLeases emits a change even if no lease exists. In sync mode its release
@@ -132,15 +137,15 @@ func (m *Machine) applyTick(tick lease.Tick, isUnversioned bool) *kv.Error {
 		return kv.NewError(kv.CodeRefused, "tick starts at %d, but the lease clock reads %d", tick.From, m.leases.GetClock())
 	}
 	m.emit(&replication.Change{LeaseClock: tick.From + replication.LeaseTime(min(tick.Elapsed, lease.MaxTick))})
-	for range maxExpiriesPerTick {
-		id, expired := m.leases.GetFirstExpired()
-		if !expired {
-			break
-		}
+	expiredCount := 0
+	for id := range m.leases.DrainExpired(tick.Deferral) {
 		change := &replication.Change{}
 		m.revokeLease(id, isUnversioned, change)
 		m.emit(change)
 		m.expiredLeaseCount++
+		if expiredCount++; expiredCount == maxExpiriesPerTick {
+			break
+		}
 	}
 	return nil
 }

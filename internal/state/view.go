@@ -18,7 +18,7 @@ type View struct {
 	LeaseClock        replication.LeaseTime
 	LeaseCount        int
 	ExpiredLeaseCount int64
-	RenewalCounts     lease.RenewalCounts
+	LeaseDeferral     lease.Deferral
 	RetainedBytes     int64
 	// DatabaseBytes is the size that Command.MaxDatabaseBytes limits.
 	DatabaseBytes int64
@@ -95,7 +95,7 @@ func (m *Machine) GetView(peer PeerState) *View {
 		Name: m.name, Control: m.control, Position: m.position, Digest: m.getDigest(), Local: m.local,
 		LeaseClock: m.leases.GetClock(), LeaseCount: m.leases.GetCount(), ExpiredLeaseCount: m.expiredLeaseCount,
 		RetainedBytes: m.retained.byteCount, Keys: m.keys, PinnedSeed: m.pinnedSeed, Peer: peer,
-		RenewalCounts: m.leases.GetRenewalCounts(), compaction: m.compaction, retained: m.retained,
+		LeaseDeferral: m.leases.GetDeferral(), compaction: m.compaction, retained: m.retained,
 		DatabaseBytes: m.keys.GetSize(m.compaction),
 	}
 }

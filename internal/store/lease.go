@@ -64,19 +64,17 @@ func (n *Node) renewBatch(ctx context.Context, renewals []kv.LeaseRenewal) (*kv.
 func (n *Node) runLeaseClock(ctx context.Context) {
 	var ticker lease.Ticker
 	var restart lease.Restart
-	var congestion lease.Congestion
 	wakeup.RunEvery(ctx, tickInterval, func() {
 		raft, v := n.raft.GetState(), n.current.Load()
 		now := time.Now()
 		if raft.Recovering || restart.IsInGrace(v.LeaseClock, v.LeaseCount, now) {
 			return
 		}
-		congestion.RecordCounts(v.RenewalCounts, now)
 		tick, due := ticker.GetTick(v.Local.Origin, v.LeaseClock, now)
 		if !due || !raft.IsLeader || !v.IsPrimary() || v.LeaseCount == 0 {
 			return
 		}
-		tick = congestion.ScaleTick(tick, now)
+		tick.Deferral = v.LeaseDeferral
 		result, err := n.commit(ctx, state.Command{Tick: &tick}, v.role.Done())
 		if err == nil && result.Error == nil && n.waitUntilReleased(ctx, result) == nil {
 			ticker.RecordApplied(tick, now)
