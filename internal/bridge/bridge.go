@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/cluster"
+	"github.com/zorvanne/cutover/internal/headroom"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wakeup"
 )
@@ -19,9 +20,9 @@ import (
 // idleInterval is how often a task with nothing to do looks at the clusters' status.
 const idleInterval = 25 * time.Millisecond
 
-// pageInterval is the time in which a page of 1 MiB crosses a link of 100 MB/s. It is above
-// the round trip on a busy local machine, where larger calls would only add bursts.
-const pageInterval = 10 * time.Millisecond
+// pageInterval is the time that a page of 1 MiB gets at the full rate of a seed or a backlog. That is about
+// 88,000 changes of the planned sizes a second, which a standby's node can apply; see journal/mirror-throughput.md.
+const pageInterval = 14 * time.Millisecond
 
 // The fault points of a bridge; see package fault.
 const (
@@ -90,6 +91,11 @@ func (d *direction) fenceOutdatedPrimary(ctx context.Context, from, to *replicat
 		return nil
 	}
 	return d.execute(ctx, &replication.Command{Fence: to.Control.NewFence()})
+}
+
+// getPageInterval returns the time that a page gets with the primary's current headroom.
+func (d *direction) getPageInterval() time.Duration {
+	return replication.GetHeadroom(d.from.GetView().GetFresh()).GetShare(headroom.MinCopyShare).StretchInterval(pageInterval)
 }
 
 // getExtraPageCount sizes a call so that a link of any latency carries one page per pageInterval.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvanne/cutover/internal/fault"
+	"github.com/zorvanne/cutover/internal/headroom"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wakeup"
 )
@@ -19,6 +20,8 @@ const (
 	// ungatedAcknowledgeInterval spaces acknowledgements that no reply waits for.
 	ungatedAcknowledgeInterval = 20 * time.Millisecond
 	acknowledgeTimeout         = time.Second
+	// minBacklogLag is above the lag at which a standby stops serving, so no client waits for a backlog.
+	minBacklogLag = 600 * time.Millisecond
 )
 
 // mirrorChanges copies the changes that d.from makes, until either cluster refuses the stream.
@@ -43,7 +46,7 @@ func (d *direction) mirrorChanges(ctx context.Context, from, to *replication.Sta
 	group.Go(func() error {
 		// A standby has acknowledged whatever it made itself, so its position is a valid start in either role.
 		after := min(from.Position.Sequence, to.Position.Sequence)
-		for backlog := new(catchUp); ; {
+		for resumedAt := time.Now(); ; {
 			reply, err := d.from.ReadChanges(ctx, &replication.ReadChangesRequest{SeedID: seedID, After: after, ExtraPageCount: d.getExtraPageCount(), Bridge: d.name})
 			if err != nil {
 				return err
@@ -65,13 +68,27 @@ func (d *direction) mirrorChanges(ctx context.Context, from, to *replication.Sta
 					defer func() { <-slots }()
 					return d.applyBatch(ctx, &batch, readAt, mailboxes)
 				})
-				if delay := backlog.getDelay(time.Now(), d.from.GetLag(), getWriteLatency(d.from.GetView())); delay > 0 && !batch.Gated {
+				if delay := time.Until(resumedAt.Add(d.getBatchInterval(&batch))); delay > 0 {
 					wakeup.Sleep(ctx, delay)
 				}
+				resumedAt = time.Now()
 			}
 		}
 	})
 	return group.Wait()
+}
+
+// getBatchInterval returns the time that batch gets, its read included. It is 0 unless batch is part of a backlog that no write waits for.
+func (d *direction) getBatchInterval(batch *replication.ChangeBatch) time.Duration {
+	if batch.Gated {
+		return 0
+	}
+	from, found := d.from.GetView().GetLeader()
+	if !found || from.Lag < minBacklogLag || from.Position.Sequence <= from.Acknowledged.Sequence {
+		return 0
+	}
+	backlog := headroom.Backlog{ChangeCount: uint64(from.Position.Sequence - from.Acknowledged.Sequence), Age: from.Lag}
+	return min(d.getPageInterval(), backlog.GetMaxInterval(len(batch.Changes)))
 }
 
 type acknowledgement struct {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/fault"
-	"github.com/zorvanne/cutover/internal/hedge"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
@@ -62,10 +61,11 @@ func (d *direction) stageOnQuorum(ctx context.Context, seedID replication.SeedID
 	var group sync.WaitGroup
 	defer group.Wait()
 	defer cancel()
+	reader := d.newSeedReader(seedID)
 	for index := range d.to.GetNodeCount() {
 		group.Go(func() {
 			for {
-				err := d.copySeed(ctx, seedID, index)
+				err := d.copySeed(ctx, reader, index)
 				if err != nil && !errors.Is(err, kv.ErrRefused) && ctx.Err() == nil {
 					d.logger.Warn("seed copy interrupted", "seed", seedID, "node_index", index, "error", err)
 				}
@@ -109,11 +109,11 @@ func countStaged(view cluster.View, seedID replication.SeedID) (completeCount in
 }
 
 // copySeed sends the rest of the seed to the standby's node at index.
-func (d *direction) copySeed(ctx context.Context, seedID replication.SeedID, index int) error {
+func (d *direction) copySeed(ctx context.Context, reader *seedReader, index int) error {
 	stage := func(ctx context.Context, chunk *replication.SeedChunk) (*replication.SeedProgress, error) {
 		ctx, cancel := context.WithTimeout(ctx, stageTimeout)
 		defer cancel()
-		return d.to.GetNode(index).StageSeed(ctx, &replication.StageSeedRequest{SeedID: seedID, Bridge: d.name, Chunk: chunk})
+		return d.to.GetNode(index).StageSeed(ctx, &replication.StageSeedRequest{SeedID: reader.seedID, Bridge: d.name, Chunk: chunk})
 	}
 	progress, err := stage(ctx, nil)
 	if err != nil || progress.Complete {
@@ -123,7 +123,7 @@ func (d *direction) copySeed(ctx context.Context, seedID replication.SeedID, ind
 	chunks := make(chan *replication.SeedChunk, prefetchChunkCount)
 	group.Go(func() error {
 		defer close(chunks)
-		return d.readSeed(ctx, replication.ReadSeedRequest{SeedID: seedID, Cursor: progress.Next}, index, chunks)
+		return reader.copyChunks(ctx, progress.Next, chunks)
 	})
 	group.Go(func() error {
 		for chunk := range chunks {
@@ -141,40 +141,21 @@ func (d *direction) copySeed(ctx context.Context, seedID replication.SeedID, ind
 	return group.Wait()
 }
 
-func (d *direction) readSeed(ctx context.Context, request replication.ReadSeedRequest, spread int, chunks chan<- *replication.SeedChunk) error {
-	durations := pageDurations{}
-	for overload := new(overloadBudget); ; {
-		attemptRequest := request
-		attemptRequest.ExtraPageCount = d.getExtraPageCount()
-		sources, startedAt := d.getSeedSources(request.SeedID, spread), time.Now()
-		durations.sortSources(sources)
-		chunk, _, err := hedge.Call(ctx, sources, time.Second, func(ctx context.Context, source seedSource) (*replication.SeedChunk, error) {
-			return d.from.GetNode(source.index).ReadSeed(ctx, &attemptRequest)
-		})
-		if err != nil {
-			return err
-		}
-		// If a hedge won, the first node was at least this slow.
-		durations.recordRead(sources[0].index, 1+len(chunk.Following), time.Since(startedAt))
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case chunks <- chunk:
-		}
-		if chunk.GetFinal().Last {
-			return nil
-		}
-		request.Cursor = chunk.GetFinal().Next
-		writeLatency := getWriteLatency(d.from.GetView())
-		wakeup.Sleep(ctx, time.Duration(1+len(chunk.Following))*getSeedDelay(writeLatency)+overload.takeDelay(writeLatency))
+func (d *direction) newSeedReader(seedID replication.SeedID) *seedReader {
+	return &seedReader{
+		seedID: seedID, durations: pageDurations{}, getPageInterval: d.getPageInterval, getExtraPageCount: d.getExtraPageCount,
+		listSources: func(rotation int) []seedSource { return d.getSeedSources(seedID, rotation) },
+		readSeed: func(ctx context.Context, index int, request *replication.ReadSeedRequest) (*replication.SeedChunk, error) {
+			return d.from.GetNode(index).ReadSeed(ctx, request)
+		},
 	}
 }
 
-// getSeedSources returns the primary's nodes that hold the image, rotated by spread so that parallel copies use different ones.
-func (d *direction) getSeedSources(seedID replication.SeedID, spread int) (sources []seedSource) {
+// getSeedSources returns the primary's nodes that hold the image, from index rotation on.
+func (d *direction) getSeedSources(seedID replication.SeedID, rotation int) (sources []seedSource) {
 	view := d.from.GetView()
 	for offset := range view.Nodes {
-		index := (spread + offset) % len(view.Nodes)
+		index := (rotation + offset) % len(view.Nodes)
 		if node := view.Nodes[index]; node.IsFresh() && node.Status.PinnedSeed == seedID {
 			sources = append(sources, seedSource{index, node.Status.IsLeader})
 		}

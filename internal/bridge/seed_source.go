@@ -21,7 +21,7 @@ type seedSource struct {
 	isLeader bool
 }
 
-// pageDurations holds, by node index, how long one copy has recently waited for a page.
+// pageDurations holds, by node index, how long a bridge has recently waited for a page.
 type pageDurations map[int]time.Duration
 
 func (p pageDurations) recordRead(index, pageCount int, duration time.Duration) {

@@ -9,7 +9,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/codec"
@@ -42,7 +41,6 @@ type Client struct {
 	nodes []*wire.EndpointClient
 	// order lists the nodes by preference.
 	order hedge.Ranking[replication.Endpoint]
-	lag   atomic.Int64
 
 	mutex      sync.Mutex
 	views      []NodeView
@@ -116,10 +114,7 @@ func (c *Client) pollNode(ctx context.Context, index int) {
 // updateOrder puts the leader first, then nodes that have a leader, then other fresh nodes.
 func (c *Client) updateOrder() {
 	view := c.GetView()
-	leader, found := view.GetLeader()
-	if found {
-		c.lag.Store(int64(leader.Lag))
-	}
+	leader, _ := view.GetLeader()
 	getRank := func(index int) int {
 		switch node := view.Nodes[index]; {
 		case !node.IsFresh():
@@ -153,9 +148,6 @@ func (c *Client) GetView() View {
 	}
 	return view
 }
-
-// GetLag returns the latest Status.Lag of the leader.
-func (c *Client) GetLag() time.Duration { return time.Duration(c.lag.Load()) }
 
 // GetRoundTrip returns the shortest latest poll of the nodes that answer, which one busy node does not raise, or 0.
 func (c *Client) GetRoundTrip() time.Duration {

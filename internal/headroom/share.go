@@ -40,9 +40,14 @@ func GetMedian(readings []Reading) Reading {
 	if len(readings) == 0 {
 		return Reading{}
 	}
-	slices.SortFunc(readings, func(a, b Reading) int { return cmp.Compare(b.GetShare(0), a.GetShare(0)) })
-	return readings[len(readings)/2]
+	slices.SortFunc(readings, compareShares)
+	return readings[(len(readings)-1)/2]
 }
+
+// GetLowest returns the reading that allows the lowest share.
+func GetLowest(readings ...Reading) Reading { return slices.MinFunc(readings, compareShares) }
+
+func compareShares(a, b Reading) int { return cmp.Compare(a.GetShare(0), b.GetShare(0)) }
 
 // Backlog is the changes that a standby lacks.
 type Backlog struct {

@@ -337,6 +337,15 @@ type Status struct {
 	BuildVersion version.Number `field:"54" json:"build_version"`
 }
 
+// GetHeadroom returns the reading of the cluster whose nodes reported statuses.
+func GetHeadroom(statuses []*Status) headroom.Reading {
+	readings := make([]headroom.Reading, len(statuses))
+	for index, status := range statuses {
+		readings[index] = status.Headroom
+	}
+	return headroom.GetMedian(readings)
+}
+
 // GetHistory returns all changes that the node has applied.
 func (s *Status) GetHistory() History {
 	return History{Lineage: s.Control.Lineage, Position: s.Position}

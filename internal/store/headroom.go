@@ -9,13 +9,15 @@ import (
 	"github.com/zorvanne/cutover/internal/wakeup"
 )
 
-// runHeadroomMeter publishes n.headroom. Each epoch has its own baseline, because it gives writes another path.
+// runHeadroomMeter publishes n.headroom. The baseline starts again when writes take another path.
 func (n *Node) runHeadroomMeter(ctx context.Context) {
 	var meter headroom.Meter
-	var epoch replication.Epoch
+	type writePath struct{ isPrimary, isSync bool }
+	var path writePath
 	wakeup.RunEvery(ctx, headroom.SampleInterval, func() {
-		if current := n.current.Load().Control.Configuration.Epoch; current != epoch {
-			meter, epoch = headroom.Meter{}, current
+		v := n.current.Load()
+		if current := (writePath{v.IsPrimary(), v.Control.Configuration.Mode == replication.ModeSync}); current != path {
+			meter, path = headroom.Meter{}, current
 		}
 		meter.RecordSample(n.writes.takeSample())
 		var oldestWait time.Duration

@@ -17,7 +17,6 @@ const (
 // healthLevels holds the measurements that a move must not raise.
 type healthLevels struct {
 	errorsPerSecond, expiriesPerSecond float64
-	writeLatency                       time.Duration
 	// hasRates is false until enough samples exist, as just after an election of the orchestrator.
 	hasRates bool
 }
@@ -77,12 +76,11 @@ func (r *rateTracker) computeRates(sampleCount int) healthLevels {
 	}
 }
 
-func (r *rateTracker) getBaseline(facts *siteFacts) healthLevels {
+func (r *rateTracker) getBaseline() healthLevels {
 	overall, recent := r.computeRates(maxSampleCount), r.computeRates(recentSampleCount)
 	return healthLevels{
 		errorsPerSecond:   max(overall.errorsPerSecond, recent.errorsPerSecond),
 		expiriesPerSecond: max(overall.expiriesPerSecond, recent.expiriesPerSecond),
-		writeLatency:      max(facts.source.getWriteLatency(), facts.target.getWriteLatency()),
 		hasRates:          len(r.samples) > recentSampleCount+1,
 	}
 }
@@ -93,9 +91,7 @@ func (t *tick) findHealthProblem() string {
 		return failed.reason
 	}
 	if !t.task.baseline.hasRates {
-		current := t.rates.getBaseline(t.siteFacts)
-		current.writeLatency = t.task.baseline.writeLatency
-		t.task.baseline = current
+		t.task.baseline = t.rates.getBaseline()
 	}
 	recent, baseline, gates := t.rates.computeRates(recentSampleCount), t.task.baseline, t.settings.Gates
 	if recent.errorsPerSecond > baseline.errorsPerSecond+*gates.MaxErrorRate {

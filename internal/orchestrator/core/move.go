@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/zorvanne/cutover/internal/headroom"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -21,8 +22,6 @@ const (
 	maxAdmissionLead = 250 * time.Millisecond
 	// maxAdmissionBacklog is how much admission may be outstanding before the pace drops.
 	maxAdmissionBacklog = 500 * time.Millisecond
-	// minThrottleLatency is the write latency below which the pace never drops.
-	minThrottleLatency = 75 * time.Millisecond
 	// etcdConnectionCost is how many library clients one etcd connection counts for in the pace:
 	// it reconnects, and its client resumes watches one at a time, on several nodes in turn.
 	etcdConnectionCost = 3
@@ -170,10 +169,13 @@ func (t *tick) computeAdmission(route replication.Route, origin *clusterFacts) u
 		clientsPerSecond /= etcdConnectionCost
 	}
 	backlog := origin.sumClients(route.Group).MisplacedCount
-	latency := max(t.source.getWriteLatency(), t.target.getWriteLatency())
-	if latencyLimit := max(minThrottleLatency, 2*t.task.baseline.writeLatency); latency > latencyLimit {
-		clientsPerSecond /= 2
-		t.output.Progress.Message += fmt.Sprintf("; slowed because write latency %s exceeds %s", roundDuration(latency), roundDuration(latencyLimit))
+	// A move back is foreground: it gives load back, and a rollback waits for it.
+	if origin == t.source {
+		reading := headroom.GetLowest(replication.GetHeadroom(t.source.fresh), replication.GetHeadroom(t.target.fresh))
+		if share := reading.GetShare(headroom.MinMoveShare); share < 1 {
+			clientsPerSecond *= float64(share)
+			t.output.Progress.Message += fmt.Sprintf("; slowed to %.0f%% because mean write latency %s exceeds %s", 100*share, roundDuration(reading.Latency), roundDuration(reading.Limit))
+		}
 	}
 	if float64(backlog) > float64(*pace.ClientsPerSecond)*maxAdmissionBacklog.Seconds() {
 		clientsPerSecond /= 4

@@ -198,7 +198,7 @@ func (t *tick) advanceOperation() {
 func (t *tick) resetTaskMemory(task Task) {
 	operation, baseline := t.record.Operation, t.task.baseline
 	if task.Kind != taskBake || t.task.operation != operation.ID {
-		baseline = t.rates.getBaseline(t.siteFacts)
+		baseline = t.rates.getBaseline()
 	}
 	t.task = taskMemory{operation: operation.ID, index: operation.TaskIndex, serial: t.task.serial + 1, baseline: baseline}
 	if task.Kind == taskVerify {

@@ -138,7 +138,8 @@ func TestMovePace(t *testing.T) {
 		{"10,000 clients", "billing", false, 0, 2400 * time.Millisecond, 2900 * time.Millisecond, 25},
 		{"20 clients", "routing", false, 0, 0, 400 * time.Millisecond, 1000},
 		{"unpaced", "billing", true, 0, 0, 400 * time.Millisecond, 1000},
-		{"slow writes", "billing", false, 200 * time.Millisecond, 4600 * time.Millisecond, 5500 * time.Millisecond, 25},
+		{"writes at the limit", "billing", false, 50 * time.Millisecond, 2400 * time.Millisecond, 2900 * time.Millisecond, 25},
+		{"slow writes", "billing", false, 100 * time.Millisecond, 9600 * time.Millisecond, 10500 * time.Millisecond, 25},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			s := newSimulation(t, 1)
