@@ -11,11 +11,11 @@ func drawDuration(t *rapid.T, name string, low, high time.Duration) time.Duratio
 	return time.Duration(rapid.Int64Range(int64(low), int64(high)).Draw(t, name))
 }
 
-func recordWrites(m *Meter, latency, duration time.Duration) Reading {
+func recordWrites(m *Meter, latency, duration time.Duration) (reading Reading) {
 	for range duration / SampleInterval {
-		m.RecordSample(Sample{Total: 5 * latency, Count: 5})
+		reading = m.RecordSample(Sample{Total: 5 * latency, Count: 5}, 0)
 	}
-	return m.GetReading(0)
+	return reading
 }
 
 func TestShareFollowsTheRatioToAnyBaseline(t *testing.T) {
@@ -31,9 +31,10 @@ func TestShareFollowsTheRatioToAnyBaseline(t *testing.T) {
 		expectShare(2*baseline, time.Second, 1, 1)
 		overloaded := 4*baseline + 2*limitSlack
 		expectShare(overloaded, 200*time.Millisecond, 0.25, 0.25)
+		expectShare(baseline, 400*time.Millisecond, 0.25, 0.5)
 		expectShare(overloaded, 50*time.Second, 0.25, 0.25)
 		expectShare(100*overloaded, time.Second, MinMoveShare, MinMoveShare)
-		expectShare(baseline, 200*time.Millisecond, 1, 1)
+		expectShare(baseline, 9*time.Second, 1, 1)
 		// A lasting latency becomes the baseline.
 		expectShare(overloaded, 61*time.Second, 1, 1)
 	})
@@ -42,10 +43,14 @@ func TestShareFollowsTheRatioToAnyBaseline(t *testing.T) {
 func TestStalledNodeHasNoHeadroomAndIdleNodeHasAll(t *testing.T) {
 	var meter Meter
 	recordWrites(&meter, 5*time.Millisecond, 2*time.Second)
+	var stalled, idle Share
 	for range recentSampleCount {
-		meter.RecordSample(Sample{})
+		stalled = meter.RecordSample(Sample{}, time.Second).GetShare(MinCopyShare)
 	}
-	if stalled, idle := meter.GetReading(time.Second).GetShare(MinCopyShare), meter.GetReading(0).GetShare(MinCopyShare); stalled != MinCopyShare || idle != 1 {
+	for range 10 * samplesPerSecond {
+		idle = meter.RecordSample(Sample{}, 0).GetShare(MinCopyShare)
+	}
+	if stalled != MinCopyShare || idle != 1 {
 		t.Fatalf("shares are %v when stalled and %v when idle, expected %v and 1", stalled, idle, MinCopyShare)
 	}
 }

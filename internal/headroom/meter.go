@@ -11,6 +11,9 @@ const (
 	SampleInterval = 20 * time.Millisecond
 	// The current latency is the mean of recentSampleCount samples.
 	recentSampleCount = 10
+	// A peak of that mean decays by 1/peakDecayDivisor in each sample, to half in a second. A site near its
+	// capacity alternates between stalls and normal latency, and the normal moments are not headroom.
+	peakDecayDivisor = 72
 	// The baseline is the lowest mean of any second among the last baselineSecondCount.
 	baselineSecondCount = 60
 	// A queue's latency doubles when half of its spare capacity is used, so background work may take that half.
@@ -31,7 +34,7 @@ func (s Sample) getMean() time.Duration { return s.Total / time.Duration(max(s.C
 
 // Reading is the load of one node or cluster. The zero value means that it has no writes to protect.
 type Reading struct {
-	// Latency is the mean duration of the writes of the last 200 ms.
+	// Latency is the mean duration of the writes of the last 200 ms, or what remains of a higher one before.
 	Latency time.Duration `field:"1" json:"latency_ns"`
 	// Limit is the Latency up to which background work runs at its full rate.
 	Limit time.Duration `field:"2" json:"limit_ns"`
@@ -40,27 +43,22 @@ type Reading struct {
 // Meter compares a node's write latency with its own baseline. The zero value has no baseline yet.
 type Meter struct {
 	sampleCount int
+	latency     time.Duration
 	recent      [recentSampleCount]Sample
 	seconds     [baselineSecondCount]Sample
 }
 
 const samplesPerSecond = int(time.Second / SampleInterval)
 
-// RecordSample must be called once in each SampleInterval.
-func (m *Meter) RecordSample(sample Sample) {
+// RecordSample must be called once in each SampleInterval, and returns the current load.
+// oldestWait is the age of the oldest write in progress, which is the latency of a node that completes none.
+func (m *Meter) RecordSample(sample Sample, oldestWait time.Duration) Reading {
 	second := &m.seconds[m.getSecondIndex()]
 	*second = second.add(sample)
 	m.recent[m.sampleCount%recentSampleCount] = sample
 	if m.sampleCount++; m.sampleCount%samplesPerSecond == 0 {
 		m.seconds[m.getSecondIndex()] = Sample{}
 	}
-}
-
-func (m *Meter) getSecondIndex() int { return m.sampleCount / samplesPerSecond % baselineSecondCount }
-
-// GetReading returns the current load. oldestWait is the age of the oldest write in progress, which
-// is the latency of a node that completes none.
-func (m *Meter) GetReading(oldestWait time.Duration) Reading {
 	var recent Sample
 	for _, sample := range m.recent {
 		recent = recent.add(sample)
@@ -69,14 +67,21 @@ func (m *Meter) GetReading(oldestWait time.Duration) Reading {
 	if recent.Count == 0 {
 		latency = oldestWait
 	}
-	if latency == 0 {
-		return Reading{}
+	m.latency = max(latency, m.latency-m.latency/peakDecayDivisor)
+	if baseline := m.getBaseline(); baseline > 0 {
+		return Reading{Latency: m.latency, Limit: limitFactor*baseline + limitSlack}
 	}
-	baseline := latency
+	return Reading{}
+}
+
+func (m *Meter) getSecondIndex() int { return m.sampleCount / samplesPerSecond % baselineSecondCount }
+
+// getBaseline returns 0 if no write has ended within baselineSecondCount.
+func (m *Meter) getBaseline() (baseline time.Duration) {
 	for _, second := range m.seconds {
-		if second.Count > 0 {
-			baseline = min(baseline, second.getMean())
+		if mean := second.getMean(); mean > 0 && (baseline == 0 || mean < baseline) {
+			baseline = mean
 		}
 	}
-	return Reading{Latency: latency, Limit: limitFactor*baseline + limitSlack}
+	return baseline
 }

@@ -19,11 +19,10 @@ func (n *Node) runHeadroomMeter(ctx context.Context) {
 		if current := (writePath{v.IsPrimary(), v.Control.Configuration.Mode == replication.ModeSync}); current != path {
 			meter, path = headroom.Meter{}, current
 		}
-		meter.RecordSample(n.writes.takeSample())
 		var oldestWait time.Duration
 		if oldest := n.writes.getOldest(); oldest.sequence != 0 {
 			oldestWait = time.Since(oldest.startedAt)
 		}
-		n.headroom.Store(new(meter.GetReading(oldestWait)))
+		n.headroom.Store(new(meter.RecordSample(n.writes.takeSample(), oldestWait)))
 	})
 }
