@@ -177,7 +177,7 @@ func (r *auditRun) recordMigration(bridgeRestarts []func(context.Context) error)
 	stopUnauthorizedClients := r.startUnauthorizedClients()
 	defer stopUnauthorizedClients()
 	r.migrateWithoutFaults(ctx, random, bridgeRestarts)
-	r.recorder.hasFaults.Store(true)
+	r.recorder.allowFaults()
 	startFaults(r.runClientStalls)
 	for _, damagesDisks := range []bool{true, false} {
 		startFaults(func(ctx context.Context, random *rand.Rand) { r.runFaults(ctx, random, damagesDisks) })

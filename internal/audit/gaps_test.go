@@ -15,7 +15,7 @@ const minJumpLength = 1 << 16
 // gap is one or more adjacent jumps from revision from, which has events, to revision to, which has none.
 type gap struct{ from, to int64 }
 
-// findGaps lists the revisions that have events, and requires that only a jump to a recent time separates two of them.
+// findGaps lists the revisions that have events, and requires that only a jump to a recent time, after a fault, separates two of them.
 func (c *checker) findGaps() {
 	c.eventRevisions = slices.DeleteFunc(slices.Sorted(maps.Keys(c.revisions)), func(revision int64) bool {
 		return revision < c.FirstRevision || revision > c.FinalRevision
@@ -23,6 +23,7 @@ func (c *checker) findGaps() {
 	previous := c.FirstRevision - 1
 	for _, revision := range append(slices.Clip(c.eventRevisions), c.FinalRevision+1) {
 		if revision > previous+minJumpLength && time.Since(time.UnixMicro(revision)).Abs() < 24*time.Hour {
+			c.require(c.FaultsSince != 0 && c.FaultsSince < revision, "P1 no gap", "the revision jumps from %d to %d, before any fault", previous, revision-1)
 			c.gaps = append(c.gaps, gap{previous, revision - 1})
 		} else {
 			c.require(revision == previous+1, "P1 no gap", "no watch received revisions %d to %d", previous+1, revision-1)
@@ -61,6 +62,8 @@ func TestCheckerJudgesRecordsWithGap(t *testing.T) {
 			r.Operations[compactedReadIndex].ReadRevision = nextRevision
 		}},
 		{"jump to another time", "P1 no gap", func(r *record) { r.FinalRevision = 2 * jumpEnd }},
+		{"jump without a fault", "P1 no gap", func(r *record) { r.FaultsSince = 0 }},
+		{"jump before the first fault", "P1 no gap", func(r *record) { r.FaultsSince = jumpEnd + 1_000_000 }},
 		{"event missed after the gap", "P3 exactly once", func(r *record) { r.Watches[1].Batches[1].Events = []entry{second} }},
 		{"event missed before the gap", "P3 exactly once", func(r *record) { addWatch(r, nextRevision-1, false, batch) }},
 		{"watch continues from inside the gap", "P3 lost cursor", func(r *record) { addWatch(r, nextRevision+1, false, batch) }},
@@ -71,6 +74,7 @@ func TestCheckerJudgesRecordsWithGap(t *testing.T) {
 		}},
 	} {
 		r := createValidRecord()
+		r.FaultsSince = jumpEnd - 1
 		r.FinalRevision, r.FinalEntries = second.ModRevision, append(r.FinalEntries, first, second)
 		for index := range r.Watches {
 			r.Watches[index].Batches = append(r.Watches[index].Batches, batch)

@@ -3,6 +3,7 @@
 package audit_test
 
 import (
+	"cmp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -174,9 +175,11 @@ type record struct {
 	Holds         []lockHold
 	Leases        []leaseRecord
 	Faults        []faultRecord
-	Observers     []observerRecord
-	Compactions   []compactionRecord
-	Refusals      []refusalRecord
+	// FaultsSince is the Unix time in microseconds at which faults were first allowed, or 0.
+	FaultsSince int64
+	Observers   []observerRecord
+	Compactions []compactionRecord
+	Refusals    []refusalRecord
 	// Steps lists the steps whose outcome reached their caller.
 	Steps, AuditLog []stepResult
 	// LostDeletions lists the deletions that a restore has lost.
@@ -193,6 +196,11 @@ type recorder struct {
 	hasFaults atomic.Bool
 	mutex     sync.Mutex
 	record    record
+}
+
+func (r *recorder) allowFaults() {
+	r.updateRecord(func(r *record) { r.FaultsSince = cmp.Or(r.FaultsSince, time.Now().UnixMicro()) })
+	r.hasFaults.Store(true)
 }
 
 func (r *recorder) getTime() time.Duration { return time.Since(r.startedAt) }

@@ -376,7 +376,7 @@ func (r *auditRun) recordRestart(c restartCase) {
 	defer stopWatches()
 	startLoad, stopLoad := r.startGroup(2)
 	defer stopLoad()
-	r.recorder.hasFaults.Store(true)
+	r.recorder.allowFaults()
 	for _, a := range r.actors {
 		startWatch(func(ctx context.Context, _ *rand.Rand) {
 			for ctx.Err() == nil {
@@ -486,6 +486,7 @@ func TestCheckerJudgesRecordsWithLostRevisions(t *testing.T) {
 		{name: "lost token is assigned again", rule: "P4 token order", isLossy: true, holds: []lockHold{{Token: nextRevision, Start: 190}, {Token: nextRevision, Start: 200}}},
 	} {
 		r := createValidRecord()
+		r.FaultsSince = jumpEnd - 1
 		r.FinalRevision, r.FinalEntries, r.Holds = later.ModRevision, append(r.FinalEntries, later), append(r.Holds, planted.holds...)
 		for index := range r.Watches {
 			r.Watches[index].Batches = append(r.Watches[index].Batches, laterBatch)
@@ -505,6 +506,7 @@ func TestCheckerBoundsTheExemptionsOfALoss(t *testing.T) {
 	older, lostDeletion := entry{olderKey, "", nextRevision, nextRevision, 1}, entry{olderKey, "", 0, nextRevision + 2, 0}
 	createRecord := func(newerRevision int64, lost []entry, watch watchRecord) record {
 		r := createValidRecord()
+		r.FaultsSince = jumpEnd - 1
 		events := []entry{older, {newerKey, "", newerRevision, newerRevision, 1}, {newerKey, "0 guarded", newerRevision, jumpEnd + 2, 2},
 			{olderKey, "", 0, jumpEnd + 3, 0}, {newerKey, "", 0, jumpEnd + 4, 0}}
 		for index := range r.Watches {

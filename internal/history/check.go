@@ -123,7 +123,7 @@ func newRun(directory string, manifest *Manifest) *run {
 	for index, described := range manifest.Sites {
 		var windows []period
 		for _, event := range manifest.Events {
-			if event.OpensFaultWindow && (index == 0 || event.Target == "orchestrator") {
+			if event.hitsSite(index) {
 				windows = append(windows, period{convertTime(event.Start), convertTime(event.End) + recoveryTime})
 			}
 		}

@@ -11,6 +11,8 @@ const (
 	// A primary that may have lost history jumps to its Unix time in microseconds, and by at least minJumpLength.
 	minJumpLength       = 1 << 16
 	maxServerClockError = 24 * 3600 * second
+	// maxJumpDelay is the longest time from the end of a fault to a jump that it causes without a step.
+	maxJumpDelay = 60 * second
 )
 
 // revisionSpan is a range of revisions without a gap. Clients saw both of its ends.
@@ -69,6 +71,19 @@ func (s *site) isJumpTarget(revision kv.Revision) bool {
 	return s.load.start-maxServerClockError <= microseconds(revision) && microseconds(revision) <= s.load.end+maxServerClockError
 }
 
+// hasJumpCause reports whether a fault explains a jump to revision, which is also the time of that jump.
+// An overload does not: load alone must cause no restart and no forced rollback.
+func (s *site) hasJumpCause(revision kv.Revision) bool {
+	jumpTime := microseconds(revision)
+	isInRollback := slices.ContainsFunc(s.Steps, func(step Step) bool {
+		return step.Action == "rollback" && convertTime(step.Start) <= jumpTime && jumpTime <= convertTime(step.End)+recoveryTime
+	})
+	return s.HasUnknownFaults || slices.ContainsFunc(s.Events, func(event Event) bool {
+		return event.hitsSite(s.index) && !event.IsOverload && convertTime(event.Start) <= jumpTime+s.clockError &&
+			(jumpTime <= convertTime(event.End)+maxJumpDelay || isInRollback)
+	})
+}
+
 // findRevisionIndex returns the index in s.revisions of a revision from s.start to s.head+1,
 // and reports whether a span holds the revision.
 func (s *site) findRevisionIndex(revision kv.Revision) (index int, found bool) {
@@ -83,6 +98,9 @@ func (s *site) findRevisionIndex(revision kv.Revision) (index int, found bool) {
 // explainGap accounts for the revisions between two spans. Unless the watches of all keyspaces
 // crossed the gap, writes of unknown outcome and lease expiries may have taken some of them.
 func (e *explainer) explainGap(before, after revisionSpan) {
+	if !e.hasJumpCause(after.first) {
+		e.addViolation(RuleUnexplainedRevision, subject{revision: after.first}, "the revision jumps from %d to %d, but no fault precedes that time", before.last, after.first)
+	}
 	if !e.isSeenInFull(before.last+1) || !e.isSeenInFull(after.first-1) {
 		e.markUnresolved(before.last + 1)
 	}

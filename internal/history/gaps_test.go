@@ -8,7 +8,7 @@ import (
 
 func TestRulesAroundGaps(t *testing.T) {
 	jumpEnd := kv.Revision(testOrigin.UnixMicro())
-	runScriptCases(t, []scriptCase{
+	cases := []scriptCase{
 		{"adjacent jumps, each seen by a read", nil, func(s *script) {
 			before := s.alice.putKey(keyA, 2)
 			s.bob.getKey(keyA, jumpEnd, before)
@@ -73,5 +73,39 @@ func TestRulesAroundGaps(t *testing.T) {
 			delete(s.expected, keyA)
 			s.observeEvents(before, s.bob.putKey(keyB, jumpEnd+2))
 		}},
+	}
+	for index, c := range cases {
+		cases[index].write = func(s *script) {
+			s.addFaultWindow("source", 0, 0)
+			c.write(s)
+		}
+	}
+	runScriptCases(t, cases)
+}
+
+func TestJumpNeedsACause(t *testing.T) {
+	const jumpTime = 80 * second
+	jumpAfter := func(addCause func(*script)) func(*script) {
+		return func(s *script) {
+			addCause(s)
+			s.observeEvents(s.alice.putKey(keyA, 2), s.bob.putKey(keyB, kv.Revision(getTestTime(jumpTime).UnixMicro())))
+		}
+	}
+	unexplained := []Rule{RuleUnexplainedRevision}
+	runScriptCases(t, []scriptCase{
+		{"no fault", unexplained, jumpAfter(func(*script) {})},
+		{"a later fault", unexplained, jumpAfter(func(s *script) { s.addFaultWindow("target", jumpTime+second, jumpTime+second) })},
+		{"a fault long before", unexplained, jumpAfter(func(s *script) { s.addFaultWindow("target", 0, second) })},
+		{"an overload", unexplained, jumpAfter(func(s *script) {
+			s.addFaultWindow("target", jumpTime-second, jumpTime)
+			s.manifest.Events[0].IsOverload = true
+		})},
+		{"a rollback without a fault", unexplained, jumpAfter(func(s *script) { s.addStep("rollback", jumpTime-second, jumpTime) })},
+		{"a recent fault", nil, jumpAfter(func(s *script) { s.addFaultWindow("target", jumpTime-second, jumpTime-second) })},
+		{"a rollback long after a fault", nil, jumpAfter(func(s *script) {
+			s.addFaultWindow("target", 0, 0)
+			s.addStep("rollback", jumpTime-second, jumpTime)
+		})},
+		{"servers that the harness did not start", nil, jumpAfter(func(s *script) { s.manifest.HasUnknownFaults = true })},
 	})
 }

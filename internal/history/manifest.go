@@ -32,7 +32,9 @@ type Manifest struct {
 	// Steps are the steps that were started, in order.
 	Steps  []Step  `json:"steps"`
 	Events []Event `json:"events"`
-	Limits Limits  `json:"limits"`
+	// HasUnknownFaults is true if the harness did not start the servers, so that Events may lack faults.
+	HasUnknownFaults bool   `json:"has_unknown_faults,omitempty"`
+	Limits           Limits `json:"limits"`
 	// Violations are the failures that only the harness can see, such as a scan that
 	// it could not complete. They are part of the verdict.
 	Violations []Violation `json:"violations,omitempty"`
@@ -71,6 +73,10 @@ type Event struct {
 	// IsOverload is true for a burst that is meant to exceed capacity. Until 5 s after End, the latency
 	// and failed-read limits leave out the group Target at the first site.
 	IsOverload bool `json:"is_overload,omitempty"`
+}
+
+func (e Event) hitsSite(index int) bool {
+	return e.OpensFaultWindow && (index == 0 || e.Target == "orchestrator")
 }
 
 // Limits are a scenario's pass criteria. A nil field sets no limit.
