@@ -57,9 +57,12 @@ type Config struct {
 	// NewRestartCommand returns the command that records a restart for which no running members could vouch,
 	// so that the disks may be old. A leader that hears from such a node appends it before any further command,
 	// and passes no read barrier until it is committed. One restart may yield several.
-	// The function runs on the loop and must not block. Its node may not have applied the log yet.
-	// If it is nil, restarts are not recorded.
-	NewRestartCommand func() []byte
+	// The entries after provenIndex may never have been committed before the restart, so a history that the disks have lost
+	// may have others there. This node has applied them while it was Recovering, unless it lacks a required checkpoint.
+	// The function runs on the loop and must not block. If it is nil, restarts are not recorded.
+	NewRestartCommand func(provenIndex uint64) []byte
+	// OnRecovered, if not nil, is called after State.Recovering has become false.
+	OnRecovered func()
 	// MemoryBytes is the memory that the process may use, or 0 if that is unknown. It bounds the log that is retained for other members.
 	MemoryBytes int64
 	// Logger defaults to slog.Default().

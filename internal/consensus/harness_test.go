@@ -323,7 +323,7 @@ func (c *testCluster) start(index int) *testProcess {
 		Dial: c.newDialer(node), Disk: store, Machine: process.machine, InitialCommand: node.initialCommand, Logger: logger, tuning: &nodeTuning,
 	}
 	if c.recordsRestarts {
-		config.NewRestartCommand = func() []byte { return binary.BigEndian.AppendUint64(nil, restartIDBit|c.lastID.Add(1)) }
+		config.NewRestartCommand = func(uint64) []byte { return binary.BigEndian.AppendUint64(nil, restartIDBit|c.lastID.Add(1)) }
 	}
 	if c.padsCheckpoints {
 		config.Machine = paddedMachine{process.machine}

@@ -18,6 +18,8 @@ import (
 const (
 	minPollInterval = 5 * time.Millisecond
 	maxPollInterval = 100 * time.Millisecond
+	// proofTimeout is how long a node that could join waits for a peer that may prove more entries committed.
+	proofTimeout = time.Second
 	// waitLogInterval separates the log lines of a node that cannot join.
 	waitLogInterval = 5 * time.Second
 )
@@ -105,10 +107,17 @@ func (n *Node) updateIdentity(value identity) error {
 
 func (n *Node) waitForDecision(ctx context.Context) (joinDecision, error) {
 	logTime := time.Now()
+	var proofDeadline time.Time
 	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
 		decision, err := n.pollPeers(ctx)
 		if n.incarnations.raiseIfSuperseded() {
 			err = fmt.Errorf("%w: a peer knows of a newer process under this node's name", errTooFewReports)
+		}
+		if err == nil && decision.isProofIncomplete {
+			// The nodes of a cluster start at about the same time, and the last one may prove the log's tail.
+			if proofDeadline = cmp.Or(proofDeadline, time.Now().Add(proofTimeout)); time.Now().Before(proofDeadline) {
+				err = errTooFewReports
+			}
 		}
 		if !errors.Is(err, errTooFewReports) {
 			if err != nil {
@@ -178,7 +187,7 @@ func (n *Node) runRecovery(ctx context.Context, decision joinDecision, floorReac
 		n.reporter.canVouch.Store(true)
 	}
 	complete := n.reporter.getReport().Identity
-	complete.IsComplete, complete.IsDamaged = true, false
+	complete.IsComplete, complete.IsDamaged, complete.Owner = true, false, n.members.self
 	if err := n.updateIdentity(complete); err != nil {
 		return err
 	}
@@ -195,6 +204,9 @@ func (n *Node) runRecovery(ctx context.Context, decision joinDecision, floorReac
 		n.inbox.push(event{isProven: true})
 		n.reporter.canVouch.Store(true)
 		n.recovery.finishedCount.Store(begunCount)
+		if n.onRecovered != nil {
+			n.onRecovered()
+		}
 		n.logger.Info("caught up with the cluster", "applied_index", n.reads.appliedIndex.Load())
 	}
 }

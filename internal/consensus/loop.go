@@ -195,7 +195,7 @@ func (l *loop) handleEvent(event event) {
 	case event.floor != nil:
 		l.replica.floor = *event.floor
 	case event.isProven:
-		l.replica.own.IsUnproven = false
+		l.replica.own.IsUnproven, l.replica.own.CommittedIndex = false, 0
 	case event.successor != nil:
 		l.transferLeadership(*event.successor)
 	}
@@ -247,6 +247,7 @@ func (l *loop) handleEnvelope(from nodeID, received *envelope) {
 	if l.node.newRestartCommand != nil && l.replica.recordUnprovenStamp(received.Stamp) {
 		// The rounds in flight have a read index from before the restart command.
 		l.rounds.restart()
+		l.replica.recordProvenCommit(l.term, l.node.commitIndex.Load(), l.node.recovery.isActive())
 		l.node.recovery.begin()
 	}
 	if from == l.leader {
@@ -366,16 +367,19 @@ func (l *loop) proposeDueRestart(now time.Time) bool {
 		l.flush()
 		return false
 	}
-	if l.isRefusing {
+	// The state machine needs to know what the entries after provenIndex did. A tick tries again.
+	provenIndex := l.replica.getProvenIndex()
+	lastIndex, _ := l.node.storage.LastIndex() // MemoryStorage never fails here
+	if l.isRefusing || l.node.reads.appliedIndex.Load() < lastIndex && !l.applier.isFetching.Load() {
 		return false
 	}
 	pollers := l.node.reporter.listPollers()
-	entry := l.node.format.Marshal(&commandBatch{Commands: [][]byte{l.node.newRestartCommand()}})
+	entry := l.node.format.Marshal(&commandBatch{Commands: [][]byte{l.node.newRestartCommand(provenIndex)}})
 	if l.isRefusing = l.replica.proposeRestart(entry, pollers) != nil; l.isRefusing {
 		return false
 	}
 	l.flush()
-	l.node.logger.Warn("recording a restart for which no running members can vouch", "term", l.term, "index", l.replica.restart.index)
+	l.node.logger.Warn("recording a restart for which no running members can vouch", "term", l.term, "index", l.replica.restart.index, "proven_index", provenIndex)
 	return true
 }
 

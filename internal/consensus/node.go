@@ -25,7 +25,9 @@ type Node struct {
 	disk    *disk.Store
 	machine StateMachine
 	// newRestartCommand is Config.NewRestartCommand.
-	newRestartCommand func() []byte
+	newRestartCommand func(provenIndex uint64) []byte
+	// onRecovered is Config.OnRecovered.
+	onRecovered func()
 	// retentionLimit is logRetention.maxBytes.
 	retentionLimit int64
 	// corruption is why the stored state is unusable, or nil.
@@ -83,6 +85,7 @@ func Open(config Config) (*Node, error) {
 		stopped: make(chan struct{}),
 
 		newRestartCommand: config.NewRestartCommand,
+		onRecovered:       config.OnRecovered,
 		retentionLimit:    getRetentionLimit(config.MemoryBytes),
 		recovery:          newRecoveryState(),
 	}

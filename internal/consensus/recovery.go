@@ -23,6 +23,8 @@ type identity struct {
 	IsDamaged bool `field:"3"`
 	// InitialCommand is the instance's Config.InitialCommand.
 	InitialCommand string `field:"4"`
+	// Owner is the node that last caught up on this disk, or 0. Copies of one directory have the same.
+	Owner nodeID `field:"5"`
 }
 
 // report is a node's answer to a poll.
@@ -50,6 +52,10 @@ type joinDecision struct {
 	isUnproven bool
 	// boots lists the processes that answered.
 	boots []bootID
+	// committedIndex is the last index that the reports prove to be committed.
+	committedIndex uint64
+	// isProofIncomplete means that the peers that did not answer might prove a later one.
+	isProofIncomplete bool
 }
 
 var (
@@ -89,12 +95,16 @@ func decideJoin(self nodeID, size int, own report, reports []report) (joinDecisi
 		decision.identity = identity{Instance: instance, IsDamaged: own.Identity.IsDamaged}
 	}
 	voucherCount := 0
+	var logs []report
+	if own.Identity.Instance == instance {
+		logs = append(logs, own)
+	}
 	for _, other := range reports {
 		if other.Identity.Instance == instance {
 			if other.CanVouch && other.Identity.IsComplete {
 				voucherCount++
 			}
-			decision.boots = append(decision.boots, other.Boot)
+			decision.boots, logs = append(decision.boots, other.Boot), append(logs, other)
 			decision.identity.InitialCommand = cmp.Or(decision.identity.InitialCommand, other.Identity.InitialCommand)
 			decision.term = max(decision.term, other.Term)
 			if decision.floor.isBefore(other.Last) {
@@ -106,6 +116,8 @@ func decideJoin(self nodeID, size int, own report, reports []report) (joinDecisi
 	requiredCount := size - quorumSize + 1
 	decision.isCreation = isUnused && len(reports) == size-1
 	decision.isUnproven = voucherCount < requiredCount && !decision.isCreation
+	decision.committedIndex = findCommittedIndex(size, logs, 0)
+	decision.isProofIncomplete = decision.isUnproven && findCommittedIndex(size, logs, size-1-len(reports)) > decision.committedIndex
 	if completeCount >= requiredCount {
 		return decision, nil
 	}

@@ -41,6 +41,8 @@ type stamp struct {
 	Echo uint64 `field:"4"`
 	// IsUnproven means that the sender's disk may be old; see restartRecord.
 	IsUnproven bool `field:"5"`
+	// CommittedIndex is the joinDecision.committedIndex of an unproven sender.
+	CommittedIndex uint64 `field:"6"`
 }
 
 // replica is a raft.RawNode that stays safe when nodes lose their disks. It does no I/O.
@@ -110,6 +112,9 @@ func newReplica(self nodeID, storage *logStorage, own stamp, decision joinDecisi
 		grants:       map[nodeID]*raftpb.Message{},
 	}
 	r.own.IsUnproven, r.restart.polled = decision.isUnproven, decision.boots
+	if decision.isUnproven {
+		r.own.CommittedIndex = decision.committedIndex
+	}
 	_, last := storage.getPosition()
 	r.checkFloor(last)
 	return r, nil
@@ -126,7 +131,9 @@ func (r *replica) canCampaign() bool { return !r.isBehind && !r.isStalled }
 // getStamp returns the stamp for a message to peer. pollCount must be read
 // after the state that the message acknowledges became visible to polls.
 func (r *replica) getStamp(peer nodeID, pollCount uint64) stamp {
-	return stamp{Boot: r.own.Boot, PollCount: pollCount, Generation: r.own.Generation, Echo: r.seen[peer].Generation, IsUnproven: r.own.IsUnproven}
+	sent := r.own
+	sent.PollCount, sent.Echo = pollCount, r.seen[peer].Generation
+	return sent
 }
 
 // showsRestart reports whether a stamp from peer reveals that some node has restarted.

@@ -41,7 +41,7 @@ var mutations = []mutation{
 	{"standby read waits for the primary", "state/view.go", "return confirmation.Position.Sequence, true", "return 0, true", "stale reply"},
 	{"forced rollback breaks the link", "state/control.go", "m.closeLink(replication.LinkBroken)", "", discarded + "|no node has released|no progress"},
 	{"restart of a cluster", "state/restart.go", "if m.control.Phase != replication.PhaseReady {", "if true {", discarded + "|stale reply|diverged"},
-	{"jump after a restart", "state/restart.go", "m.jumpRevision(unixMicroseconds, false)", "", discarded + "|stale reply|diverged"},
+	{"jump after a restart", "state/restart.go", "m.jumpRevision(unixMicroseconds, false, command.FirstUncertain)", "", discarded + "|stale reply|diverged"},
 	{"jump at a takeover", "state/control.go", "if !logged.isUnversioned {", "if !isTakeover {", discarded},
 	{"comparison before a seed", "replication/history.go", "if isContained ||", "if true || isContained ||", "a seed erases"},
 	{"lossless forced rollback", "replication/history.go", "continuation.IsLossless &&", "false && continuation.IsLossless &&", "no progress"},

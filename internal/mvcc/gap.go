@@ -10,11 +10,12 @@ import (
 
 // Jump raises the revision to revision without an event, and has no effect if it is not higher.
 // The skipped revisions may have been assigned in a history that was lost, so they read as compacted.
-func (s *Store) Jump(revision kv.Revision) {
+// firstUncertain is that of replication.Gap. It does not reach back past the previous gap, which has its own.
+func (s *Store) Jump(revision, firstUncertain kv.Revision) {
 	w := s.beginWrite()
 	defer s.writeMutex.Unlock()
 	if revision > w.base {
-		s.addGap(replication.Gap{From: w.base, To: revision})
+		s.addGap(replication.Gap{From: w.base, To: revision, FirstUncertain: firstUncertain})
 	}
 }
 
@@ -42,10 +43,20 @@ func (s *Store) SkipGap(revision kv.Revision) kv.Revision {
 	return revision
 }
 
-// checkRevision returns kv.CodeCompacted if revision is inside a gap.
+// checkRevision returns kv.CodeCompacted if revision is inside a gap, or is uncertain.
 func (s *Store) checkRevision(revision kv.Revision) error {
 	if end := s.SkipGap(revision); end != revision {
 		return newGapError(revision, end)
+	}
+	return s.CheckCertain(revision)
+}
+
+// CheckCertain returns kv.CodeCompacted if a lost history may have had another state at revision, which a client names.
+// The events of that revision are still delivered to a watch that starts earlier.
+func (s *Store) CheckCertain(revision kv.Revision) error {
+	gaps := s.GetGaps(revision - 1)
+	if len(gaps) > 0 && gaps[0].FirstUncertain != 0 && gaps[0].FirstUncertain <= revision && revision <= gaps[0].From {
+		return newGapError(revision, gaps[0].To)
 	}
 	return nil
 }

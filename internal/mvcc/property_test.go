@@ -107,8 +107,8 @@ func (s *simulation) write() {
 func (s *simulation) jump() {
 	s.head += kv.Revision(s.IntN(30))
 	s.model.jump(s.head)
-	s.store.Jump(s.head)
-	s.replica.Jump(s.head)
+	s.store.Jump(s.head, 0)
+	s.replica.Jump(s.head, 0)
 }
 
 func (s *simulation) checkRead(store *Store) {

@@ -66,12 +66,16 @@ type Change struct {
 	NewBranch *Branch `field:"18"`
 	// FeatureVersion, unless 0, is the new Control.FeatureVersion.
 	FeatureVersion version.Number `field:"23"`
+	// FirstUncertain is that of the Gap that Jump makes.
+	FirstUncertain kv.Revision `field:"24"`
 }
 
 // Gap is the revisions between From and To, both excluded, which a jump skipped. To has no event.
 type Gap struct {
 	From kv.Revision `field:"1"`
 	To   kv.Revision `field:"2"`
+	// FirstUncertain, unless 0, says that a lost history may have had other events in the revisions from it through From.
+	FirstUncertain kv.Revision `field:"3"`
 }
 
 // Lease is the stored form of a lease.

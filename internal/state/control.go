@@ -47,7 +47,7 @@ func (m *Machine) applyTransition(logged *Command) *kv.Error {
 	isLossless := isSyncStandby || transition.Compared == m.getCopy().History.Position
 	if transition.Kind == replication.Detach && transition.Compared != (replication.Position{}) {
 		// The source has restarted. It may have lost a forced rollback that the orchestrator has forgotten too.
-		m.jumpRevision(logged.UnixMicroseconds, false)
+		m.jumpRevision(logged.UnixMicroseconds, false, 0)
 	}
 	if isTakeover || !m.control.IsPrimary(m.name) {
 		// The other cluster may hold changes that this one will number differently, so it is cut off until it is seeded again.
@@ -56,7 +56,7 @@ func (m *Machine) applyTransition(logged *Command) *kv.Error {
 		m.control.Routes = m.control.Routes.Reset(m.name, transition.To.Epoch)
 		if !logged.isUnversioned {
 			// The other cluster's unreleased revisions are skipped too, since a later Takeover there would release them.
-			m.jumpRevision(logged.UnixMicroseconds, isLossless)
+			m.jumpRevision(logged.UnixMicroseconds, isLossless, 0)
 		}
 	}
 	m.emit(&replication.Change{Configuration: &transition.To})

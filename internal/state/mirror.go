@@ -54,7 +54,7 @@ func (m *Machine) applyMirroredChange(change *replication.Change) bool {
 		}
 	}
 	if change.Jump != 0 {
-		m.keys.Jump(change.Jump)
+		m.keys.Jump(change.Jump, change.FirstUncertain)
 	}
 	m.applyEffects(change)
 	return m.keys.GetRevision() == change.Position.Revision && m.getDigest() == change.Digest

@@ -11,6 +11,8 @@ import (
 type RestartCommand struct {
 	// Keyspace is a random id, for a keyspace that release v0.1.0 created without one.
 	Keyspace kv.KeyspaceID `field:"1"`
+	// FirstUncertain, unless 0, is the first revision whose log entry is not known to have been committed before the restart.
+	FirstUncertain kv.Revision `field:"2"`
 }
 
 // applyRestart makes a cluster that could serve unproven. A primary jumps at once,
@@ -25,7 +27,7 @@ func (m *Machine) applyRestart(command *RestartCommand, unixMicroseconds int64) 
 		Position: getProvenPosition(&m.control, m.position),
 	}
 	if m.control.ClaimsAuthority(m.name) {
-		m.jumpRevision(unixMicroseconds, false)
+		m.jumpRevision(unixMicroseconds, false, command.FirstUncertain)
 	}
 }
 

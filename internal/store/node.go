@@ -79,6 +79,7 @@ type Node struct {
 	headroom      atomic.Pointer[headroom.Reading]
 	bulk          bulkTracker
 	compactor     compactor
+	replayed      replayedRevisions
 
 	// checkpointRevision holds back trimming, so that the next checkpoint can be incremental.
 	checkpointRevision atomic.Int64
@@ -117,7 +118,7 @@ func Open(config Config) (*Node, error) {
 	n.raft, err = consensus.Open(consensus.Config{
 		Cluster: string(config.Cluster), Node: config.Name, Peers: config.Peers, Listener: config.PeerListener,
 		Dial: config.DialPeer, Disk: config.Disk, Machine: (*replica)(n), InitialCommand: initialCommand,
-		NewRestartCommand: n.newRestartCommand, MemoryBytes: config.Space.MemoryBytes, Logger: config.Logger,
+		NewRestartCommand: n.newRestartCommand, OnRecovered: n.finishRecovery, MemoryBytes: config.Space.MemoryBytes, Logger: config.Logger,
 	})
 	if err != nil {
 		return nil, err

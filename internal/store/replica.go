@@ -28,13 +28,17 @@ func (r *replica) Apply(index uint64, encodedCommands [][]byte) error {
 			return fmt.Errorf("decode command %d of log entry %d: %w", i, index, err)
 		}
 	}
-	before := n.current.Load().Control
+	previous := n.current.Load()
+	before := previous.Control
 	n.compactor.recordHolds(commands)
 	n.bulk.beginEntry(time.Now())
 	results, err := n.applyCommands(index, commands)
 	n.bulk.endEntry(time.Now())
 	if err != nil {
 		return err
+	}
+	if n.current.Load().Position.Revision != previous.Position.Revision && n.raft.GetState().Recovering {
+		n.replayed.add(index, previous.Position.Revision+1)
 	}
 	if after := n.current.Load().Control; after.Configuration != before.Configuration {
 		n.raft.SuspendPacing(handoverDuration)
@@ -135,7 +139,8 @@ func (n *Node) publishView() {
 	if previous != nil && next.Keys != previous.Keys {
 		n.hub.ReplaceStore(next.Keys)
 	}
-	if next.IsReady() {
+	// A recovering node may be applying entries that a restart command will declare uncertain.
+	if next.IsReady() && !n.raft.GetState().Recovering {
 		n.hub.Advance(next.GetReleased().Revision, next.GetCompaction())
 	}
 	if previous == nil {

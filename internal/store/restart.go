@@ -3,18 +3,64 @@ package store
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/consensus"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state"
 	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
 
+// replayedRevisions lists the log entries that took a revision while the node was recovering. It is no longer than the log.
+type replayedRevisions struct {
+	mutex   sync.Mutex
+	entries []replayedEntry
+}
+
+type replayedEntry struct {
+	index         uint64
+	firstRevision kv.Revision
+}
+
+func (r *replayedRevisions) add(index uint64, firstRevision kv.Revision) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.entries = append(r.entries, replayedEntry{index, firstRevision})
+}
+
+// findFirstAfter returns the first revision of the entries after index, or 0 if they took none.
+func (r *replayedRevisions) findFirstAfter(index uint64) kv.Revision {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if first := slices.IndexFunc(r.entries, func(entry replayedEntry) bool { return entry.index > index }); first >= 0 {
+		return r.entries[first].firstRevision
+	}
+	return 0
+}
+
+func (r *replayedRevisions) clearIfRecovered(raft *consensus.Node) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !raft.GetState().Recovering {
+		r.entries = nil
+	}
+}
+
 // newRestartCommand implements consensus.Config.NewRestartCommand.
-func (n *Node) newRestartCommand() []byte {
-	restart := &state.RestartCommand{Keyspace: kv.KeyspaceID(rand.Uint64() | 1)}
+func (n *Node) newRestartCommand(provenIndex uint64) []byte {
+	restart := &state.RestartCommand{Keyspace: kv.KeyspaceID(rand.Uint64() | 1), FirstUncertain: n.replayed.findFirstAfter(provenIndex)}
 	return state.EncodeCommand(n.format, state.Command{Restart: restart, UnixMicroseconds: time.Now().UnixMicro()})
+}
+
+// finishRecovery implements consensus.Config.OnRecovered.
+func (n *Node) finishRecovery() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.replayed.clearIfRecovered(n.raft)
+	n.publishView()
 }
 
 // runStandaloneResume resumes a restarted standalone primary, which has no other party to wait for.

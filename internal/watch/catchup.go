@@ -99,6 +99,9 @@ func (c *catchUpWorker) runTurn() bool {
 func (c *catchUpWorker) runScan(next scan) {
 	w := next.watch
 	changes, last, err := next.source.store.ScanChanges(c.buffer, w.group.keys, next.after, next.through, next.maxBytes)
+	if err == nil && next.after == w.firstCursor {
+		err = next.source.store.CheckCertain(next.after)
+	}
 	if err == nil {
 		err = w.stream.finishScan(next, changes, last)
 	}

@@ -40,7 +40,7 @@ func makeHistory(t testing.TB, random *rand.Rand, revisionCount int) history {
 	for len(events) < revisionCount {
 		for random.IntN(25) == 0 {
 			events = append(append(events, make(history, random.IntN(8))...), []kv.Event{})
-			store.Jump(events.getLastRevision())
+			store.Jump(events.getLastRevision(), 0)
 		}
 		txn := &kv.TxnRequest{}
 		for range 1 + random.IntN(3) {
@@ -85,7 +85,7 @@ func (h history) isLostStart(start kv.Revision) bool { return h.skipGap(start-1)
 // applyNext applies the revision or the jump that follows the revision of store.
 func (h history) applyNext(store *mvcc.Store) {
 	if next := h.skipGap(store.GetRevision() + 1); len(h[next]) == 0 {
-		store.Jump(next)
+		store.Jump(next, 0)
 	} else {
 		store.Apply(h[next])
 	}
