@@ -99,6 +99,7 @@ func runLoad(b *testing.B, writeRate, readRate float64, link linkConditions) {
 	writes, reads := newLatencyRecorder(), newLatencyRecorder()
 	var clusters []*testCluster
 	var sockets socketSet
+	sockets.gate.SetDelay(link.delay)
 	for _, format := range []codec.Format{codec.V1, codec.V2} {
 		c := newTestCluster(b, format, 5)
 		c.wrapSocket = sockets.add
@@ -106,7 +107,7 @@ func runLoad(b *testing.B, writeRate, readRate float64, link linkConditions) {
 		c.startAll()
 		clusters = append(clusters, c)
 	}
-	sockets.setConditions(b, link, clusters...)
+	sockets.setLoss(b, link.lossPercent, clusters...)
 	startPacketCount, startTerm := sockets.countPackets(), clusters[0].getProcess(0).GetState().Term+clusters[1].getProcess(0).GetState().Term
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()

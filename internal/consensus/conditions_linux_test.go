@@ -43,13 +43,13 @@ func (s *socketSet) visitSockets(visit func(descriptor int)) {
 	}
 }
 
-// setConditions makes the kernel drop packets before TCP sees them, so that TCP recovers as on a real network.
+// setLoss makes the kernel drop packets before TCP sees them, so that TCP recovers as on a real network.
 // A connection that is dialled later loses no packets.
-func (s *socketSet) setConditions(t testing.TB, conditions linkConditions, clusters ...*testCluster) {
+func (s *socketSet) setLoss(t testing.TB, lossPercent uint32, clusters ...*testCluster) {
 	const randomNumberOffset = 0xfffff000 + 56 // SKF_AD_OFF + SKF_AD_RANDOM
 	filter := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: randomNumberOffset},
-		{Code: unix.BPF_JMP | unix.BPF_JGE | unix.BPF_K, K: conditions.lossPercent * (1 << 32 / 100), Jt: 1},
+		{Code: unix.BPF_JMP | unix.BPF_JGE | unix.BPF_K, K: lossPercent * (1 << 32 / 100), Jt: 1},
 		{Code: unix.BPF_RET | unix.BPF_K},
 		{Code: unix.BPF_RET | unix.BPF_K, K: 1<<32 - 1},
 	}
@@ -58,7 +58,6 @@ func (s *socketSet) setConditions(t testing.TB, conditions linkConditions, clust
 			s.ports = append(s.ports, node.listener.Addr().(*net.TCPAddr).Port)
 		}
 	}
-	s.gate.SetDelay(conditions.delay)
 	s.visitSockets(func(descriptor int) {
 		program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
 		testsupport.RequireNoError(t, unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program))

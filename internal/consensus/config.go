@@ -116,11 +116,6 @@ type State struct {
 
 // tuning holds the sizes and intervals that tests and benchmarks vary.
 type tuning struct {
-	// stepInterval is the average time between the loop's steps under load, and
-	// entryInterval that between entries, and so between read rounds while commands are queued.
-	// journal/raft-loop.md has the measurements.
-	stepInterval  time.Duration
-	entryInterval time.Duration
 	// checkpointBytes of applied log trigger a checkpoint.
 	checkpointBytes int
 	// checkpointInterval triggers a checkpoint if any command was applied.
@@ -134,8 +129,6 @@ type tuning struct {
 }
 
 var defaultTuning = tuning{
-	stepInterval:       500 * time.Microsecond,
-	entryInterval:      3 * time.Millisecond,
 	checkpointBytes:    64 << 20,
 	checkpointInterval: 30 * time.Second,
 	tailBytes:          96 << 20,

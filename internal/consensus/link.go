@@ -234,7 +234,6 @@ func (l *link) receiveEnvelopes(c *connection) error {
 		case received == nil:
 		case len(received.Commands) > 0:
 			node.proposals.addForwarded(received.Commands)
-			needsWake = true
 		case node.inbox.getLength() < maxInboxEvents:
 			node.inbox.add(event{from: l.key.peer, envelope: received})
 			needsWake = true

@@ -9,15 +9,13 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/zorvanne/cutover/internal/pacing"
 	"github.com/zorvanne/cutover/internal/wakeup"
 )
 
 const (
 	// snapshotRetryTicks is the interval at which a leader repeats a snapshot offer.
 	snapshotRetryTicks = 20
-	// maxBurstSteps is how many steps the loop may take without pacing after an
-	// idle period: enough for a write or a read to finish.
-	maxBurstSteps = 16
 	// maxStepBytes of commands are proposed in one step.
 	maxStepBytes = 4 << 20
 	// maxInboxEvents bounds the inbox: past it, connections drop what they receive.
@@ -57,7 +55,7 @@ type loop struct {
 	electionCount int
 	stall         stallDetector
 	tickCount     uint64
-	rounds        readRounds
+	readRounds    readRounds
 	snapshots     snapshotReceiver
 	retention     logRetention
 	throttle      *catchUpThrottle
@@ -66,12 +64,12 @@ type loop struct {
 	// floorReached is closed when the replica stops being behind.
 	floorReached chan struct{}
 
-	// stepTime is when the current step was due. isPaced means that little of the burst is left.
-	stepTime  time.Time
-	isPaced   bool
-	slowSteps *slowStage
+	leaderRounds leaderRounds
+	// roundTimer fires when leaderRounds admits the next round.
+	roundTimer *time.Timer
+	answer     followerAnswer
+	slowSteps  *slowStage
 
-	entryTime   time.Time
 	entryBuffer []byte
 	// isRefusing is set from when Raft refuses a proposal until the next tick.
 	isRefusing bool
@@ -95,7 +93,9 @@ func newLoop(n *Node, decision joinDecision, appender *appender, applier *applie
 		replica:       replica,
 		appender:      appender,
 		applier:       applier,
-		rounds:        newReadRounds(),
+		readRounds:    newReadRounds(),
+		leaderRounds:  leaderRounds{window: pacing.Window{Quantum: roundQuantum, MaxDelay: tickInterval}},
+		roundTimer:    time.NewTimer(0),
 		retention:     logRetention{tailBytes: n.tuning.tailBytes, maxBytes: n.retentionLimit, resumeIndexes: make([]uint64, len(n.members.peers))},
 		throttle:      newCatchUpThrottle(len(n.members.peers)),
 		fetchRequests: make(chan fetchRequest, 1),
@@ -114,7 +114,7 @@ func (l *loop) run(ctx context.Context) error {
 	defer ticker.Stop()
 	var events []event
 	for isTick, previous := true, time.Now(); ; {
-		now := l.waitForStep()
+		now := time.Now()
 		l.slowSteps.recordDuration(now.Sub(previous) - tickInterval)
 		previous = now
 		// Messages come before the tick, so that a delayed loop does not take a
@@ -135,48 +135,28 @@ func (l *loop) run(ctx context.Context) error {
 			l.replica.startFailover()
 			l.flush()
 		}
-		l.requestReadIndex(now)
-		if l.mustDeferEntry(now) {
-			// A later step takes the commands. The read round waits too, and then shares the entry's messages.
-			wakeup.SendSignal(l.node.inbox.wake)
-		} else {
-			l.advanceProposals(now)
-			l.startReadRound()
+		var held *link
+		if l.isLeader() {
+			l.advanceLeader(now)
+		} else if l.leader != 0 {
+			held = l.advanceFollower(now, isTick)
 		}
-		l.flush()
 		for _, link := range l.node.transport.links {
-			link.flush()
+			if link != held {
+				link.flush()
+			}
 		}
 
+		isTick = false
 		select {
 		case <-l.node.inbox.wake:
-			isTick = false
+		case <-l.roundTimer.C:
 		case <-ticker.C:
 			isTick = true
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
-}
-
-// waitForStep limits the rate of steps with a token bucket. Under load, each step
-// then handles a batch of every kind of input, and writes once to each peer.
-func (l *loop) waitForStep() time.Time {
-	now, interval := time.Now(), l.node.tuning.stepInterval
-	if until := l.node.unpacedUntil.Load(); until != nil && now.Before(*until) {
-		l.stepTime, l.isPaced = now, false
-		return now
-	}
-	if earliest := now.Add(-maxBurstSteps * interval); l.stepTime.Before(earliest) {
-		l.stepTime = earliest
-	}
-	l.stepTime = l.stepTime.Add(interval)
-	l.isPaced = now.Sub(l.stepTime) < maxBurstSteps*interval/4
-	if !l.stepTime.After(now) {
-		return now
-	}
-	time.Sleep(l.stepTime.Sub(now))
-	return time.Now()
 }
 
 func (l *loop) isLeader() bool { return l.leader == l.node.members.self }
@@ -246,16 +226,17 @@ func (l *loop) handleEnvelope(from nodeID, received *envelope) {
 	}
 	if l.node.newRestartCommand != nil && l.replica.recordUnprovenStamp(received.Stamp) {
 		// The rounds in flight have a read index from before the restart command.
-		l.rounds.restart()
+		l.readRounds.restart()
 		l.replica.recordProvenCommit(l.term, l.node.commitIndex.Load(), l.node.recovery.isActive())
 		l.node.recovery.begin()
 	}
 	if from == l.leader {
 		l.isLeaderBusy = received.IsBusy
+		l.answer.recordMessage(received.Message)
 		copy(l.retention.resumeIndexes, received.ResumeIndexes)
 	}
 	if received.ReadRequest != 0 {
-		l.rounds.waiting[from] = received.ReadRequest
+		l.readRounds.waiting[from] = received.ReadRequest
 	}
 	if received.ReadReply != 0 {
 		l.acceptReadIndex(received.ReadReply, received.ReadIndex)
@@ -334,27 +315,18 @@ func (l *loop) tick(now time.Time) {
 	l.tickCount++
 }
 
-// mustDeferEntry reports whether a busy leader has commands too soon after an entry, each of which costs every node an fsync.
-func (l *loop) mustDeferEntry(now time.Time) bool {
-	interval := l.node.tuning.entryInterval - l.node.tuning.stepInterval/2
-	return l.isLeader() && l.isPaced && now.Sub(l.entryTime) < interval && !l.node.proposals.isEmpty()
-}
-
-// advanceProposals appends the queued commands, or forwards them to the leader.
-func (l *loop) advanceProposals(now time.Time) {
-	if l.leader == 0 || l.isLeader() && !l.proposeDueRestart(now) {
-		return
-	}
+// advanceProposals appends the queued commands, or forwards them to the leader. It reports whether there were any.
+func (l *loop) advanceProposals(now time.Time) bool {
 	for byteCount := 0; byteCount < maxStepBytes; {
 		batch := l.node.proposals.peekBatch()
 		if len(batch) == 0 || !l.proposeBatch(batch) {
-			return
+			return byteCount > 0
 		}
 		byteCount += sumLengths(batch) + len(batch)
 		l.node.proposals.remove(len(batch), now)
-		l.entryTime = now
 	}
 	wakeup.SendSignal(l.node.inbox.wake)
+	return true
 }
 
 // proposeDueRestart appends a restart command if one is due. It reports whether other commands may follow.
@@ -447,7 +419,8 @@ func (l *loop) publishLeadership(ready raft.Ready) {
 		l.electionCount++
 	}
 	l.leader, l.term, l.isLeaderBusy = leader, term, false
-	l.rounds.restart()
+	l.readRounds.restart()
+	l.leaderRounds.inFlight, l.answer = nil, followerAnswer{}
 	l.throttle.dropAll()
 	l.assumeLagAfterAbsence()
 	close(l.node.leadership.Swap(&leadership{leader: leader, term: term, changed: make(chan struct{})}).changed)

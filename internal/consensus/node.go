@@ -53,9 +53,7 @@ type Node struct {
 	lagIndex atomic.Uint64
 	// logWriteStart is when the log write in progress began, or nil.
 	logWriteStart atomic.Pointer[time.Time]
-	// unpacedUntil is the end of the latest SuspendPacing, or nil.
-	unpacedUntil atomic.Pointer[time.Time]
-	stopped      chan struct{}
+	stopped       chan struct{}
 }
 
 // leadership is immutable; changed is closed when it has been replaced.
@@ -211,11 +209,6 @@ func (n *Node) ListConnectedPeers() []string {
 		}
 	}
 	return names
-}
-
-// SuspendPacing trades CPU for latency: for duration, the loop acts on each input at once.
-func (n *Node) SuspendPacing(duration time.Duration) {
-	n.unpacedUntil.Store(new(time.Now().Add(duration)))
 }
 
 // RequestCheckpoint asks for a checkpoint of at least the entries applied so

@@ -44,7 +44,7 @@ func (l *loop) sendMessage(message *raftpb.Message) {
 		} else if position == sent.acknowledgement {
 			return
 		}
-		sent.acknowledgement = position
+		sent.acknowledgement, l.answer.isReady = position, true
 	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
 		// The first keeps the leader in office. The others confirm reads, and share a write with entries.
 		if !sent.hasHeartbeat {

@@ -105,10 +105,11 @@ func (q *proposalQueue) appendLocked(commands ...[]byte) {
 	q.isFull.Store(q.hasReachedLimits(1))
 }
 
-func (q *proposalQueue) isEmpty() bool {
+// getFill reports whether there are commands, and whether waiting for more would not make the next entry larger.
+func (q *proposalQueue) getFill() (hasCommands, hasFullEntry bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return len(q.commands) == 0
+	return len(q.commands) > 0, len(q.commands) >= maxEntryCommands || q.byteCount >= maxEntryBytes
 }
 
 // peekBatch returns the oldest commands that fit one entry, and at least one

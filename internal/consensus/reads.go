@@ -43,6 +43,12 @@ func (q *readQueue) join() <-chan struct{} {
 	return q.open
 }
 
+func (q *readQueue) isOpen() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.open != nil
+}
+
 // seal returns the open batch, or nil if there is none or too many wait for the applier.
 func (q *readQueue) seal() chan struct{} {
 	q.mutex.Lock()

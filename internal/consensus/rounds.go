@@ -20,8 +20,8 @@ const (
 // a reply to an earlier process matches nothing.
 type readID uint64
 
-// readRounds is the loop's state for read barriers. In each step a node seals
-// one batch. A round of the leader serves every request that has arrived.
+// readRounds is the loop's state for read barriers. A node seals one batch for each
+// request. A round of the leader serves every request that has arrived.
 type readRounds struct {
 	// sealed are the batches without a read index; the last one has the id lastID.
 	// A read index for one batch also serves the earlier ones.
@@ -47,12 +47,13 @@ func (r *readRounds) restart() {
 	r.confirming, r.requestTime = nil, time.Time{}
 }
 
-// requestReadIndex requests a read index for new barriers.
-func (l *loop) requestReadIndex(now time.Time) {
-	rounds := &l.rounds
-	if l.leader == 0 {
-		return
-	}
+func (r *readRounds) isRequestDue(now time.Time) bool {
+	return len(r.sealed) > 0 && now.Sub(r.requestTime) >= readRetryInterval
+}
+
+// requestReadIndex requests a read index for new barriers, and reports whether it did.
+func (l *loop) requestReadIndex(now time.Time) bool {
+	rounds := &l.readRounds
 	if len(rounds.sealed) < maxPendingReads {
 		if batch := l.node.reads.seal(); batch != nil {
 			rounds.sealed = append(rounds.sealed, batch)
@@ -60,25 +61,29 @@ func (l *loop) requestReadIndex(now time.Time) {
 			rounds.requestTime = time.Time{}
 		}
 	}
-	if len(rounds.sealed) > 0 && now.Sub(rounds.requestTime) >= readRetryInterval {
-		rounds.requestTime = now
-		if l.isLeader() {
-			rounds.waiting[l.leader] = rounds.lastID
-		} else {
-			l.send(l.leader, purposeData, envelope{ReadRequest: rounds.lastID})
-		}
+	if !rounds.isRequestDue(now) {
+		return false
 	}
+	rounds.requestTime = now
+	if l.isLeader() {
+		rounds.waiting[l.leader] = rounds.lastID
+	} else {
+		l.send(l.leader, purposeData, envelope{ReadRequest: rounds.lastID})
+	}
+	return true
 }
 
-// startReadRound starts one round for the requests that a leader has.
-func (l *loop) startReadRound() {
-	rounds := &l.rounds
-	if l.isLeader() && len(rounds.waiting) > 0 && len(rounds.confirming) < maxPendingReads && l.canReadIndex() {
-		rounds.confirming = append(rounds.confirming, maps.Clone(rounds.waiting))
-		clear(rounds.waiting)
-		rounds.lastRound++
-		l.replica.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, rounds.lastRound))
+// startReadRound starts one round for the requests that a leader has, and reports whether it did.
+func (l *loop) startReadRound() bool {
+	rounds := &l.readRounds
+	if len(rounds.waiting) == 0 || len(rounds.confirming) >= maxPendingReads || !l.canReadIndex() {
+		return false
 	}
+	rounds.confirming = append(rounds.confirming, maps.Clone(rounds.waiting))
+	clear(rounds.waiting)
+	rounds.lastRound++
+	l.replica.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, rounds.lastRound))
+	return true
 }
 
 // canReadIndex makes a leader wait until it has committed any restart command, and one without
@@ -106,7 +111,7 @@ func countThrough(number, last uint64, length int) int {
 
 // finishReadRound answers the requests of a round that a quorum has confirmed.
 func (l *loop) finishReadRound(state raft.ReadState) {
-	rounds := &l.rounds
+	rounds := &l.readRounds
 	count := countThrough(binary.BigEndian.Uint64(state.RequestCtx), rounds.lastRound, len(rounds.confirming))
 	for _, requests := range rounds.confirming[:count] {
 		for requester, id := range requests {
@@ -121,7 +126,7 @@ func (l *loop) finishReadRound(state raft.ReadState) {
 }
 
 func (l *loop) acceptReadIndex(id readID, index uint64) {
-	rounds := &l.rounds
+	rounds := &l.readRounds
 	count := countThrough(uint64(id), uint64(rounds.lastID), len(rounds.sealed))
 	for _, batch := range rounds.sealed[:count] {
 		l.node.reads.releaseAt(index, batch)

@@ -11,11 +11,11 @@ import (
 	"github.com/zorvanne/cutover/internal/wakeup"
 )
 
-func TestReadsCompleteWhilePacedLeaderDefersEntries(t *testing.T) {
+func TestReadsCompleteWhileTheLeadersWindowIsFull(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, codec.V2, 3)
-	// Several commands arrive during each step, so the leader stays paced and defers most steps.
-	c.tuning.stepInterval, c.tuning.entryInterval = 12*time.Millisecond, 36*time.Millisecond
+	// Commands arrive during each round, so the leader's window is always full.
+	c.setDiskLatency(5 * time.Millisecond)
 	c.startAll()
 	leader := c.getProcess(c.waitForLeader())
 
@@ -32,8 +32,7 @@ func TestReadsCompleteWhilePacedLeaderDefersEntries(t *testing.T) {
 		}
 	})
 	c.write(c.waitForLeader(), 1)
-	// Each barrier takes the leader at least one step, so the later ones follow its burst.
-	for barrierIndex := range 2 * maxBurstSteps {
+	for barrierIndex := range 32 {
 		nodeIndex := barrierIndex % len(c.nodes)
 		process, commitIndex := c.getProcess(nodeIndex), leader.GetState().CommitIndex
 		if err := process.ReadBarrier(ctx); err != nil {

@@ -5,20 +5,25 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/pacing"
 	"github.com/zorvanne/cutover/internal/wakeup"
 )
 
-// maxRoundItemCount starts a new round early, which bounds a batched request's size.
-const maxRoundItemCount = 8192
+const (
+	// maxRoundItemCount starts a new round early, which bounds a batched request's size.
+	maxRoundItemCount = 8192
+	// maxRoundDelay is how long a slow round holds up the next.
+	maxRoundDelay = 25 * time.Millisecond
+)
 
 // batcher merges concurrent calls into rounds. A round starts after every call that
 // it serves has joined, so its result is never older than the call.
 type batcher[I, R any] struct {
-	interval time.Duration
-	execute  func(ctx context.Context, items []I) (R, error)
-	// slots bounds the rounds in flight.
-	slots  chan struct{}
-	joined chan struct{}
+	window  pacing.Window
+	execute func(ctx context.Context, items []I) (R, error)
+	// maxRounds bounds the rounds in flight.
+	maxRounds int
+	joined    chan struct{}
 
 	mutex sync.Mutex
 	// waiting holds the rounds that have not started. Callers bound it: each waits for its own.
@@ -33,8 +38,9 @@ type round[I, R any] struct {
 	err    error
 }
 
-func newBatcher[I, R any](interval time.Duration, maxRounds int, execute func(context.Context, []I) (R, error)) *batcher[I, R] {
-	return &batcher[I, R]{interval: interval, execute: execute, slots: make(chan struct{}, maxRounds), joined: make(chan struct{}, 1)}
+// newBatcher takes the pacing.Window.Quantum of the rounds.
+func newBatcher[I, R any](quantum time.Duration, maxRounds int, execute func(context.Context, []I) (R, error)) *batcher[I, R] {
+	return &batcher[I, R]{window: pacing.Window{Quantum: quantum, MaxDelay: maxRoundDelay}, execute: execute, maxRounds: maxRounds, joined: make(chan struct{}, 1)}
 }
 
 // join adds items to the next round, and returns it with the index of the first of them.
@@ -50,32 +56,51 @@ func (b *batcher[I, R]) join(items ...I) (*round[I, R], int) {
 	return last, len(last.items) - len(items)
 }
 
-// run starts rounds, at once when idle and otherwise one interval apart.
+// run starts rounds as the window admits them.
 func (b *batcher[I, R]) run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
-	for {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	// finished receives each round's duration, or 0 if it failed.
+	finished := make(chan time.Duration, b.maxRounds)
+	for inFlightCount, hasWork := 0, false; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-b.joined:
+			hasWork = true
+		case <-timer.C:
+		case duration := <-finished:
+			if inFlightCount--; duration > 0 {
+				b.window.RecordDuration(duration)
+			}
 		}
-		select {
-		case <-ctx.Done():
-			return
-		case b.slots <- struct{}{}:
+		if !hasWork || inFlightCount == b.maxRounds {
+			continue
+		}
+		if delay := b.window.RequestStart(time.Now(), inFlightCount); delay > 0 {
+			timer.Reset(delay)
+			continue
 		}
 		b.mutex.Lock()
 		rounds := b.waiting
 		b.waiting = nil
 		b.mutex.Unlock()
-		group.Go(func() {
-			defer func() { <-b.slots }()
-			for _, r := range rounds {
-				r.result, r.err = b.execute(ctx, r.items)
-				close(r.done)
-			}
-		})
-		time.Sleep(b.interval)
+		inFlightCount, hasWork = inFlightCount+1, false
+		group.Go(func() { finished <- b.executeRounds(ctx, rounds) })
 	}
+}
+
+// executeRounds returns the duration of the last of rounds, or 0 if that failed.
+func (b *batcher[I, R]) executeRounds(ctx context.Context, rounds []*round[I, R]) (duration time.Duration) {
+	for _, r := range rounds {
+		startedAt := time.Now()
+		r.result, r.err = b.execute(ctx, r.items)
+		if duration = time.Since(startedAt); r.err != nil {
+			duration = 0
+		}
+		close(r.done)
+	}
+	return duration
 }

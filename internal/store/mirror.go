@@ -173,9 +173,6 @@ func (n *Node) proposeChanges(ctx context.Context, v *view, batch *replication.C
 		return true, nil
 	}
 	remainder := &replication.ChangeBatch{SeedID: batch.SeedID, Changes: batch.Changes[proposedCount:]}
-	if remainder.Changes[len(remainder.Changes)-1].Configuration != nil {
-		n.raft.SuspendPacing(handoverDuration)
-	}
 	if err := n.raft.Propose(ctx, state.EncodeCommand(n.format, state.Command{Mirror: remainder})); err != nil {
 		return false, err
 	}

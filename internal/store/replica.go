@@ -13,9 +13,6 @@ import (
 	"github.com/zorvanne/cutover/internal/state"
 )
 
-// handoverDuration covers the commits on both clusters between the last write of one epoch and the first of the next.
-const handoverDuration = 20 * time.Millisecond
-
 // replica is the Node as a consensus.StateMachine.
 type replica Node
 
@@ -41,7 +38,6 @@ func (r *replica) Apply(index uint64, encodedCommands [][]byte) error {
 		n.replayed.add(index, previous.Position.Revision+1)
 	}
 	if after := n.current.Load().Control; after.Configuration != before.Configuration {
-		n.raft.SuspendPacing(handoverDuration)
 		fault.Reach(PointEpochApplied)
 	}
 	n.proposals.deliver(commands, results)
