@@ -15,60 +15,68 @@ const reproposeDelay = 300 * time.Millisecond
 // errRoleChanged tells the caller to decide again where its request goes.
 var errRoleChanged = errors.New("the node's role changed")
 
-// proposalTable holds the callers that wait for a command's result.
+// proposalTable holds the callers that wait for a command's result. Each attempt has its own token,
+// so that the first copy of a repeated command says nothing about the proposals that followed it.
 type proposalTable struct {
 	mutex sync.Mutex
 	// nextToken starts at random, so that tokens of other nodes and of earlier runs do not match.
 	nextToken uint64
-	waiters   map[uint64]*proposal
+	waiters   map[uint64]attempt
 	// Attempts are numbered. lastAttempt was made at attemptedAt, and appliedAttempt is the highest applied.
 	lastAttempt, appliedAttempt uint64
 	attemptedAt                 time.Time
 }
 
-type proposal struct {
-	result chan state.Result
-	// attempt is the number of the latest attempt.
-	attempt uint64
+type attempt struct {
+	proposal *proposal
+	number   uint64
 }
 
-// beginAttempt reports whether p should be proposed now. Unless force is set, that needs
+type proposal struct {
+	result chan state.Result
+	tokens []uint64
+	// lastAttempt is the number of the latest attempt.
+	lastAttempt uint64
+}
+
+func newProposal() *proposal { return &proposal{result: make(chan state.Result, 1)} }
+
+// beginAttempt returns a token if p should be proposed now. Unless force is set, that needs
 // evidence of a loss, because repeating proposals that are merely queued makes the queue grow without end.
 // A node's proposals are applied in order, so the evidence is a later one that was applied. If there is no
 // later one to wait for, one caller repeats its own.
-func (t *proposalTable) beginAttempt(p *proposal, now time.Time, force bool) bool {
+func (t *proposalTable) beginAttempt(p *proposal, now time.Time, force bool) (token uint64, isDue bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if !force && t.appliedAttempt < p.attempt && now.Sub(t.attemptedAt) < reproposeDelay {
-		return false
+	if !force && t.appliedAttempt < p.lastAttempt && now.Sub(t.attemptedAt) < reproposeDelay || len(p.result) > 0 {
+		return 0, false
 	}
-	t.lastAttempt++
-	p.attempt, t.attemptedAt = t.lastAttempt, now
-	return true
-}
-
-func (t *proposalTable) add() (uint64, *proposal) {
-	p := &proposal{result: make(chan state.Result, 1)}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	if t.waiters == nil {
-		t.waiters = map[uint64]*proposal{}
+		t.waiters = map[uint64]attempt{}
 	}
 	t.nextToken++
-	t.waiters[t.nextToken] = p
-	return t.nextToken, p
+	t.lastAttempt++
+	t.waiters[t.nextToken], t.attemptedAt = attempt{p, t.lastAttempt}, now
+	p.tokens, p.lastAttempt = append(p.tokens, t.nextToken), t.lastAttempt
+	return t.nextToken, true
 }
 
-func (t *proposalTable) remove(token uint64) {
+func (t *proposalTable) remove(p *proposal) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	delete(t.waiters, token)
+	t.removeLocked(p)
+}
+
+func (t *proposalTable) removeLocked(p *proposal) {
+	for _, token := range p.tokens {
+		delete(t.waiters, token)
+	}
 }
 
 func (t *proposalTable) hasWaiter(token uint64) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.waiters[token] != nil
+	return t.waiters[token].proposal != nil
 }
 
 func (t *proposalTable) deliver(commands []state.Command, results []state.Result) {
@@ -76,9 +84,9 @@ func (t *proposalTable) deliver(commands []state.Command, results []state.Result
 	defer t.mutex.Unlock()
 	for i := range commands {
 		if waiter, found := t.waiters[commands[i].Token]; found {
-			delete(t.waiters, commands[i].Token)
-			t.appliedAttempt = max(t.appliedAttempt, waiter.attempt)
-			waiter.result <- results[i]
+			t.removeLocked(waiter.proposal)
+			t.appliedAttempt = max(t.appliedAttempt, waiter.number)
+			waiter.proposal.result <- results[i]
 		}
 	}
 }
@@ -86,19 +94,23 @@ func (t *proposalTable) deliver(commands []state.Command, results []state.Result
 // commit proposes command, which must be idempotent, until this node applies it.
 // It returns errRoleChanged if abort is closed first.
 func (n *Node) commit(ctx context.Context, command state.Command, abort <-chan struct{}) (state.Result, error) {
-	token, waiter := n.proposals.add()
-	defer n.proposals.remove(token)
-	command.Token = token
-	encoded := state.EncodeCommand(n.format, command)
+	waiter := newProposal()
+	defer n.proposals.remove(waiter)
 	timer := time.NewTimer(reproposeDelay)
 	defer timer.Stop()
-	var leaderChanged <-chan struct{}
-	for force := true; ; timer.Reset(reproposeDelay) {
-		if n.proposals.beginAttempt(waiter, time.Now(), force) {
-			leaderChanged = n.raft.GetState().LeaderChanged
-			if err := n.raft.Propose(ctx, encoded); err != nil {
+	// leaderTerm is that of the leader that got the latest attempt, or 0 while the attempt waits for one.
+	var leaderTerm uint64
+	for isFirst, isOverdue := true, false; ; isFirst = false {
+		raft := n.raft.GetState()
+		force := isFirst || raft.Leader != "" && leaderTerm != 0 && raft.Term != leaderTerm
+		if raft.Leader != "" {
+			leaderTerm = raft.Term
+		}
+		if force || isOverdue {
+			if err := n.attemptProposal(ctx, waiter, command, force); err != nil {
 				return state.Result{}, err
 			}
+			timer.Reset(reproposeDelay)
 		}
 		select {
 		case applied := <-waiter.result:
@@ -107,12 +119,21 @@ func (n *Node) commit(ctx context.Context, command state.Command, abort <-chan s
 			return state.Result{}, errRoleChanged
 		case <-ctx.Done():
 			return state.Result{}, ctx.Err()
-		case <-leaderChanged:
-			force = true
+		case <-raft.LeaderChanged:
+			isOverdue = false
 		case <-timer.C:
-			force = false
+			isOverdue = true
 		}
 	}
+}
+
+func (n *Node) attemptProposal(ctx context.Context, p *proposal, command state.Command, force bool) error {
+	token, isDue := n.proposals.beginAttempt(p, time.Now(), force)
+	if !isDue {
+		return nil
+	}
+	command.Token = token
+	return n.raft.Propose(ctx, state.EncodeCommand(n.format, command))
 }
 
 // waitUntilReleased waits until result may leave the cluster. It returns

@@ -13,14 +13,14 @@ func TestOnlyLostProposalsAreRepeated(t *testing.T) {
 	var tokens []uint64
 	var proposals []*proposal
 	for range 100 {
-		token, p := table.add()
-		table.beginAttempt(p, now, true)
+		p := newProposal()
+		token, _ := table.beginAttempt(p, now, true)
 		tokens, proposals = append(tokens, token), append(proposals, p)
 	}
 	countRepeats := func(candidates []*proposal) (count int) {
 		now = now.Add(reproposeDelay)
 		for _, p := range candidates {
-			if table.beginAttempt(p, now, false) {
+			if _, isDue := table.beginAttempt(p, now, false); isDue {
 				count++
 			}
 		}
@@ -31,10 +31,15 @@ func TestOnlyLostProposalsAreRepeated(t *testing.T) {
 			t.Fatalf("a stalled queue repeated %d proposals in one interval, expected 1", count)
 		}
 	}
-	// proposals[0] has been repeated since, and 1 to 49 were lost.
+	// The first copy of proposals[0] was only slow, and so may the others be.
+	table.deliver([]state.Command{{Token: tokens[0]}}, []state.Result{{}})
+	if count := countRepeats(proposals[1:]); count != 1 {
+		t.Fatalf("the first copy of a repeated proposal caused %d repeats, expected 1", count)
+	}
+	// 1 to 49 were lost, and proposals[1] has just been repeated.
 	table.deliver([]state.Command{{Token: tokens[50]}}, []state.Result{{}})
-	if count := countRepeats(proposals[1:50]); count != 49 {
-		t.Errorf("%d of 49 lost proposals were repeated", count)
+	if count := countRepeats(proposals[2:50]); count != 48 {
+		t.Errorf("%d of 48 lost proposals were repeated", count)
 	}
 	if count := countRepeats(proposals[51:]); count != 1 {
 		t.Errorf("%d queued proposals were repeated, expected 1", count)
