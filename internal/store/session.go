@@ -69,6 +69,9 @@ func (n *Node) Open(hello kv.Hello) (kv.Session, error) {
 // SetAccount implements budget.Session.
 func (s *session) SetAccount(account *budget.Account) { s.stream.SetAccount(account) }
 
+// SetPool implements mux.PooledSession.
+func (s *session) SetPool(pool *wakeup.Pool) { s.ready.SetPool(pool) }
+
 // CheckWatchLimits implements etcdapi.WatchLimiter.
 func (s *session) CheckWatchLimits(keys kv.KeyRange) *kv.Error {
 	return s.stream.CheckWatchLimits(keys)

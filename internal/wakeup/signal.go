@@ -12,10 +12,20 @@ type Signal struct {
 	mutex   sync.Mutex
 	resume  func()
 	pending chan struct{}
+	// mayBePending is false if pending is empty, which saves Park a cache miss.
+	mayBePending bool
+	pool         *Pool
 }
 
 // Initialize must precede every other call.
 func (s *Signal) Initialize() { s.pending = make(chan struct{}, 1) }
+
+// SetPool makes pool resume a parked consumer. Otherwise a new goroutine does.
+func (s *Signal) SetPool(pool *Pool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.pool = pool
+}
 
 // GetChannel returns the channel that holds a Send which found no parked consumer.
 func (s *Signal) GetChannel() <-chan struct{} { return s.pending }
@@ -23,31 +33,36 @@ func (s *Signal) GetChannel() <-chan struct{} { return s.pending }
 // Send never blocks. Sends that the consumer has not seen yet count as one.
 func (s *Signal) Send() {
 	s.mutex.Lock()
-	resume := s.resume
+	resume, pool := s.resume, s.pool
 	if s.resume = nil; resume == nil {
+		s.mayBePending = true
 		SendSignal(s.pending)
 	}
 	s.mutex.Unlock()
-	if resume != nil {
-		go func() {
-			GrowStack()
-			resume()
-		}()
+	switch {
+	case resume == nil:
+	case pool == nil:
+		go resume()
+	default:
+		pool.StartTask(TaskFunc(resume))
 	}
 }
 
-// Park makes the next Send call resume on a new goroutine, and returns true. resume may start
+// Park makes the next Send call resume on another goroutine, and returns true. resume may start
 // before Park returns. If a Send is already pending, Park consumes that instead and returns false.
 func (s *Signal) Park(resume func()) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	select {
-	case <-s.pending:
-		return false
-	default:
-		s.resume = resume
-		return true
+	if s.mayBePending {
+		s.mayBePending = false
+		select {
+		case <-s.pending:
+			return false
+		default:
+		}
 	}
+	s.resume = resume
+	return true
 }
 
 // PollOrWait calls poll, and again after each Send, until it returns a value or an error, or ctx ends.

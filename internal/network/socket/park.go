@@ -1,8 +1,13 @@
 package socket
 
+import "github.com/zorvanne/cutover/internal/wakeup"
+
+// Readers resumes the process's parked readers. Its workers end once no reader is ready.
+var Readers wakeup.Pool
+
 // Parker is a connection whose reader can wait for input without a goroutine.
 type Parker interface {
-	// ParkRead returns true if no input is left, and will then call resume on a new goroutine once Read may have
+	// ParkRead returns true if no input is left, and will then call resume on a worker of Readers once Read may have
 	// a result. If it returns false, the caller goes on to Read. It must not run concurrently with Read.
 	ParkRead(resume func()) bool
 }

@@ -62,6 +62,7 @@ func newPolledSocket(descriptor uintptr) (*polledSocket, error) {
 	}
 	s := &polledSocket{descriptor: duplicate, release: p.removeSocket}
 	s.reads.ready.Initialize()
+	s.reads.ready.SetPool(&Readers)
 	s.writes.ready.Initialize()
 	p.mutex.Lock()
 	p.sockets[int32(duplicate)] = s

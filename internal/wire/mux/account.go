@@ -9,6 +9,8 @@ const (
 	// callOverheadBytes is charged for a call's goroutine, and queuedOverheadBytes for a reply's entry in the outbox.
 	callOverheadBytes   = 8 << 10
 	queuedOverheadBytes = 128
+	// maxIdleWorkerCount bounds the goroutines that wait for a call, which no account is charged for.
+	maxIdleWorkerCount = 512
 )
 
 // errNoRoom has the code after which the library and a forwarding node try again.
@@ -20,6 +22,9 @@ func getCallCost(requestBytes int) int64 { return int64(requestBytes) + callOver
 func (m Method) isBudgeted() bool {
 	return m.needsSession() || m == MethodForward || m == MethodForwardRenew
 }
+
+// isUrgent is true for renewals and the replication calls, which start before any queued request.
+func (m Method) isUrgent() bool { return methods[m].priority || !m.isBudgeted() }
 
 // admitMessage charges account, unless that is nil, for an incoming message. It returns false for a request that has no room.
 func admitMessage(account *budget.Account, header Header, size int) bool {

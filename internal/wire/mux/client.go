@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
@@ -72,11 +73,11 @@ func Open(ctx context.Context, format codec.Format, transport Transport, address
 	c.scheduleLivenessCheck()
 	c.incoming.getLimit = func(header Header) (uint64, error) { return getServerMessageLimit(header, c.opened) }
 	c.resumeReading = func() {
-		if err := c.readMessages(); err != nil {
-			c.failConnection(err)
-		}
+		// The receiver then shares the reader's worker. Clients that never park share nothing with each other.
+		c.updateArrived.SetPool(&socket.Readers)
+		c.runReader()
 	}
-	go c.resumeReading()
+	go c.runReader()
 	select {
 	case <-c.accepted:
 		return c, nil
@@ -137,6 +138,12 @@ func (c *Client) recordSent(sent message) {
 		c.window.recordSent(sent.getSize())
 	case FramePing:
 		c.pingQueued.Store(false)
+	}
+}
+
+func (c *Client) runReader() {
+	if err := c.readMessages(); err != nil {
+		c.failConnection(err)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/budget"
 	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/fifo"
 )
 
 const (
@@ -74,7 +75,7 @@ type scheduler struct {
 	// onSent, if set, is called when the last frame of a message enters a batch.
 	onSent func(sent message)
 
-	priority, normal queue[message]
+	priority, normal fifo.Queue[message]
 	// The first maxOpenTransfers elements of transfers are in progress.
 	transfers     []*transfer
 	transfersByID map[CallID]*transfer
@@ -83,25 +84,25 @@ type scheduler struct {
 }
 
 func (s *scheduler) isEmpty() bool {
-	return s.priority.isEmpty() && s.normal.isEmpty() && len(s.transfers) == 0
+	return s.priority.IsEmpty() && s.normal.IsEmpty() && len(s.transfers) == 0
 }
 
 func (s *scheduler) addMessage(next message) {
 	s.queuedBytes += next.getSize()
 	if next.priority {
-		s.priority.pushBack(next)
+		s.priority.PushBack(next)
 	} else {
-		s.normal.pushBack(next)
+		s.normal.PushBack(next)
 	}
 }
 
 // fillBatch appends the next frames to batch. It appends at least one unless s is empty.
 func (s *scheduler) fillBatch(batch []byte) []byte {
-	for len(batch) < batchBytes && !s.priority.isEmpty() {
-		batch = s.startMessage(batch, s.priority.popFront())
+	for len(batch) < batchBytes && !s.priority.IsEmpty() {
+		batch = s.startMessage(batch, s.priority.PopFront())
 	}
-	for len(batch) < batchBytes && !s.normal.isEmpty() {
-		next := s.normal.popFront()
+	for len(batch) < batchBytes && !s.normal.IsEmpty() {
+		next := s.normal.PopFront()
 		if earlier := s.transfersByID[next.ID]; earlier != nil {
 			earlier.followers = append(earlier.followers, next)
 		} else {
@@ -139,7 +140,7 @@ func (s *scheduler) appendFragment(batch []byte) []byte {
 	if size == len(rest) {
 		s.transfers = slices.Delete(s.transfers, s.turn, s.turn+1)
 		delete(s.transfersByID, current.ID)
-		s.normal.pushFront(current.followers)
+		s.normal.PushFront(current.followers)
 		s.finishMessage(current.message)
 	}
 	return batch

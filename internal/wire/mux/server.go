@@ -16,6 +16,7 @@ import (
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/internal/version"
+	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -33,7 +34,7 @@ const (
 type Server struct {
 	format  codec.Format
 	backend Backend
-	workers workerPool
+	workers wakeup.Pool
 
 	heartbeats heartbeats
 
@@ -52,6 +53,7 @@ func NewServer(format codec.Format, backend Backend) *Server {
 	s.refusalLog.First, s.refusalLog.Interval = 1, refusalLogInterval
 	s.evictionLog.First, s.evictionLog.Interval = 1, refusalLogInterval
 	s.budgets = cmp.Or(backend.Budgets, budget.ProcessSet)
+	s.workers.MaxIdleCount = maxIdleWorkerCount
 	s.heartbeats.start()
 	return s
 }
@@ -59,7 +61,7 @@ func NewServer(format codec.Format, backend Backend) *Server {
 // Close waits for the backend calls to end. Every connection must have ended.
 func (s *Server) Close() {
 	s.heartbeats.close()
-	s.workers.close()
+	s.workers.Close()
 }
 
 // Serve runs the connection of peer. It calls onEnd once transport is closed and the connection's
@@ -328,9 +330,13 @@ func (c *serverConnection) startCall(header Header, body payload) error {
 	if c.calls[header.ID] != nil {
 		return NewMalformedError("call %d is already in flight", header.ID)
 	}
-	if c.calls != nil {
-		c.calls[header.ID] = call
-		c.server.workers.startTask(call)
+	if c.calls == nil {
+		return nil
+	}
+	if c.calls[header.ID] = call; header.Method.isUrgent() {
+		c.server.workers.StartUrgentTask(call)
+	} else {
+		c.server.workers.StartTask(call)
 	}
 	return nil
 }
@@ -344,7 +350,8 @@ func (c *serverConnection) cancelCall(id CallID) {
 	}
 }
 
-func (call *serverCall) runTask() {
+// RunTask implements wakeup.Task.
+func (call *serverCall) RunTask() {
 	c, method := call.connection, &methods[call.header.Method]
 	response, err := method.handle(call)
 	c.mutex.Lock()

@@ -7,13 +7,14 @@ import (
 	"sync/atomic"
 
 	"github.com/zorvanne/cutover/internal/budget"
+	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
 
 // ParkingSession is a kv.Session whose receiver can wait without a goroutine.
 type ParkingSession interface {
 	// ReceiveOrPark is Receive without the wait. If it returns nil, nil, it will call resume
-	// on a new goroutine once there may be an update, or the session has ended.
+	// on another goroutine once there may be an update, or the session has ended.
 	ReceiveOrPark(resume func()) (*kv.Update, error)
 }
 
@@ -24,6 +25,9 @@ func ReceiveOrPark(ctx context.Context, session kv.Session, resume func()) (*kv.
 	}
 	return session.Receive(ctx)
 }
+
+// PooledSession is a ParkingSession that can call resume on a worker of pool.
+type PooledSession interface{ SetPool(pool *wakeup.Pool) }
 
 // RequestRecorder is a kv.Session that takes the requests of its connection as proof that the client is running.
 type RequestRecorder interface {
@@ -64,6 +68,9 @@ func newServerSession(connection *serverConnection, backend kv.Session) *serverS
 	s.recorder, _ = backend.(RequestRecorder)
 	if budgeted, isBudgeted := backend.(budget.Session); isBudgeted {
 		budgeted.SetAccount(connection.account)
+	}
+	if pooled, isPooled := backend.(PooledSession); isPooled {
+		pooled.SetPool(&connection.server.workers)
 	}
 	return s
 }
@@ -150,14 +157,14 @@ func (s *serverSession) queueMessage(body payload) error {
 	wasIdle, err := s.messages.pushPayload(body)
 	if wasIdle {
 		s.goroutines.Add(1)
-		s.connection.server.workers.startTask(s)
+		s.connection.server.workers.StartUrgentTask(s)
 	}
 	return err
 }
 
-// runTask applies the queued messages in order. After an error the inbox stays
+// RunTask applies the queued messages in order. After an error the inbox stays
 // in its consuming state, so no later message is applied.
-func (s *serverSession) runTask() {
+func (s *serverSession) RunTask() {
 	defer s.goroutines.Done()
 	for s.ctx.Err() == nil {
 		body, found := s.messages.popPayload()

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/fifo"
 	"github.com/zorvanne/cutover/internal/wakeup"
 )
 
@@ -68,7 +69,7 @@ type inbox struct {
 	windowBytes int64
 
 	mutex    sync.Mutex
-	payloads queue[payload]
+	payloads fifo.Queue[payload]
 	// queuedBytes is the cost of payloads, and consumedBytes that of the messages without credit.
 	queuedBytes, consumedBytes int64
 	// consuming is true from a push until a pop finds nothing.
@@ -82,7 +83,7 @@ func (b *inbox) pushPayload(body payload) (bool, error) {
 	if b.queuedBytes >= b.windowBytes {
 		return false, NewMalformedError("session messages exceed the window of %d bytes", b.windowBytes)
 	}
-	b.payloads.pushBack(body)
+	b.payloads.PushBack(body)
 	b.queuedBytes += getWindowCost(body.getSize())
 	wasIdle := !b.consuming
 	b.consuming = true
@@ -92,12 +93,12 @@ func (b *inbox) pushPayload(body payload) (bool, error) {
 // popPayload returns the oldest message, if any. It returns credit once per half window.
 func (b *inbox) popPayload() (payload, bool) {
 	b.mutex.Lock()
-	if b.payloads.isEmpty() {
+	if b.payloads.IsEmpty() {
 		b.consuming = false
 		b.mutex.Unlock()
 		return payload{}, false
 	}
-	body := b.payloads.popFront()
+	body := b.payloads.PopFront()
 	cost := getWindowCost(body.getSize())
 	b.queuedBytes -= cost
 	var granted int64
