@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"runtime/metrics"
 	"sync"
@@ -47,8 +48,8 @@ func NewQueue() *Queue {
 	return q
 }
 
-// Acquire waits for the turn of a request of size bytes. It returns ctx's error, or
-// kv.CodeOverloaded if the request was shed. Otherwise the caller must call Release.
+// Acquire waits for the turn of a request of size bytes. It returns ctx's error, or kv.CodeOverloaded
+// if the request was shed, as it is if its deadline passes in the queue. Otherwise the caller must call Release.
 func (q *Queue) Acquire(ctx context.Context, group string, class Class, size int) (*Permit, error) {
 	permit := new(Permit)
 	q.mutex.Lock()
@@ -60,13 +61,15 @@ func (q *Queue) Acquire(ctx context.Context, group string, class Class, size int
 	permit.Value = make(chan bool, 1)
 	q.mutex.Unlock()
 
-	var isAdmitted bool
+	var isAdmitted, isExpired bool
 	select {
 	case isAdmitted = <-permit.Value:
 	case <-ctx.Done():
 		q.mutex.Lock()
 		wasWaiting := permit.IsWaiting()
-		if wasWaiting {
+		if isExpired = wasWaiting && class < ForwardedWrite && errors.Is(ctx.Err(), context.DeadlineExceeded); isExpired {
+			q.scheduler.Shed(permit)
+		} else if wasWaiting {
 			q.scheduler.Remove(permit)
 		}
 		q.mutex.Unlock()
@@ -76,10 +79,10 @@ func (q *Queue) Acquire(ctx context.Context, group string, class Class, size int
 	case err != nil && isAdmitted:
 		q.Release(permit, 0)
 		return nil, err
-	case err != nil:
+	case err != nil && !isExpired:
 		return nil, err
 	case !isAdmitted:
-		shed := kv.NewError(kv.CodeOverloaded, "the node is overloaded: a request of group %q waited %v for its turn", group, MaxQueueDelay)
+		shed := kv.NewError(kv.CodeOverloaded, "the node is overloaded: a request of group %q waited %v for its turn", group, time.Since(permit.queuedAt).Round(time.Millisecond))
 		shed.RetryAfter = retryDelay
 		return nil, shed
 	}

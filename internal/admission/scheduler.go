@@ -194,6 +194,12 @@ func (s *Scheduler[T]) Remove(ticket *Ticket[T]) {
 	s.unlinkTicket(ticket)
 }
 
+// Shed drops and counts a waiting ticket.
+func (s *Scheduler[T]) Shed(ticket *Ticket[T]) {
+	ticket.flow.group.ShedCount++
+	s.Remove(ticket)
+}
+
 // Sweep removes and returns the tickets to shed, and measures each group's QueueDelay.
 // fairDelay is the shortest of those among the groups in use: what a group within its share waits.
 func (s *Scheduler[T]) Sweep(now time.Time) (shed []*Ticket[T], fairDelay time.Duration) {
@@ -207,8 +213,7 @@ func (s *Scheduler[T]) Sweep(now time.Time) (shed []*Ticket[T], fairDelay time.D
 				if g.QueueDelay = max(g.QueueDelay, delay); delay < MaxQueueDelay || f.class >= ForwardedWrite {
 					break
 				}
-				s.Remove(ticket)
-				g.ShedCount++
+				s.Shed(ticket)
 				shed = append(shed, ticket)
 			}
 		}

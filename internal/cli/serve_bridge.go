@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/zorvanne/cutover/internal/admission"
 	"github.com/zorvanne/cutover/internal/bridge"
 	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/gateway"
@@ -14,6 +15,7 @@ import (
 	"github.com/zorvanne/cutover/internal/security"
 	"github.com/zorvanne/cutover/internal/security/certs"
 	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/kv"
 )
 
 func newServeBridgeCommand() *cobra.Command {
@@ -70,9 +72,9 @@ func serveBridge(ctx context.Context, site plan.Site, name string, policy securi
 	dial := certs.NewSiteDialer(policy.Credentials, network.NewDialer(network.ClassLink), site)
 	source := cluster.New(cluster.Address{Format: site.Source.Version, Endpoints: site.Source.Endpoints}, dial)
 	target := cluster.New(cluster.Address{Format: site.Target.Version, Endpoints: site.Target.Endpoints}, dial)
-	lag := metrics.NewMirrorLag(site.Name)
+	lag, gatewayQueue := metrics.NewMirrorLag(site.Name), admission.NewQueue()
 	exporter.SetSource(func() metrics.Snapshot {
-		return metrics.Bridge{Site: site, Source: source.GetView(), Target: target.GetView(), Lag: lag}
+		return metrics.Bridge{Site: site, Source: source.GetView(), Target: target.GetView(), Lag: lag, Gateway: gatewayQueue.GetLoad(kv.GatewayGroup)}
 	})
 	return runTogether(ctx,
 		func(ctx context.Context) error {
@@ -89,12 +91,14 @@ func serveBridge(ctx context.Context, site plan.Site, name string, policy securi
 		func(ctx context.Context) error {
 			return wire.Serve(ctx, site.Target.Version, targetListener, wire.Backend{Relay: source})
 		},
-		func(ctx context.Context) error { return serveGateway(ctx, site, addresses, policy, target) },
+		func(ctx context.Context) error {
+			return serveGateway(ctx, site, addresses, policy, target, gatewayQueue)
+		},
 	)
 }
 
 // serveGateway only waits for ctx if the bridge has no gateway.
-func serveGateway(ctx context.Context, site plan.Site, addresses plan.Bridge, policy security.Policy, target *cluster.Client) error {
+func serveGateway(ctx context.Context, site plan.Site, addresses plan.Bridge, policy security.Policy, target *cluster.Client, queue *admission.Queue) error {
 	if addresses.Gateway == "" {
 		<-ctx.Done()
 		return nil
@@ -106,5 +110,5 @@ func serveGateway(ctx context.Context, site plan.Site, addresses plan.Bridge, po
 	}
 	defer listener.Close()
 	dial := certs.NewSiteDialer(policy.Credentials, network.NewDialer(network.ClassClient), site)
-	return gateway.Serve(ctx, site, addresses, listener, dial, target, newServerLogger().With("site", site.Name, "gateway", addresses.Name))
+	return gateway.Serve(ctx, site, addresses, listener, dial, target, queue, newServerLogger().With("site", site.Name, "gateway", addresses.Name))
 }

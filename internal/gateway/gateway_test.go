@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/zorvanne/cutover/client"
+	"github.com/zorvanne/cutover/internal/admission"
 	"github.com/zorvanne/cutover/internal/gateway"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/testsupport"
@@ -73,7 +74,7 @@ func TestShutdownFailsNoCall(t *testing.T) {
 	defer stop()
 	stopped := make(chan error, 1)
 	go func() {
-		stopped <- gateway.Serve(ctx, s.Site, s.Bridges[0], listener, network.DialTCP, s.monitor.Target, slog.New(slog.DiscardHandler))
+		stopped <- gateway.Serve(ctx, s.Site, s.Bridges[0], listener, network.DialTCP, s.monitor.Target, admission.NewQueue(), slog.New(slog.DiscardHandler))
 	}()
 	etcd := s.connectEtcd([]string{listener.Addr().String()})
 	watch := etcd.Watch(s.ctx, "key")

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/net/http2"
 
+	"github.com/zorvanne/cutover/internal/admission"
 	"github.com/zorvanne/cutover/internal/gateway"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/testsupport"
@@ -50,7 +51,7 @@ func TestRefusalsAtTheSessionLimitAreLogged(t *testing.T) {
 	defer stop()
 	stopped := make(chan error, 1)
 	go func() {
-		stopped <- gateway.Serve(ctx, s.Site, s.Bridges[0], listener, network.DialTCP, s.monitor.Target, slog.New(slog.NewTextHandler(&output, nil)))
+		stopped <- gateway.Serve(ctx, s.Site, s.Bridges[0], listener, network.DialTCP, s.monitor.Target, admission.NewQueue(), slog.New(slog.NewTextHandler(&output, nil)))
 	}()
 	var connections []net.Conn
 	startTime := time.Now()

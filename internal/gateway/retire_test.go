@@ -15,6 +15,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
+	"github.com/zorvanne/cutover/internal/admission"
 	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/gateway"
 	"github.com/zorvanne/cutover/internal/network"
@@ -110,7 +111,7 @@ func TestNextMigrationKeepsMembersAndClusterID(t *testing.T) {
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
 	serving.Go(func() {
-		if err := gateway.Serve(t.Context(), next, next.Bridges[0], listener, network.DialTCP, target, slog.New(slog.DiscardHandler)); err != nil {
+		if err := gateway.Serve(t.Context(), next, next.Bridges[0], listener, network.DialTCP, target, admission.NewQueue(), slog.New(slog.DiscardHandler)); err != nil {
 			t.Error(err)
 		}
 	})

@@ -5,11 +5,13 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 
 	"github.com/zorvanne/cutover/client"
+	"github.com/zorvanne/cutover/internal/admission"
 	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/network"
@@ -19,6 +21,7 @@ import (
 	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/internal/wire/drain"
 	"github.com/zorvanne/cutover/internal/wire/etcdapi"
+	"github.com/zorvanne/cutover/kv"
 )
 
 // shutdownTimeout bounds the wait for clients to finish their calls and leave.
@@ -26,8 +29,11 @@ const shutdownTimeout = 6 * time.Second
 
 // Serve runs the gateway of bridge on listener. When ctx ends, it lets its clients leave and returns nil.
 // It completes no handshake until it has reached a cluster, so clients use their other endpoints.
-// The caller keeps target, the client of the site's target cluster, polling. logger gets the refusals at the limit of client connections.
-func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net.Listener, dial network.DialFunc, target *cluster.Client, logger *slog.Logger) error {
+// The caller keeps target, the client of the site's target cluster, polling. Serve runs queue, in which requests wait.
+// logger gets the refusals at the limit of client connections.
+func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net.Listener, dial network.DialFunc, target *cluster.Client,
+	queue *admission.Queue, logger *slog.Logger,
+) error {
 	service, err := Connect(ctx, []client.Cluster{
 		{Protocol: site.Source.Version.String(), Endpoints: site.Source.Endpoints},
 		{Protocol: site.Target.Version.String(), Endpoints: site.Target.Endpoints},
@@ -62,7 +68,10 @@ func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net
 	}
 	etcdClients := drain.Table{IsGateway: true}
 	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	var queueOwner sync.WaitGroup
+	defer queueOwner.Wait()
 	defer stopServing()
+	queueOwner.Go(func() { queue.Run(serveContext) })
 	defer context.AfterFunc(ctx, func() {
 		defer stopServing()
 		shutdownContext, cancel := context.WithTimeout(serveContext, shutdownTimeout)
@@ -70,11 +79,12 @@ func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net
 		etcdClients.CloseConnections(shutdownContext)
 	})()
 	return wire.Serve(serveContext, codec.V1, listener, wire.Backend{
-		RegisterGRPC: func(server *grpc.Server) { etcdapi.Register(server, service, member) },
+		RegisterGRPC: func(server *grpc.Server) { etcdapi.Register(server, admittedService{service, queue}, member) },
 		EtcdClients:  &etcdClients,
 		Logger:       logger,
 		Status: func() *replication.Status {
-			status := &replication.Status{Node: bridge.Name}
+			load := queue.GetLoad(kv.GatewayGroup)
+			status := &replication.Status{Node: bridge.Name, Groups: []replication.GroupClients{{Group: kv.GatewayGroup, ShedCount: load.ShedCount, QueueDelay: load.QueueDelay}}}
 			etcdClients.FillStatus(status)
 			return status
 		},

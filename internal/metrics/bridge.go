@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/zorvanne/cutover/internal/admission"
 	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
@@ -51,6 +52,8 @@ type Bridge struct {
 	Source, Target cluster.View
 	// Lag may be nil.
 	Lag *MirrorLag
+	// Gateway describes the requests of stock etcd clients.
+	Gateway admission.GroupLoad
 }
 
 func (b Bridge) checkReady() error {
@@ -69,8 +72,11 @@ func (b Bridge) writeMetrics(output sampleWriter) {
 	if b.Lag != nil {
 		b.Lag.histograms.Collect(output.output)
 	}
+	site := output.addLabel("site", b.Site.Name)
+	site.writeCounter("gateway_shed_requests_total", "Requests that the gateway refused unsent, because of an overload.", b.Gateway.ShedCount)
+	site.writeGauge("gateway_queue_delay_seconds", "Longest recent wait of a request for admission.", b.Gateway.QueueDelay.Seconds())
 	for name, view := range map[kv.ClusterName]cluster.View{b.Site.Source.Name: b.Source, b.Site.Target.Name: b.Target} {
-		w := output.addLabel("site", b.Site.Name).addLabel("cluster", string(name))
+		w := site.addLabel("cluster", string(name))
 		_, found := view.GetLeader()
 		w.writeFlag("bridge_reaches_leader", "Whether the cluster's leader answers this bridge.", found)
 		w.writeGauge("bridge_reachable_nodes", "Nodes of the cluster that answer this bridge.", float64(len(view.GetFresh())))

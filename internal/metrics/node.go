@@ -46,6 +46,7 @@ func (n Node) writeMetrics(output sampleWriter) {
 	w.writeGauge("node_mirror_lag_seconds", "Age of the oldest change that the standby lacks.", n.Lag.Seconds())
 	w.writeGauge("node_peer_contact_age_seconds", "Time since the other cluster last answered through a bridge.", n.PeerContactAge.Seconds())
 	w.writeGauge("node_write_latency_seconds", "Longest wait of a write on this node in the last second.", n.WriteLatency.Seconds())
+	w.writeGauge("node_queue_delay_seconds", "Recent wait for admission of a group that is within its fair share.", n.QueueDelay.Seconds())
 	w.writeCounter("node_expired_leases_total", "Leases that expired.", n.ExpiredLeaseCount)
 	w.writeCounter("node_failed_requests_total", "Requests that ended as unavailable.", n.FailedRequestCount)
 	var etcdConnectionCount int64
@@ -56,6 +57,8 @@ func (n Node) writeMetrics(output sampleWriter) {
 	for _, clients := range n.Groups {
 		group := w.addLabel("group", clients.Group)
 		group.writeGauge("node_watches", "Watches of a client group.", float64(clients.WatchCount))
+		group.writeCounter("node_shed_requests_total", "Requests of a client group that were refused unexecuted, because of an overload.", clients.ShedCount)
+		group.writeGauge("node_group_queue_delay_seconds", "Longest recent wait of a client group's request for admission.", clients.QueueDelay.Seconds())
 		for state, count := range map[string]int64{"active": clients.ActiveCount, "idle": clients.IdleCount, "unresponsive": clients.UnresponsiveCount} {
 			group.addLabel("state", state).writeGauge("node_sessions", "Sessions of a client group.", float64(count))
 		}

@@ -1,6 +1,8 @@
 package etcdapi
 
 import (
+	"errors"
+
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -10,7 +12,6 @@ import (
 
 // etcdErrors holds the errors that clientv3 recognizes by their exact text.
 var etcdErrors = map[kv.Code]error{
-	kv.CodeUnknownOutcome:   rpctypes.ErrGRPCTimeout,
 	kv.CodeCompacted:        rpctypes.ErrGRPCCompacted,
 	kv.CodeFutureRevision:   rpctypes.ErrGRPCFutureRev,
 	kv.CodeLeaseNotFound:    rpctypes.ErrGRPCLeaseNotFound,
@@ -25,6 +26,7 @@ var etcdErrors = map[kv.Code]error{
 	kv.CodeRequestTooLarge:  rpctypes.ErrGRPCRequestTooLarge,
 	kv.CodeInvalidSort:      rpctypes.ErrGRPCInvalidSortOption,
 	kv.CodeLimitExceeded:    rpctypes.ErrGRPCRequestTooManyRequests,
+	kv.CodeOverloaded:       rpctypes.ErrGRPCRequestTooManyRequests,
 	kv.CodeNoSpace:          rpctypes.ErrGRPCNoSpace,
 	kv.CodePermissionDenied: rpctypes.ErrGRPCPermissionDenied,
 }
@@ -43,6 +45,10 @@ var errUnknownMembers = status.Error(codes.FailedPrecondition, "cutover: this no
 func convertError(err error) error {
 	if err == nil {
 		return nil
+	}
+	// The last copy's refusal does not settle an earlier one.
+	if errors.Is(err, kv.ErrUnknownOutcome) {
+		return rpctypes.ErrGRPCTimeout
 	}
 	converted := kv.ConvertError(err)
 	if etcdError, found := etcdErrors[converted.Code]; found {

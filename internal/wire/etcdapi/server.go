@@ -4,6 +4,7 @@ package etcdapi
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/url"
 	"slices"
@@ -16,7 +17,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
-	"google.golang.org/grpc/status"
 
 	"github.com/zorvanne/cutover/internal/wire/grpcbudget"
 	"github.com/zorvanne/cutover/kv"
@@ -137,27 +137,15 @@ func (s *server) execute(ctx context.Context, request *kv.Request) (*kv.Response
 	if err := request.Validate(); err != nil {
 		return nil, convertError(err)
 	}
-	// clientv3 repeats a grant or a revocation after any timeout.
-	if request.IsWrite() && request.Grant == nil && request.Revoke == nil {
-		return s.executeOnce(ctx, request)
-	}
-	response, err := grpcbudget.Do(ctx, request, s.service.Do)
-	if err != nil && ctx.Err() != nil {
-		return nil, status.FromContextError(ctx.Err()).Err()
-	}
-	return response, convertError(err)
-}
-
-// executeOnce times out before ctx does. At the deadline grpc-go resets the stream, and a
-// clientv3 whose slower clock has not reached the deadline then sends the write again.
-func (s *server) executeOnce(ctx context.Context, request *kv.Request) (*kv.Response, error) {
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+	// At the deadline grpc-go resets the stream, and a clientv3 whose slower clock has not reached the deadline sends the
+	// request again, so a write times out before that. clientv3 repeats a read, a grant or a revocation after any timeout.
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && request.IsWrite() && request.Grant == nil && request.Revoke == nil {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-min(time.Until(deadline)/deadlineMarginDivisor, maxDeadlineMargin)))
 		defer cancel()
 	}
 	response, err := grpcbudget.Do(ctx, request, s.service.Do)
-	if err != nil && ctx.Err() != nil {
+	if err != nil && ctx.Err() != nil && !errors.Is(err, kv.ErrOverloaded) {
 		return nil, rpctypes.ErrGRPCTimeout
 	}
 	return response, convertError(err)

@@ -1,0 +1,58 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/admission"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// stalledPool answers only renewals.
+type stalledPool struct {
+	kv.Service
+	requestCount atomic.Int64
+}
+
+func (p *stalledPool) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
+	if request.Renew != nil {
+		return &kv.Response{}, nil
+	}
+	p.requestCount.Add(1)
+	<-ctx.Done()
+	return nil, kv.ErrUnknownOutcome
+}
+
+func TestOnlyUnsentRequestsAreShedAndRenewalsDoNotWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writeCount = 5000
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		pool := &stalledPool{}
+		service := admittedService{pool, admission.NewQueue()}
+		var tasks sync.WaitGroup
+		var shedCount atomic.Int64
+		tasks.Go(func() { service.queue.Run(ctx) })
+		for range writeCount {
+			tasks.Go(func() {
+				if _, err := service.Do(ctx, &kv.Request{Op: kv.Op{Put: &kv.PutRequest{Key: []byte("k")}}}); errors.Is(err, kv.ErrOverloaded) {
+					shedCount.Add(1)
+				}
+			})
+		}
+		synctest.Wait()
+		start := time.Now()
+		if _, err := service.Do(ctx, &kv.Request{Renew: &kv.RenewRequest{IDs: []kv.LeaseID{1}}}); err != nil || time.Since(start) > 0 {
+			t.Errorf("a renewal waited %v behind the writes; error: %v", time.Since(start), err)
+		}
+		tasks.Wait()
+		if shed, sent := shedCount.Load(), pool.requestCount.Load(); shed == 0 || shed+sent != writeCount {
+			t.Errorf("%d writes were shed and %d sent, expected some to be shed and the rest of %d to be sent", shed, sent, writeCount)
+		}
+	})
+}
