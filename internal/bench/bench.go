@@ -101,6 +101,11 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
+	if scaled.LimitsNetwork() {
+		if err := enableLoopback(ctx); err != nil {
+			return nil, err
+		}
+	}
 	directory, err := CreateDirectory(options.Directory)
 	if err != nil {
 		return nil, err
@@ -115,6 +120,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	if err = r.execute(ctx); ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
+	r.report.ShedRequestCount = r.countShedRequests()
 	if err = errors.Join(err, r.shutDown()); err == nil {
 		err = r.checkHistory(ctx)
 	}
@@ -146,6 +152,9 @@ func (o *Options) validate() error {
 		if err := (security.Policy{Insecure: o.Insecure}).CheckAddress(o.GeneratorAddress); err != nil {
 			return fmt.Errorf("--listen: %w", err)
 		}
+	}
+	if o.Scenario.LimitsNetwork() && (o.Plan != nil || o.RemoteGeneratorCount > 0) {
+		return errors.New("a limit_network event needs local servers and generators")
 	}
 	if o.ClockError < 0 {
 		return fmt.Errorf("the clock error must not be negative, got %v", o.ClockError)

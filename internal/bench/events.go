@@ -130,6 +130,8 @@ func (r *run) startEvent(ctx, eventCtx context.Context, e *event, processes test
 		end, err = r.backups.restoreBackup(e.Target, processes)
 	case e.HitsProcesses():
 		end, err = e.injectFault(processes)
+	case e.Action == scenario.EventLimitNetwork:
+		end, err = limitClientNetwork(ctx, e.MegabitsPerSecond)
 	case e.Action == scenario.EventCompact:
 		r.events.Go(func() { r.compactSites(ctx, r.sites[:1], compactEventAge) })
 	default:

@@ -39,8 +39,10 @@ type Report struct {
 	Steps         []StepReport `json:"steps"`
 	LoadDurationS float64      `json:"load_duration_s"`
 	// LeaderChangeCount counts the elections that any cluster completed during the load.
-	LeaderChangeCount int64                       `json:"leader_change_count"`
-	CompactionCount   int64                       `json:"compaction_count"`
+	LeaderChangeCount int64 `json:"leader_change_count"`
+	CompactionCount   int64 `json:"compaction_count"`
+	// ShedRequestCount counts, by routed group, the copies of requests that a node or a gateway shed.
+	ShedRequestCount  map[string]int64            `json:"shed_request_count"`
 	GeneratorLateness Lateness                    `json:"generator_lateness"`
 	Roles             map[testbed.Role]*RoleUsage `json:"roles"`
 	// MirrorLags, by direction, and Nodes are empty for an existing topology.
@@ -132,8 +134,10 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	r.writeResources(table)
 	r.writeNodeMemory(table)
 	r.writeMirrorFigures(table)
-	fmt.Fprintf(table, "\ngenerator lateness p99 %.1f ms, max %.1f ms; %d leader changes; %d compactions\n\n",
+	fmt.Fprintf(table, "\ngenerator lateness p99 %.1f ms, max %.1f ms; %d leader changes; %d compactions\n",
 		r.GeneratorLateness.P99MS, r.GeneratorLateness.MaxMS, r.LeaderChangeCount, r.CompactionCount)
+	r.writeShedRequests(table)
+	fmt.Fprintln(table)
 	if err := table.Flush(); err != nil {
 		return err
 	}

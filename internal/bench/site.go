@@ -37,6 +37,8 @@ type site struct {
 
 	leaderChangeCount, compactionCount atomic.Int64
 
+	// shedCounter belongs to followStatus.
+	shedCounter shedCounter
 	// timeline belongs to recordTimeline while the load runs.
 	timeline dashboard.Timeline
 
@@ -77,12 +79,15 @@ func (s *site) listClusters() [2]siteCluster {
 	}
 }
 
-// followStatus counts leader changes, and keeps the revisions of the last retention.
+// followStatus counts leader changes and shed requests, and keeps the revisions of the last retention.
 func (s *site) followStatus(ctx context.Context, retention time.Duration) {
 	var terms [2]uint64
 	for wakeup.Sleep(ctx, statusInterval) {
+		s.shedCounter.recordView(s.Gateways.GetView())
 		for i, member := range s.listClusters() {
-			if leader, found := member.client.GetView().GetLeader(); found && leader.Term > terms[i] {
+			view := member.client.GetView()
+			s.shedCounter.recordView(view)
+			if leader, found := view.GetLeader(); found && leader.Term > terms[i] {
 				if terms[i] != 0 {
 					s.leaderChangeCount.Add(1)
 				}

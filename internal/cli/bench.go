@@ -18,7 +18,7 @@ import (
 func newBenchCommand() *cobra.Command {
 	var options bench.Options
 	var reports reportPaths
-	var scenarioPath, planPath, matchPath string
+	var scenarioPath, planPath, matchPath, clientKind string
 	var coreCount uint16
 	command := &cobra.Command{
 		Use:   "bench --scenario FILE",
@@ -40,6 +40,11 @@ func newBenchCommand() *cobra.Command {
 			if options.Scenario, err = scenario.Load(scenarioPath); err != nil {
 				return err
 			}
+			if clientKind != "" {
+				if err := options.Scenario.SetClient(scenario.ClientKind(clientKind)); err != nil {
+					return fmt.Errorf("--client: %w", err)
+				}
+			}
 			if planPath != "" {
 				if options.Plan, err = plan.Load(planPath); err != nil {
 					return err
@@ -59,6 +64,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&scenarioPath, "scenario", "", "scenario file")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the arrivals, keys and event times")
 	flags.Float64Var(&options.Scale, "scale", 1, "multiplier of the key, client, watch and lease counts and the rates")
+	flags.StringVar(&clientKind, "client", "", "make every group use this client: library or etcd (default: as the scenario says)")
 	flags.BoolVar(&options.Control, "control", false, "run the same load and events with a wait in place of each migration step")
 	flags.StringVar(&matchPath, "match-report", "", "with --control, make each step as long as in this report (default: 5 s)")
 	flags.Uint16Var(&coreCount, "cores", 0, "give the processes threads for this many cores, if other work shares the machine (default: all)")

@@ -2,6 +2,7 @@
 package scenario
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -67,6 +68,17 @@ func (s *Scenario) GetRoutedGroup(name string) string {
 		return kv.GatewayGroup
 	}
 	return name
+}
+
+// SetClient makes every group use kind.
+func (s *Scenario) SetClient(kind ClientKind) error {
+	if kind != ClientLibrary && kind != ClientEtcd {
+		return fmt.Errorf("the client must be %s or %s, got %q", ClientLibrary, ClientEtcd, kind)
+	}
+	for _, group := range s.Groups {
+		group.Client = kind
+	}
+	return nil
 }
 
 // HasEtcdClients reports whether a group needs the gateways.
@@ -145,7 +157,7 @@ func (g *Group) GetLeaseCount() int {
 }
 
 // Scale returns a copy of s whose key, client, watch, lease and core counts (rounded
-// up), operation rates and retention limit are multiplied by factor.
+// up), operation rates, bandwidths and retention limit are multiplied by factor.
 func (s *Scenario) Scale(factor float64) (*Scenario, error) {
 	if err := checkScale(s, factor); err != nil {
 		return nil, err
@@ -186,6 +198,7 @@ func (s *Scenario) Scale(factor float64) (*Scenario, error) {
 		events := slices.Clone(s.Steps[index].Events)
 		for i := range events {
 			events[i].CoreCount = events[i].CoreCount.scale(factor)
+			events[i].MegabitsPerSecond *= factor
 		}
 		scaled.Steps[index].Events = events
 	}

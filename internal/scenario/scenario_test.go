@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+
+	"github.com/zorvanne/cutover/kv"
 )
 
 const validText = `keyspaces:
@@ -103,6 +105,7 @@ func TestParseNamesTheLineOfAnError(t *testing.T) {
 		{"[0, 0.1]", "[2, 1]", "line 19: steps[0].events[0].offset_s must satisfy"},
 		{"[0, 0.1]", "[1, 2, 3]", "line 19: offset_s must be a number or [min, max]"},
 		{"action: kill", "action: kill, overload: true", "line 19: steps[0].events[0].overload does not apply to kill"},
+		{"action: kill", "action: limit_network", "line 19: steps[0].events[0].mbit_per_s is required"},
 		{"action: kill", "action: limit_cpu, core_count: 0", "line 19: steps[0].events[0].core_count must be above 0"},
 		{"action: kill", "action: kill, core_count: 1", "line 19: steps[0].events[0].core_count does not apply to kill"},
 		{"action: kill", "action: delay", "line 19: steps[0].events[0].delay_ms is required"},
@@ -181,6 +184,21 @@ func TestScaleMultipliesCoreCounts(t *testing.T) {
 	scaled, err := original.Scale(0.25)
 	if err != nil || scaled.Steps[0].Events[0].CoreCount != 2 || original.Steps[0].Events[0].CoreCount != 5 {
 		t.Errorf("Scale(0.25) returned %+v and left %+v; error: %v", scaled, original, err)
+	}
+}
+
+func TestSetClientReplacesEveryGroupsClient(t *testing.T) {
+	parsed := parseText(t, validText)
+	if err := parsed.SetClient("python"); err == nil {
+		t.Error("SetClient accepted an unknown client")
+	}
+	if err := parsed.SetClient(ClientEtcd); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range parsed.GroupNames {
+		if routed := parsed.GetRoutedGroup(name); routed != kv.GatewayGroup {
+			t.Errorf("group %s follows the route of %s, expected %s", name, routed, kv.GatewayGroup)
+		}
 	}
 }
 

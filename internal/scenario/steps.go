@@ -57,6 +57,8 @@ const (
 	EventCompact   EventAction = "compact"
 	// EventLimitCPU confines the processes of the target together to CoreCount cores.
 	EventLimitCPU EventAction = "limit_cpu"
+	// EventLimitNetwork makes the traffic of all clients share one link of MegabitsPerSecond.
+	EventLimitNetwork EventAction = "limit_network"
 	// EventDestroy kills the target and erases its data, with no restart.
 	EventDestroy EventAction = "destroy"
 	// EventWipe restarts the target with an empty data directory.
@@ -102,9 +104,10 @@ type Event struct {
 	Fraction       float64 `yaml:"fraction"`
 	RateMultiplier float64 `yaml:"rate_multiplier"`
 	// Overload marks a burst that is meant to exceed capacity.
-	Overload  bool    `yaml:"overload"`
-	DelayMS   float64 `yaml:"delay_ms"`
-	CoreCount Count   `yaml:"core_count"`
+	Overload          bool    `yaml:"overload"`
+	DelayMS           float64 `yaml:"delay_ms"`
+	CoreCount         Count   `yaml:"core_count"`
+	MegabitsPerSecond float64 `yaml:"mbit_per_s"`
 	// AtPoint names a fault point. The event starts when a process of AtPointTarget
 	// (by default Target) reaches it.
 	AtPoint       string `yaml:"at_point"`
@@ -126,6 +129,13 @@ func (s *Scenario) GetOverloadMultiplier(group string) (multiplier float64, foun
 		}
 	}
 	return multiplier, found
+}
+
+// LimitsNetwork reports whether s has an EventLimitNetwork.
+func (s *Scenario) LimitsNetwork() bool {
+	return slices.ContainsFunc(s.Steps, func(step Step) bool {
+		return slices.ContainsFunc(step.Events, func(event Event) bool { return event.Action == EventLimitNetwork })
+	})
 }
 
 // Offset is a range of seconds. In a file it is a number or [min, max].

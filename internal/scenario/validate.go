@@ -217,10 +217,10 @@ func (s *Scenario) listTargets(action EventAction) []string {
 func (s *Scenario) validateEvent(at cursor, event *Event) {
 	action := event.Action
 	if !checkOneOf(at.getField("action"), action, EventBurst, EventKill, EventPause, EventPartition, EventDelay,
-		EventLimitCPU, EventCompact, EventDestroy, EventWipe, EventRestoreOldDisk, EventCorruptDisk, EventBackup, EventRestoreBackup) {
+		EventLimitCPU, EventLimitNetwork, EventCompact, EventDestroy, EventWipe, EventRestoreOldDisk, EventCorruptDisk, EventBackup, EventRestoreBackup) {
 		return
 	}
-	if target := at.getField("target"); action == EventCompact {
+	if target := at.getField("target"); action == EventCompact || action == EventLimitNetwork {
 		target.checkUnused(event.Target == "" || event.Target == "none", action)
 		event.Target = ""
 	} else {
@@ -251,11 +251,15 @@ func (s *Scenario) validateEvent(at cursor, event *Event) {
 	}
 	checkParameter("rate_multiplier", event.RateMultiplier, EventBurst)
 	checkParameter("delay_ms", event.DelayMS, EventDelay)
-	if coreCount := at.getField("core_count"); action == EventLimitCPU {
-		coreCount.checkPositive(float64(event.CoreCount))
-	} else {
-		coreCount.checkUnused(!coreCount.isPresent(), action)
+	checkLimit := func(name string, value float64, owner EventAction) {
+		if field := at.getField(name); action == owner {
+			field.checkPositive(value)
+		} else {
+			field.checkUnused(!field.isPresent(), action)
+		}
 	}
+	checkLimit("core_count", float64(event.CoreCount), EventLimitCPU)
+	checkLimit("mbit_per_s", event.MegabitsPerSecond, EventLimitNetwork)
 	at.getField("overload").checkUnused(!event.Overload || action == EventBurst, action)
 	pointTarget := at.getField("at_point_target")
 	if point := at.getField("at_point"); point.isPresent() {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/cluster"
+	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/orchestrator"
 	"github.com/zorvanne/cutover/internal/plan"
@@ -30,8 +31,8 @@ type Monitor struct {
 	pollers sync.WaitGroup
 }
 
-// SiteMonitor holds the clients of one site's clusters.
-type SiteMonitor struct{ Source, Target *cluster.Client }
+// SiteMonitor holds the clients of one site's clusters and gateways.
+type SiteMonitor struct{ Source, Target, Gateways *cluster.Client }
 
 // StartMonitor polls every node of migration until Close. credentials are an operator's, or nil for plaintext.
 func StartMonitor(migration *plan.Plan, credentials *security.Credentials) *Monitor {
@@ -44,7 +45,8 @@ func StartMonitor(migration *plan.Plan, credentials *security.Credentials) *Moni
 		return client
 	}
 	for _, site := range migration.Sites {
-		m.Sites = append(m.Sites, SiteMonitor{Source: startClient(site.Source), Target: startClient(site.Target)})
+		gateways := plan.Cluster{Version: codec.V1, Endpoints: site.ListGateways()}
+		m.Sites = append(m.Sites, SiteMonitor{Source: startClient(site.Source), Target: startClient(site.Target), Gateways: startClient(gateways)})
 	}
 	return m
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,13 +25,15 @@ import (
 const (
 	// progressInterval keeps the resume revision of idle watches ahead of compaction, as an application must with etcd.
 	progressInterval = 5 * time.Second
+	// shedRetryDelay is the mean wait before a shed request is repeated.
+	shedRetryDelay = time.Second
 	// finalProgressInterval applies at the end of the run.
 	finalProgressInterval = 100 * time.Millisecond
 )
 
 var errWatchClosed = errors.New("clientv3 closed the watch channel")
 
-// etcdDriver sends requests through a clientv3 client with default settings. It never repeats one.
+// etcdDriver sends requests through a clientv3 client with default settings. It repeats only one that was shed.
 type etcdDriver struct {
 	actor *actor
 	etcd  *clientv3.Client
@@ -62,7 +65,7 @@ func (d *etcdDriver) isMisplaced(int) bool { return false }
 
 // Do sends the operations that the workload uses. Every read is linearizable, because the client has no floor.
 func (d *etcdDriver) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
-	reply, err := d.etcd.Do(ctx, convertToEtcdOp(request.Op))
+	reply, err := repeatWhileShed(ctx, func() (clientv3.OpResponse, error) { return d.etcd.Do(ctx, convertToEtcdOp(request.Op)) })
 	if err != nil {
 		return nil, convertEtcdError(err)
 	}
@@ -82,6 +85,16 @@ func (d *etcdDriver) Do(ctx context.Context, request *kv.Request) (*kv.Response,
 		header, result.Txn = reply.Txn().Header, convertEtcdTxn((*pb.TxnResponse)(reply.Txn()))
 	}
 	return &kv.Response{Revision: kv.Revision(header.GetRevision()), Result: result}, nil
+}
+
+// repeatWhileShed relies on "too many requests" meaning no effect. If it did not, the checker would find a duplicate write.
+func repeatWhileShed[T any](ctx context.Context, send func() (T, error)) (T, error) {
+	for {
+		response, err := send()
+		if !errors.Is(err, rpctypes.ErrTooManyRequests) || !wakeup.Sleep(ctx, shedRetryDelay/2+rand.N(shedRetryDelay)) {
+			return response, err
+		}
+	}
 }
 
 func convertToEtcdOp(op kv.Op) clientv3.Op {
