@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -33,7 +34,8 @@ func (n *Node) dispatch(ctx context.Context, request *kv.Request, senderEpoch re
 		return n.write(ctx, request, senderEpoch)
 	}
 	isWrite := request.IsWrite()
-	permit, err := n.admission.Acquire(ctx, request.Group, getClass(isWrite, request.Monotonic, senderEpoch != localOrigin), request.GetSize())
+	// Stock etcd clients name no group, and have one share whether they use this node or a gateway.
+	permit, err := n.admission.Acquire(ctx, cmp.Or(request.Group, kv.GatewayGroup), getClass(isWrite, request.Monotonic, senderEpoch != localOrigin), request.GetSize())
 	if err != nil {
 		return nil, err
 	}
