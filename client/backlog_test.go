@@ -31,8 +31,6 @@ func TestBacklogWaitsUnsentAndAdmitsRenewals(t *testing.T) {
 	})
 	lease, err := c.Grant(ctx, time.Hour)
 	testsupport.RequireNoError(t, err)
-	// Otherwise the write window becomes the lower limit if the first put is overdue before the last one starts.
-	c.WidenWriteWindow(2 * activeCallCount)
 	put := &kv.Request{Op: kv.Op{Put: &kv.PutRequest{Key: []byte("key")}}}
 	var calls sync.WaitGroup
 	for range activeCallCount + 10 {
@@ -59,8 +57,9 @@ func TestBacklogWaitsUnsentAndAdmitsRenewals(t *testing.T) {
 	}
 }
 
-func TestOverdueWriteHoldsLaterWritesOnly(t *testing.T) {
+func TestWritesBeyondTheCreditWaitUnsentAndHoldNoOtherKind(t *testing.T) {
 	ctx, site, c := startSiteAndClient(t)
+	site.SetFaults(clienttest.Source, clienttest.Faults{Credit: 3})
 	lease, err := c.Grant(ctx, time.Hour)
 	testsupport.RequireNoError(t, err)
 	resumed := make(chan struct{})
@@ -84,10 +83,9 @@ func TestOverdueWriteHoldsLaterWritesOnly(t *testing.T) {
 	clienttest.WaitUntil(t, "a further put times out unsent", func() bool {
 		shortContext, cancel := context.WithTimeout(ctx, 20*time.Millisecond)
 		defer cancel()
-		// The limit counts the puts that are active when it is set, so each attempt adds one that stays.
 		calls.Go(putKey)
 		_, err := c.Put(shortContext, "key", nil)
-		return !errors.Is(err, kv.ErrUnknownOutcome) && strings.Contains(err.Error(), "overdue")
+		return !errors.Is(err, kv.ErrUnknownOutcome) && strings.Contains(err.Error(), "credit")
 	})
 	calls.Go(putKey)
 	_, _, err = c.Get(ctx, "key")
@@ -96,4 +94,42 @@ func TestOverdueWriteHoldsLaterWritesOnly(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 	close(resumed)
 	calls.Wait()
+}
+
+func TestShedRequestIsRetriedWithItsIDAndHasAKnownOutcome(t *testing.T) {
+	ctx, site, c := startSiteAndClient(t)
+	var log requestLog
+	var firstAt, secondAt time.Time
+	const retryAfter = 100 * time.Millisecond
+	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute executeFunc) (*kv.Response, error) {
+		switch log.addRequest(request) {
+		case 1:
+			firstAt = time.Now()
+			return nil, &kv.Error{Code: kv.CodeOverloaded, RetryAfter: retryAfter}
+		case 2:
+			secondAt = time.Now()
+			return execute()
+		case 4:
+			return nil, kv.ErrUnavailable
+		}
+		return nil, &kv.Error{Code: kv.CodeOverloaded, Message: "shed", RetryAfter: time.Hour}
+	})
+	_, err := c.Put(ctx, "key", nil)
+	testsupport.RequireNoError(t, err)
+	requests := log.getRequests()
+	if requests[0].ID != requests[1].ID || secondAt.Sub(firstAt) < retryAfter/2 {
+		t.Errorf("the attempts had the IDs %v and %v, and were %v apart", requests[0].ID, requests[1].ID, secondAt.Sub(firstAt))
+	}
+	if requests[1].Timeout <= 0 || requests[1].Timeout >= requests[0].Timeout || requests[0].Timeout > clienttest.Timeout {
+		t.Errorf("the attempts had the timeouts %v and %v, expected the context's remaining time", requests[0].Timeout, requests[1].Timeout)
+	}
+	// The second put's first attempt is unresolved, which the shedding of its second does not change.
+	for _, isUnknown := range []bool{false, true} {
+		shortContext, cancel := context.WithTimeout(ctx, time.Second)
+		_, err = c.Put(shortContext, "key", nil)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) || errors.Is(err, kv.ErrUnknownOutcome) != isUnknown || !strings.Contains(err.Error(), "shed") {
+			t.Errorf("a shed put returned %v, expected a timeout whose outcome is unknown: %t", err, isUnknown)
+		}
+	}
 }

@@ -26,9 +26,7 @@ type Client struct {
 	open   openFunc
 	// goroutines counts the goroutines that read and write sessions, and renew leases.
 	goroutines sync.WaitGroup
-	// callSlots has an element for each active call other than a renewal.
-	callSlots chan struct{}
-	renewals  kv.RenewalSequencer
+	renewals   kv.RenewalSequencer
 
 	// mutex guards the fields below, and the client's sessions, calls, watches and leases.
 	// It is never held during I/O or a user's callback.
@@ -58,10 +56,7 @@ type Client struct {
 	startErr error
 
 	writer  writer
-	windows callWindows
-	// overtakenSession is the last session that lost to a hedge. A backlog avoids it: its heartbeats
-	// can arrive while TCP backs off in the other direction, and each call would then wait for a hedge.
-	overtakenSession route.SessionID
+	windows [windowCount]creditWindow
 
 	watches     map[*Watch]struct{}
 	lastWatchID kv.WatchID
@@ -107,8 +102,6 @@ func New(ctx context.Context, config Config) (*Client, error) {
 		renewals: kv.RenewalSequencer{Writer: kv.WriterID(rand.Uint64() | 1)},
 		watches:  map[*Watch]struct{}{},
 		leases:   map[kv.LeaseID]*Lease{},
-
-		callSlots: make(chan struct{}, maxActiveCallCount),
 	}
 	endpointCounts, endpointTotal := make([]int, len(config.Clusters)), 0
 	for i, cluster := range config.Clusters {

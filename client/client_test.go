@@ -289,7 +289,7 @@ func TestRequestsSurviveSilence(t *testing.T) {
 	}
 }
 
-func TestRequestIsHedgedWhenAServingNodeNeverAnswersIt(t *testing.T) {
+func TestRequestMovesWhenAServingNodeNeverAnswersIt(t *testing.T) {
 	ctx, site, c := startSiteAndClient(t)
 	stuck := site.FindNode(c)
 	site.SetInterceptor(func(ctx context.Context, node *clienttest.Node, _ *kv.Request, execute executeFunc) (*kv.Response, error) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/zorvanne/cutover/client/internal/route"
 	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -15,8 +14,8 @@ const (
 	// A lease joins a renewal if it is due within this fraction of its period.
 	// That aligns a client's leases, which then share their requests.
 	earlyRenewalDivisor = 4
-	// minRenewalTimeout leaves room for the hedges, also with a short TTL.
-	minRenewalTimeout = route.MaxFaultWait
+	// minRenewalTimeout leaves room for a failover, also with a short TTL.
+	minRenewalTimeout = 2 * time.Second
 )
 
 // Renewal is the result of one renewal of one lease.

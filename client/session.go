@@ -30,6 +30,10 @@ type session struct {
 	connection connection
 	removed    bool
 
+	// calls holds those with an attempt on the session. checkTimer runs from the first until there is none.
+	calls      map[*call]struct{}
+	checkTimer *time.Timer
+
 	// outbox is the next message. A goroutine exists to send it only while sending is true.
 	outbox  kv.SessionMessage
 	sending bool
@@ -104,6 +108,8 @@ func (c *Client) executeAction(action route.Action) {
 	if action.Kind == route.Dial {
 		ctx, cancel := context.WithCancel(context.Background())
 		s := &session{id: action.Session, cluster: action.Cluster, address: c.config.Clusters[action.Cluster].Endpoints[action.Endpoint], cancel: cancel}
+		s.calls, s.checkTimer = map[*call]struct{}{}, time.AfterFunc(time.Hour, c.handleStepTimer)
+		s.checkTimer.Stop()
 		c.sessions = append(c.sessions, s)
 		c.goroutines.Go(func() { c.runSession(ctx, s) })
 		return
@@ -125,6 +131,10 @@ func (c *Client) executeAction(action route.Action) {
 	case route.Probe:
 		s.outbox.RequestProgress = true
 		c.flushOutbox(s)
+	case route.Reroute:
+		for k := range s.calls {
+			k.cancelAttempt()
+		}
 	}
 }
 
@@ -180,6 +190,12 @@ func (c *Client) receiveUpdates(ctx context.Context, s *session, resume func()) 
 			return ErrClosed
 		}
 		c.router.HandleMessage(now, s.id)
+		if update.Flow != nil {
+			c.router.HandleFlow(s.id, *update.Flow)
+			for index := range c.windows {
+				c.admitWaiters(&c.windows[index])
+			}
+		}
 		if update.Notice != nil {
 			if err := c.checkNotice(s, *update.Notice); err != nil {
 				c.failSession(s, err)

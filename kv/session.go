@@ -10,7 +10,7 @@ const (
 	// and no Update, unless a Flow sets another. The transport fills the gaps with empty Updates.
 	ActiveHeartbeatInterval = 600 * time.Millisecond
 	// MaxHeartbeatInterval is the largest Flow.HeartbeatInterval.
-	MaxHeartbeatInterval = time.Second
+	MaxHeartbeatInterval = 2 * time.Second
 	// MaxCredit is the largest Flow.Credit, and the credit of a session that has had no Flow.
 	MaxCredit = 4096
 	// ProgressInterval is the longest time between two Updates with Progress on an active session.

@@ -11,7 +11,9 @@ const (
 	// groupCapacity is the number of requests that the sessions of one group should have on a node in all.
 	groupCapacity = kv.MaxCredit
 	// heartbeatSpacing is the share of the heartbeat interval that each session adds, so that their rate is bounded.
-	heartbeatSpacing = 125 * time.Microsecond
+	heartbeatSpacing = 150 * time.Microsecond
+	// maxBaseInterval lets a quiet watcher leave a failed node within 2 s. Only a node that is late anyway exceeds it.
+	maxBaseInterval = time.Second
 	// delayStep is the resolution of the times in a kv.Flow. Each change costs a message in every session.
 	delayStep = 100 * time.Millisecond
 )
@@ -28,7 +30,7 @@ func GetFlow(previous kv.Flow, requestCount int64, group GroupLoad, node NodeLoa
 	interval := (time.Duration(node.ActiveSessionCount) * heartbeatSpacing).Round(delayStep)
 	return kv.Flow{
 		Credit:            getCredit(previous.Credit, requestCount, group.RequestCount),
-		HeartbeatInterval: min(max(interval, kv.ActiveHeartbeatInterval), kv.MaxHeartbeatInterval),
+		HeartbeatInterval: min(min(max(interval, kv.ActiveHeartbeatInterval), maxBaseInterval)+2*roundDelay(node.Delay), kv.MaxHeartbeatInterval),
 		Delay:             roundDelay(max(group.QueueDelay, node.Delay)),
 	}
 }

@@ -43,3 +43,16 @@ func ReadCounters() (Counters, error) {
 	}
 	return counters, errors.Join(hostnameErr, statisticsErr, snmpErr)
 }
+
+// CountSentSegments returns the TCP segments that this network namespace has sent and retransmitted, or zeros if the kernel does not say.
+func CountSentSegments() (sentCount, retransmittedCount uint64) {
+	self, err := procfs.Self()
+	if err != nil {
+		return 0, 0
+	}
+	snmp, err := self.Snmp()
+	if err != nil || snmp.OutSegs == nil || snmp.RetransSegs == nil {
+		return 0, 0
+	}
+	return uint64(*snmp.OutSegs), uint64(*snmp.RetransSegs)
+}

@@ -64,6 +64,7 @@ type Node struct {
 	releases releaseQueue
 
 	admission     *admission.Queue
+	load          atomic.Pointer[admission.NodeLoad]
 	proposals     proposalTable
 	ownWriter     kv.WriterID
 	ownWrites     pendingList
@@ -108,6 +109,7 @@ func Open(config Config) (*Node, error) {
 	n.confirmations = newBatcher(confirmInterval, maxConfirmRounds, n.confirmWithPeer)
 	n.relays.dial = config.DialRelay
 	n.admission = admission.NewQueue()
+	n.load.Store(new(admission.NodeLoad))
 	n.headroom.Store(&headroom.Reading{})
 	n.publishView()
 
@@ -131,7 +133,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.raft.Run(ctx) })
 	for _, task := range []func(context.Context){
-		n.hub.Run, n.admission.Run, n.renewals.run, n.confirmations.run,
+		n.hub.Run, n.admission.Run, n.runLoadMeasurements, n.renewals.run, n.confirmations.run,
 		n.runStandaloneResume, n.runLeaseClock, n.runAcknowledgements, n.runProbes, n.runUpgrades, n.runCompaction, n.runTrimming, n.runHealthChecks, n.runHeadroomMeter, n.sessions.runSweeps,
 	} {
 		group.Go(func() error {

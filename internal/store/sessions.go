@@ -183,6 +183,15 @@ func (t *sessionTable) runSweeps(ctx context.Context) {
 	})
 }
 
+func (t *sessionTable) countActive() (count int64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, group := range t.groups {
+		count += group.counts[tallyActive].Load()
+	}
+	return count
+}
+
 // getCounts returns the sessions by group.
 func (t *sessionTable) getCounts() (groups []replication.GroupClients) {
 	t.mutex.Lock()

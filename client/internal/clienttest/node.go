@@ -1,6 +1,7 @@
 package clienttest
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"time"
@@ -34,6 +35,8 @@ type Faults struct {
 	Lagging bool
 	// Foreign shows ForeignKeyspace in place of Keyspace, and Restored the Notice of a source before the migration.
 	Foreign, Restored bool
+	// Credit, unless 0, replaces kv.MaxCredit.
+	Credit int64
 }
 
 // Node is one mock node. It implements kv.Service.
@@ -217,6 +220,13 @@ func (s *session) pollUpdate() (*kv.Update, time.Duration) {
 	}
 	s.updateRequested, s.sentAt = false, time.Now()
 	return &update, 0
+}
+
+// GetFlow implements mux.FlowSource.
+func (s *session) GetFlow(kv.Flow, int64) kv.Flow {
+	s.node.site.mutex.Lock()
+	defer s.node.site.mutex.Unlock()
+	return kv.Flow{Credit: cmp.Or(s.node.faults.Credit, kv.MaxCredit), HeartbeatInterval: kv.ActiveHeartbeatInterval}
 }
 
 func (s *session) Close() {

@@ -66,8 +66,7 @@ func (r *Router) chooseCandidate() {
 	}
 	r.candidate, r.hasStarted = destination, true
 	destination.answered, destination.caughtUp, destination.attachedAt = false, false, r.now
-	destination.silenceDeadline = r.getDeadline(&r.silenceTimeout)
-	r.hasPassed(destination.silenceDeadline)
+	r.hasPassed(r.now.Add(SilenceTimeout))
 	r.emitAction(Attach, destination)
 	if r.active != nil {
 		r.emitAction(Probe, destination)

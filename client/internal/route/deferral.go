@@ -21,9 +21,9 @@ type deferral struct {
 	noticedAt time.Time
 }
 
-// HandleTimer records that the driver ran at now for a timer that was due at dueAt, or for none if that is zero.
-func (r *Router) HandleTimer(now, dueAt time.Time) {
-	d, lateness := &r.deferral, now.Sub(dueAt)
+// recordStep takes a Step at now that was due at dueAt, or at no time if that is zero.
+func (d *deferral) recordStep(now, dueAt time.Time) {
+	lateness := now.Sub(dueAt)
 	if dueAt.IsZero() || lateness <= lateStepThreshold {
 		return
 	}

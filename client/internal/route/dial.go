@@ -28,8 +28,6 @@ const (
 	stableSessionAge = time.Second
 	// spareRetention is how long a session stays open after its last use.
 	spareRetention = 5 * time.Second
-	// overdueRetention is the same after an overdue request, so that overload does not repeat the dial.
-	overdueRetention = 15 * time.Second
 )
 
 // demand is how much the client needs another session on a cluster.
@@ -57,8 +55,8 @@ type cluster struct {
 	hasFailed bool
 	// jitter scales the current backoff; it is in [0.75, 1.25).
 	jitter float64
-	// allowance is added to it.
-	allowance time.Duration
+	// margin is added to it.
+	margin time.Duration
 	// rebalanceAt is when to dial the preferred node, or zero. rebalanceID is the session of that dial until it is adopted.
 	rebalanceAt time.Time
 	rebalanceID SessionID
@@ -92,7 +90,7 @@ func (r *Router) getNextDialTime(index int, level demand) time.Time {
 	if doublings < 0 {
 		return time.Time{}
 	}
-	return c.changedAt.Add(time.Duration(c.jitter*float64(min(base<<min(doublings, 16), limit))) + c.allowance)
+	return c.changedAt.Add(time.Duration(c.jitter*float64(min(base<<min(doublings, 16), limit))) + c.margin)
 }
 
 func (r *Router) hasPendingDial(index int) bool {
@@ -101,7 +99,7 @@ func (r *Router) hasPendingDial(index int) bool {
 
 func (r *Router) recordChange(c *cluster, hasFailed bool) {
 	c.changedAt, c.hasFailed, c.jitter = r.now, hasFailed, 0.75+r.random.Float64()/2
-	c.allowance = r.latency.getAllowance(r.now)
+	c.margin = r.getMargin(r.active)
 }
 
 func (r *Router) recordFailure(index int) {
@@ -118,10 +116,7 @@ func (r *Router) getDemand(index int) demand {
 		switch {
 		case overallHealth == healthServing && r.isDialDeferred(best):
 			return demandNone
-		case bestHealth == healthServing && !r.hasPassed(r.reassignedAt.Add(spareDelay)):
-			// After a forced rollback every client has an overdue request, which this node is about to answer.
-			return demandNone
-		case r.now.Before(r.spareUntil) && r.countUsable() < 2:
+		case best != nil && r.isStalled(best) && r.countUsable() < 2:
 			return demandUrgent
 		case bestHealth >= healthElecting:
 			return demandNone
@@ -135,7 +130,7 @@ func (r *Router) getDemand(index int) demand {
 	switch {
 	case bestHealth < healthElecting && overallHealth < healthServing && r.mayFallBack(r.degradedAt):
 		return demandUrgent
-	case r.linked && best == nil && (r.now.Before(r.spareUntil) || r.isActiveDisconnected()):
+	case r.linked && best == nil && r.getHealth(r.active) < healthServing:
 		// The idle session is not open yet, and this cluster may be the only one that can answer.
 		return demandUrgent
 	case r.linked && (best == nil || best.silent) && r.hasPassed(r.idleDialAt):
@@ -185,7 +180,8 @@ func (r *Router) maintainCluster(index int) {
 
 func (r *Router) dialEndpoint(index, endpoint int) SessionID {
 	r.lastID++
-	s := &Session{ID: r.lastID, Cluster: index, Endpoint: endpoint, dialedAt: r.now}
+	s := &Session{ID: r.lastID, Cluster: index, Endpoint: endpoint, dialedAt: r.now, usedAt: r.now}
+	s.initializeDetector()
 	r.sessions = append(r.sessions, s)
 	r.emitAction(Dial, s)
 	return s.ID
@@ -209,9 +205,9 @@ func (r *Router) closeSurplus(index int, level demand) {
 		case !s.open:
 			isSurplus = level == demandNone && !mayBeEmpty && s.ID != r.clusters[index].rebalanceID || r.hasPassed(s.dialedAt.Add(dialTimeout))
 		case s.silent:
-			isSurplus = r.hasPassed(s.silentAt.Add(falseDetectionWindow))
+			isSurplus = r.hasPassed(s.silentAt.Add(silentRetention))
 		default:
-			isSurplus = s != retained && s.requestCount == 0 && r.hasPassed(s.usedAt.Add(spareRetention)) && r.hasPassed(r.spareUntil.Add(overdueRetention))
+			isSurplus = s != retained && len(s.sendTimes) == 0 && r.hasPassed(s.usedAt.Add(spareRetention))
 		}
 		if isSurplus {
 			r.closeSession(s)

@@ -9,13 +9,11 @@ func (s *Session) recordDisconnection(now time.Time, isDisconnected bool) {
 	}
 }
 
-func (r *Router) isActiveDisconnected() bool { return r.active != nil && r.active.Notice.Disconnected }
-
 // detectFallback ends the election timeout of a Disconnected active session once another session is known to be Serving.
 // An idle session's Notice may be seconds old, and in sync mode a cut link stops both clusters, so it is probed first.
 func (r *Router) detectFallback() {
 	active := r.active
-	if !r.isActiveDisconnected() || active.hasFallback {
+	if active == nil || !active.Notice.Disconnected || active.hasFallback {
 		return
 	}
 	for _, s := range r.sessions {
@@ -26,9 +24,8 @@ func (r *Router) detectFallback() {
 			if r.getHealth(s) == healthServing && r.hasPassed(active.disconnectedAt.Add(r.electionTimeout-minElectionTimeout)) {
 				active.hasFallback = true
 			}
-		case s.probedAt.Before(active.disconnectedAt):
-			s.probedAt = r.now
-			r.emitAction(Probe, s)
+		default:
+			r.probeSession(s)
 		}
 	}
 }
@@ -36,5 +33,5 @@ func (r *Router) detectFallback() {
 // isDialDeferred reports whether dials to the cluster of s wait until the watches that left s have been attached.
 // The cluster's other nodes are probably Disconnected too.
 func (r *Router) isDialDeferred(s *Session) bool {
-	return s != nil && s.hasFallback && !r.hasPassed(s.disconnectedAt.Add(spareDelay+r.returnDelay))
+	return s != nil && s.hasFallback && !r.hasPassed(s.disconnectedAt.Add(2*minReturnDelay+r.returnDelay))
 }

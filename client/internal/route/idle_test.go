@@ -31,7 +31,7 @@ func TestSuspectIdleSessionDoesNotDelayAMoveUntilItsHeartbeat(t *testing.T) {
 		s.runUntil(IdleInterval, "a heartbeat has arrived", func() bool { return idle.sentAt.Equal(s.now) })
 		s.nodes[1][idle.endpoint].paused = true
 		s.runFor(time.Second)
-		s.router.AcquireHedge(s.now, []SessionID{idle.id}, HedgeDelay)
+		s.router.probeSession(s.router.findSession(idle.id))
 		s.stepRouter()
 		s.runFor(time.Second)
 		s.assignCluster(1)

@@ -25,7 +25,7 @@ func (r *Router) rebalanceCluster(index int) {
 	}
 	hasPreferred := slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.Cluster == index && s.Endpoint == c.order[0] })
 	// Moving watches would add to an overload.
-	isOverloaded := r.now.Sub(r.silenceTimeout.falseAt) < falseDetectionMemory || r.now.Sub(r.probeTimeout.falseAt) < falseDetectionMemory
+	isOverloaded := best != nil && best.flow.Delay > 0 || r.getMargin(best) > SilenceTimeout
 	if hasPreferred || isOverloaded || bestHealth < healthServing || !r.linked && !r.isAssigned(index) {
 		c.rebalanceAt = time.Time{}
 		return

@@ -3,141 +3,84 @@ package route
 import (
 	"slices"
 	"time"
+
+	"github.com/zorvanne/cutover/kv"
 )
 
-const (
-	// HedgeDelay precedes a request's first call of AcquireHedge.
-	HedgeDelay = 250 * time.Millisecond
-	// The time between two such calls.
-	minHedgeInterval = 100 * time.Millisecond
-	maxHedgeInterval = 8 * time.Second
-	// MaxFaultWait is the longest that one faulty process may delay a request.
-	MaxFaultWait = 2 * time.Second
-	// minProbeInterval separates two probes of a session. In between, its heartbeats show that it is alive.
-	minProbeInterval = time.Second
-	// spareDelay is how long a request waits on a node that answers probes
-	// before the client dials a second node for it. It exceeds an election.
-	spareDelay = time.Second
-	// healthyHedgeDelay precedes a hedge against a healthy session. An election delays every
-	// client's requests for less, and copies of them all would double its backlog.
-	healthyHedgeDelay = 700 * time.Millisecond
-	// Such a hedge costs hedgeCost unless it wins, and each request
-	// repays 1. So useless hedges add at most a tenth to the load, until unbudgetedHedgeDelay.
-	unbudgetedHedgeDelay = 4 * time.Second
-	hedgeCost            = 10
-	maxHedgeDebt         = 5 * hedgeCost
-	// maxRenewalAllowance lets a renewal reach a second node before its timeout, which is at least MaxFaultWait.
-	maxRenewalAllowance = 500 * time.Millisecond
-)
+// A request is on one session at a time. It has no timer: Step moves all requests of a session when another is healthier.
 
-// AcquireSession returns the best session for a request that is not in busy, or 0.
-// It uses avoided only if no other is as healthy. Pair it with ReleaseSession.
-func (r *Router) AcquireSession(now time.Time, busy []SessionID, avoided SessionID) SessionID {
+// RequestCheckDelay is the time from a client's only request until the driver must call Step.
+const RequestCheckDelay = probeDelay
+
+// AcquireSession returns the session for a request, or 0 if there is none. It
+// returns avoided only if no other is as healthy. Pair it with ReleaseSession.
+func (r *Router) AcquireSession(now time.Time, avoided SessionID) SessionID {
 	r.now = now
-	best, _ := r.findBestForRequest(busy, avoided)
+	best, _ := r.findBestForRequest(avoided)
 	if best == nil {
 		return 0
 	}
-	r.hedgeDebt = max(r.hedgeDebt-1, 0)
-	best.requestCount++
+	best.sendTimes = append(best.sendTimes, now)
 	return best.ID
 }
 
-// AcquireHedge returns a session for another copy of a request that has been unanswered for elapsed
-// on the sessions in busy, or 0 if a copy would not help yet, and the time until the next call.
-// The driver must call Step next, which may probe those sessions or dial.
-func (r *Router) AcquireHedge(now time.Time, busy []SessionID, elapsed time.Duration) (SessionID, time.Duration) {
-	return r.acquireHedge(now, busy, elapsed, r.latency.getAllowance(now), unbudgetedHedgeDelay)
+// ReleaseSession records the end of a request that acquired a session at acquiredAt.
+func (r *Router) ReleaseSession(now time.Time, id SessionID, acquiredAt time.Time) {
+	s := r.findSession(id)
+	if s == nil {
+		return
+	}
+	s.usedAt = now
+	if index := slices.IndexFunc(s.sendTimes, acquiredAt.Equal); index >= 0 {
+		s.sendTimes = slices.Delete(s.sendTimes, index, index+1)
+	}
 }
 
-// AcquireRenewalHedge is AcquireHedge for a renewal, whose deadline does not grow with the latency.
-func (r *Router) AcquireRenewalHedge(now time.Time, busy []SessionID, elapsed time.Duration) (SessionID, time.Duration) {
-	return r.acquireHedge(now, busy, elapsed, min(r.latency.getAllowance(now), maxRenewalAllowance), spareDelay)
-}
-
-func (r *Router) acquireHedge(now time.Time, busy []SessionID, elapsed, allowance, unbudgetedDelay time.Duration) (SessionID, time.Duration) {
-	r.now = now
-	hasRecovered := r.hasOnlyActiveRecovered(busy, now.Add(-elapsed))
-	interval := getHedgeInterval(elapsed)
-	if !hasRecovered {
-		interval += allowance / 2
-	}
-	if now.Before(r.deferral.end) {
-		return 0, max(interval, r.deferral.end.Sub(now))
-	}
-	if len(busy) < 2 && elapsed >= spareDelay+allowance {
-		r.spareUntil = now.Add(spareDelay)
-	}
-	busyHealth := r.probeSessions(busy, elapsed)
-	best, bestHealth := r.findBestForRequest(busy, 0)
-	isAffordable := r.hedgeDebt+hedgeCost <= maxHedgeDebt && elapsed >= healthyHedgeDelay+allowance || elapsed >= unbudgetedDelay+allowance
-	switch {
-	case len(busy) > 0 && bestHealth > busyHealth && bestHealth >= healthNotServing:
-	case len(busy) > 0 && bestHealth == healthServing && (isAffordable || hasRecovered):
-		r.hedgeDebt = min(r.hedgeDebt+hedgeCost, maxHedgeDebt)
-	default:
-		return 0, interval
-	}
-	best.requestCount++
-	return best.ID, max(interval, HedgeDelay)
-}
-
-// hasOnlyActiveRecovered reports whether, after startedAt, the active session has become Serving and no session in busy
-// has received a message. The request may then be on the paused node that caused the outage. Its hedge must not
-// wait for the allowance, which the replies that the same outage delayed have just raised, nor for the budget, which
-// admits only 5 requests of a backlog in a round trip. The result is false while the active session is in busy,
-// so a request has at most one such copy in flight; see journal/fault-matrix.md.
-func (r *Router) hasOnlyActiveRecovered(busy []SessionID, startedAt time.Time) bool {
-	if r.getHealth(r.active) != healthServing || !r.active.servingChangedAt.After(startedAt) {
-		return false
-	}
-	return !slices.ContainsFunc(r.sessions, func(s *Session) bool {
-		return s.receivedAt.After(startedAt) && slices.Contains(busy, s.ID)
-	})
-}
-
-// getHedgeInterval checks a request often only while it can still meet MaxFaultWait, so that a backlog is cheap to hold.
-func getHedgeInterval(elapsed time.Duration) time.Duration {
-	if elapsed < MaxFaultWait {
-		return max(elapsed/8, minHedgeInterval)
-	}
-	return min(elapsed/2, maxHedgeInterval)
-}
-
-// probeSessions probes the quiet sessions that a request has waited on for elapsed, and returns the best health of them all.
-func (r *Router) probeSessions(busy []SessionID, elapsed time.Duration) health {
-	busyHealth := healthUnusable
-	for _, id := range busy {
-		s := r.findSession(id)
-		if s == nil {
-			continue
-		}
-		busyHealth = max(busyHealth, r.getHealth(s))
-		if s.probeDeadline.IsZero() && r.now.Sub(s.receivedAt) >= probeTimeout && r.now.Sub(s.probedAt) >= max(minProbeInterval, elapsed/2) {
-			s.probedAt, s.probeDeadline = r.now, r.getDeadline(&r.probeTimeout)
-			r.emitAction(Probe, s)
-		}
-	}
-	return busyHealth
-}
-
-// HandleHedgeWin records that a hedge was answered before the request's first copy.
-func (r *Router) HandleHedgeWin() { r.hedgeDebt = max(r.hedgeDebt-hedgeCost, 0) }
-
-// ReleaseSession records that a request has ended on a session.
-func (r *Router) ReleaseSession(now time.Time, id SessionID) {
+// HandleReply records that a session answered a request that was sent at sentAt.
+func (r *Router) HandleReply(now time.Time, id SessionID, sentAt time.Time) {
+	r.HandleMessage(now, id)
 	if s := r.findSession(id); s != nil {
-		s.requestCount--
-		s.usedAt = now
+		s.stalledUntil = time.Time{}
+		// The node takes a request as it does a periodic report.
+		s.reportedAt = getLater(s.reportedAt, sentAt)
 	}
 }
 
-func (r *Router) findBestForRequest(busy []SessionID, avoided SessionID) (*Session, health) {
+// GetCredit returns the kv.Flow.Credit of the session that gets the next request.
+func (r *Router) GetCredit(now time.Time) int {
+	r.now = now
+	if best, _ := r.findBestForRequest(0); best != nil {
+		return int(best.flow.Credit)
+	}
+	return kv.MaxCredit
+}
+
+// getRequestHealth is getHealth, but ranks a session that has stalled a request below one that is Serving.
+func (r *Router) getRequestHealth(s *Session) health {
+	h := r.getHealth(s)
+	if h == healthServing && (r.isStalled(s) || !r.hasPassed(s.stalledUntil)) {
+		return healthElecting
+	}
+	return h
+}
+
+// isConfirmed reports whether s may take requests in place of the active session. An idle
+// session's last message may be older than the fault, whose cause may be that session's node.
+func (r *Router) isConfirmed(s *Session) bool {
+	return r.active == nil || s == r.active || !s.receivedAt.Before(r.activeServedAt)
+}
+
+func (r *Router) findBestForRequest(avoided SessionID) (*Session, health) {
+	if r.getRequestHealth(r.active) == healthServing {
+		if r.activeServedAt = r.now; r.active.ID != avoided {
+			return r.active, healthServing
+		}
+	}
 	var best *Session
 	bestHealth, bestPreference := healthUnusable, 0
 	for _, s := range r.sessions {
-		h := r.getHealth(s)
-		if h == healthUnusable || slices.Contains(busy, s.ID) {
+		h := r.getRequestHealth(s)
+		if h == healthUnusable || avoided == 0 && !r.isConfirmed(s) && r.getHealth(r.active) != healthUnusable {
 			continue
 		}
 		preference := 1
@@ -154,4 +97,34 @@ func (r *Router) findBestForRequest(busy []SessionID, avoided SessionID) (*Sessi
 		}
 	}
 	return best, bestHealth
+}
+
+// rerouteRequests moves the requests of each session that is less healthy than another.
+func (r *Router) rerouteRequests() {
+	best, bestHealth := r.findBestForRequest(0)
+	for _, s := range r.sessions {
+		if len(s.sendTimes) == 0 {
+			continue
+		}
+		switch h := r.getRequestHealth(s); {
+		case h == healthServing:
+		case bestHealth > h && bestHealth >= healthNotServing && best != s:
+			if r.isStalled(s) {
+				s.stalledUntil = r.now.Add(r.stallTimeout)
+			}
+			s.sendTimes = s.sendTimes[:0]
+			r.emitAction(Reroute, s)
+		default:
+			r.probeAlternatives()
+		}
+	}
+}
+
+// probeAlternatives confirms the sessions that were Serving at their last message.
+func (r *Router) probeAlternatives() {
+	for _, s := range r.sessions {
+		if !r.isConfirmed(s) && r.getHealth(s) == healthServing {
+			r.probeSession(s)
+		}
+	}
 }

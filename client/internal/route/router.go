@@ -15,14 +15,11 @@ import (
 )
 
 const (
-	// SilenceTimeout is how long an attached session may go without a message.
-	SilenceTimeout = 900 * time.Millisecond
 	// IdleInterval is the kv.Hello.IdleInterval of every session.
 	IdleInterval = 6 * kv.IdleHeartbeatInterval
 	// MaxSessionsPerCluster bounds the sessions, open or being dialed, on one cluster.
 	MaxSessionsPerCluster = 3
 
-	probeTimeout = 200 * time.Millisecond
 	// A node may be not Serving for minElectionTimeout, plus jitter, before clients leave it.
 	minElectionTimeout    = 700 * time.Millisecond
 	electionTimeoutJitter = 200 * time.Millisecond
@@ -39,12 +36,6 @@ const (
 	idleDialSpacing = 2 * time.Millisecond
 	// catchUpTimeout bounds the time for which two sessions carry the watches.
 	catchUpTimeout = 10 * time.Second
-	// A session that answers within falseDetectionWindow after a timeout was only slow.
-	// That timeout then grows by timeoutIncrement, until falseDetectionMemory passes without another.
-	falseDetectionWindow   = 1500 * time.Millisecond
-	falseDetectionMemory   = 30 * time.Second
-	timeoutIncrement       = 550 * time.Millisecond
-	maxFalseDetectionCount = 4
 	// reportInterval leaves a margin under the interval that nodes expect.
 	reportInterval = kv.ReportInterval - time.Second
 
@@ -68,6 +59,8 @@ const (
 	Report
 	// Probe asks the node for an immediate Update.
 	Probe
+	// Reroute cancels the session's requests, which then call AcquireSession again.
+	Reroute
 )
 
 // Action is an instruction for the driver.
@@ -96,20 +89,14 @@ type Router struct {
 	// fellBack is true if a failure, not an assignment, is why active is not on the assigned cluster.
 	fellBack bool
 
-	electionTimeout              time.Duration
-	returnDelay                  time.Duration
-	silenceTimeout, probeTimeout adaptiveTimeout
-	latency                      latencyEstimate
-	deferral                     deferral
-	idleDialAt                   time.Time
+	electionTimeout, returnDelay, stallTimeout time.Duration
+	deferral                                   deferral
+	idleDialAt                                 time.Time
+	// activeServedAt is the last time at which the active session was seen fit for requests.
+	activeServedAt time.Time
 	// degradedAt is when requests began to avoid the active session, and failedAt
 	// is when watches had to leave it. Each is zero while that is not so.
 	degradedAt, failedAt time.Time
-	// spareUntil is the time until which overdue requests need a second session.
-	spareUntil time.Time
-	hedgeDebt  int
-	// reassignedAt is when the assigned cluster last changed.
-	reassignedAt time.Time
 
 	now time.Time
 	// deadline is the earliest future time that the current Step has compared with now.
@@ -124,9 +111,9 @@ func New(endpointCounts []int, seed uint64) *Router {
 	for _, count := range endpointCounts {
 		r.clusters = append(r.clusters, cluster{order: r.random.Perm(count)})
 	}
-	r.silenceTimeout.base, r.probeTimeout.base = SilenceTimeout, probeTimeout
 	r.electionTimeout = minElectionTimeout + r.drawJitter(electionTimeoutJitter)
 	r.returnDelay = minReturnDelay + r.drawJitter(returnDelayJitter)
+	r.stallTimeout = minStallTimeout + r.drawJitter(minStallTimeout)
 	return r
 }
 
@@ -135,43 +122,6 @@ func (r *Router) GetActive() *Session { return r.active }
 
 // GetAssignment returns the assignment with the highest epoch seen.
 func (r *Router) GetAssignment() kv.Assignment { return r.assignment }
-
-// HandleMessage records that a session received an Update or a reply.
-func (r *Router) HandleMessage(now time.Time, id SessionID) {
-	s := r.findSession(id)
-	if s == nil {
-		return
-	}
-	r.now = now
-	switch {
-	case !s.open:
-		r.latency.recordSample(now, now.Sub(s.dialedAt))
-	case s.silent && r.isAttached(s):
-		// No other node has done better during the silence.
-		r.latency.recordSample(now, now.Sub(s.silentAt))
-	}
-	if s.silent {
-		r.silenceTimeout.recordArrival(now, s.silentAt)
-	}
-	if !s.probeDeadline.IsZero() {
-		r.probeTimeout.recordArrival(now, s.probeDeadline)
-	}
-	s.silent, s.answered = false, true
-	s.receivedAt, s.silenceDeadline, s.probeDeadline = now, r.getDeadline(&r.silenceTimeout), time.Time{}
-	if now.Sub(s.dialedAt) > stableSessionAge {
-		r.clusters[s.Cluster].failureCount = 0
-	}
-}
-
-// HandleReply records that a session answered a copy of a request that was sent at sentAt.
-func (r *Router) HandleReply(now time.Time, id SessionID, sentAt time.Time) {
-	r.latency.recordSample(now, now.Sub(sentAt))
-	r.HandleMessage(now, id)
-	// The node takes a request as it does a periodic report.
-	if s := r.findSession(id); s != nil && sentAt.After(s.reportedAt) {
-		s.reportedAt = sentAt
-	}
-}
 
 // HandleNotice records a session's Notice. The first one opens the session.
 func (r *Router) HandleNotice(now time.Time, id SessionID, notice kv.Notice) {
@@ -203,7 +153,7 @@ func (r *Router) HandleAssignment(assignment kv.Assignment) {
 		return
 	}
 	if r.assignment.Epoch != 0 && assignment.Cluster != r.assignment.Cluster {
-		r.fellBack, r.reassignedAt = false, r.now
+		r.fellBack = false
 		for i := range r.clusters {
 			r.clusters[i].resetBackoff()
 		}
@@ -238,13 +188,14 @@ func (r *Router) HandleClose(now time.Time, id SessionID) {
 // a zero time means never. The actions are valid until the next call on r.
 func (r *Router) Step(now time.Time) (actions []Action, stepAt time.Time) {
 	r.now, r.deadline = now, time.Time{}
-	r.HandleTimer(now, r.stepAt)
-	r.detectSilence()
+	r.deferral.recordStep(now, r.stepAt)
+	r.detectFailures()
 	r.detectFallback()
 	r.trackDegradation()
 	r.chooseCandidate()
 	r.switchToCandidate()
 	r.trackDegradation()
+	r.rerouteRequests()
 	r.trackLink()
 	for index := range r.clusters {
 		r.maintainCluster(index)

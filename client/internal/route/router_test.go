@@ -8,6 +8,11 @@ import (
 )
 
 // All times in this file are simulated.
+const (
+	maxFaultWait = 2 * time.Second
+	// maxRecoveryDelay is the longest wait of a request after its client's node has recovered.
+	maxRecoveryDelay = 250 * time.Millisecond
+)
 
 func TestStartIsNotSlowedByTheOtherCluster(t *testing.T) {
 	for _, fault := range []simulatedNode{{}, {dead: true}, {paused: true}, {unseeded: true}} {
@@ -301,10 +306,10 @@ func TestAnOutageDoesNotSlowTheDetectionOfTheNextFault(t *testing.T) {
 		s.runFor(25 * time.Second)
 		s.setCluster(0, simulatedNode{})
 		s.setCluster(1, simulatedNode{})
-		s.runFor(latencyMemory + time.Second)
+		s.runFor(3500 * time.Millisecond)
 		s.getActiveNode().paused = true
 		s.startRequest()
-		return s.runUntil(MaxFaultWait, "the request is answered and the watches have moved", func() bool {
+		return s.runUntil(maxFaultWait, "the request is answered and the watches have moved", func() bool {
 			return len(s.requests) == 0 && (s.isServedBy(0) || s.isServedBy(1))
 		})
 	})
@@ -325,10 +330,10 @@ func TestRequestOnAPausedIdleSessionIsHedgedWhenTheActiveSessionRecovers(t *test
 		// The first request's latency of 800 ms raises the allowance to 1.5 s.
 		s.stalled = false
 		s.setCluster(0, simulatedNode{})
-		return s.runUntil(2*MaxFaultWait, "both requests are answered", func() bool { return len(s.requests) == 0 })
+		return s.runUntil(2*maxFaultWait, "both requests are answered", func() bool { return len(s.requests) == 0 })
 	})
-	if result.maxDuration > HedgeDelay || result.copyCount > 4*result.clientCount || result.dialCount != 0 || result.attachCount != 0 {
-		t.Errorf("result is %+v, expected both replies within %v of the recovery, at most 2 copies a request, no dial and no attach", result, HedgeDelay)
+	if result.maxDuration > maxRecoveryDelay || result.copyCount > 4*result.clientCount || result.dialCount != 0 || result.attachCount != 0 {
+		t.Errorf("result is %+v, expected both replies within %v of the recovery, at most 2 copies a request, no dial and no attach", result, maxRecoveryDelay)
 	}
 }
 
@@ -367,22 +372,11 @@ func TestBacklogOnAPausedIdleSessionIsHedgedWhenTheActiveSessionRecovers(t *test
 					maxLatency = max(maxLatency, s.now.Sub(startedAt))
 					s.requireTrue(s.copyCount <= 2*(requestCount+1), "%d copies of %d requests, expected at most 2 a request", s.copyCount, requestCount+1)
 				}
-				if limit := HedgeDelay + replyDelay + tickInterval; maxLatency > limit {
+				if limit := maxRecoveryDelay + replyDelay + tickInterval; maxLatency > limit {
 					t.Errorf("the backlog was answered after %v, expected at most %v", maxLatency, limit)
 				}
 			})
 		}
-	}
-}
-
-func TestLateTimerDelaysTheHedgeAfterARecoveryOnlyUntilTheDeferralEnds(t *testing.T) {
-	s := startSimulation(t, 1, true)
-	hedgeAt := s.startBacklogOnPausedIdleSession(200).Add(HedgeDelay)
-	s.now = hedgeAt.Add(lateStepThreshold + tickInterval)
-	s.router.HandleTimer(s.now, hedgeAt)
-	elapsed := s.runUntil(time.Minute, "every request is answered", func() bool { return len(s.requests) == 0 })
-	if elapsed != minDeferral {
-		t.Errorf("the backlog was answered %v after the late timer, expected %v", elapsed, minDeferral)
 	}
 }
 
@@ -394,7 +388,7 @@ func TestRepeatedRecoveriesCopyAStalledRequestAtMostOnce(t *testing.T) {
 		maxHedgeCount      int
 	}{
 		{"idle session has sent nothing", 100 * time.Millisecond, requestCount},
-		{"idle session has answered a probe", 400 * time.Millisecond, maxHedgeDebt / hedgeCost},
+		{"idle session has answered a probe", 400 * time.Millisecond, requestCount},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			s := startSimulation(t, 1, true)

@@ -3,6 +3,7 @@ package route
 import (
 	"time"
 
+	"github.com/zorvanne/cutover/internal/peak"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -29,8 +30,15 @@ type Session struct {
 	hasFallback   bool
 	caughtUp      bool
 	noticePending bool
-	requestCount  int
-	report        kv.Report
+	// isProbed is true from a probe to the next message.
+	isProbed bool
+	report   kv.Report
+	flow     kv.Flow
+	// sendTimes holds the start of each request in progress, oldest first.
+	sendTimes []time.Time
+	// delay estimates how late the node's messages arrive, and observedDelay is its abnormal part at the last one.
+	delay         peak.Estimate
+	observedDelay time.Duration
 
 	dialedAt         time.Time
 	openedAt         time.Time
@@ -42,9 +50,8 @@ type Session struct {
 	usedAt           time.Time
 	probedAt         time.Time
 	silentAt         time.Time
-	// silenceDeadline applies while the session is attached, and probeDeadline while it is not zero.
-	silenceDeadline time.Time
-	probeDeadline   time.Time
+	// stalledUntil keeps requests from returning at once to a node that has stalled one.
+	stalledUntil time.Time
 }
 
 // health orders sessions from worst to best.
@@ -70,7 +77,7 @@ func (r *Router) getHealth(s *Session) health {
 		return healthUnusable
 	case s.silent:
 		return healthSilent
-	case !s.probeDeadline.IsZero() && r.hasPassed(s.probeDeadline):
+	case r.isSuspect(s):
 		return healthSuspect
 	case s.Notice.Serving:
 		return healthServing

@@ -15,6 +15,10 @@ var clusterNames = [2]kv.ClusterName{"source", "target"}
 
 type simulatedNode struct {
 	dead, paused, notServing, unseeded bool
+	// isStuck answers no request, but is otherwise normal.
+	isStuck bool
+	// flow is announced unless it is zero.
+	flow kv.Flow
 	// disconnected applies only with notServing.
 	disconnected bool
 	// maxDelay bounds the random extra delay of each message.
@@ -29,6 +33,9 @@ type simulatedSession struct {
 	attached, probed  bool
 	catchingUp        bool
 	sentAt, arrivesAt time.Time
+	requestCount      int
+	// checkAt is when the driver steps the router for the requests, or zero.
+	checkAt time.Time
 	// inFlight holds the updates on their way to the client, in order.
 	inFlight []simulatedUpdate
 }
@@ -37,13 +44,14 @@ type simulatedUpdate struct {
 	arrivesAt time.Time
 	notice    *kv.Notice
 	caughtUp  bool
+	flow      kv.Flow
 }
 
-// simulatedRequest follows the driver's hedging schedule.
+// simulatedRequest follows the driver: it has one attempt at a time.
 type simulatedRequest struct {
-	startedAt, hedgeAt time.Time
-	busy               []SessionID
-	sentAt, replyAt    map[SessionID]time.Time
+	startedAt, sentAt, replyAt time.Time
+	// session is 0 between two attempts.
+	session SessionID
 }
 
 // simulation runs one Router against two simulated clusters, in ticks of 10 ms.
@@ -66,7 +74,7 @@ type simulation struct {
 	requests []*simulatedRequest
 
 	dialCount, attachCount, copyCount int
-	reportCount                       int
+	probeCount, reportCount           int
 	maxLatency                        time.Duration
 }
 
@@ -173,6 +181,9 @@ func (s *simulation) advanceSession(session *simulatedSession) {
 		s.stepRouter()
 		return
 	}
+	if !session.checkAt.IsZero() && !s.now.Before(session.checkAt) {
+		session.checkAt, s.stepAt = time.Time{}, s.now
+	}
 	if node.paused {
 		return
 	}
@@ -181,13 +192,13 @@ func (s *simulation) advanceSession(session *simulatedSession) {
 		notice.Assignment, notice.Serving, notice.Linked = s.assignment, !node.notServing, s.linked
 		notice.Disconnected = node.disconnected
 	}
-	update := simulatedUpdate{caughtUp: session.catchingUp}
+	update := simulatedUpdate{caughtUp: session.catchingUp, flow: node.flow}
 	if session.notice == nil || *session.notice != notice {
 		session.notice, update.notice = &notice, &notice
 	}
 	interval := IdleInterval
 	if session.report.Active {
-		interval = kv.ActiveHeartbeatInterval
+		interval = max(node.flow.HeartbeatInterval, kv.ActiveHeartbeatInterval)
 	}
 	if update.notice != nil || update.caughtUp || session.probed || s.now.Sub(session.sentAt) >= interval {
 		if arrival := s.drawArrival(node); arrival.After(session.arrivesAt) {
@@ -200,6 +211,9 @@ func (s *simulation) advanceSession(session *simulatedSession) {
 	for len(session.inFlight) > 0 && !session.inFlight[0].arrivesAt.After(s.now) {
 		update, session.inFlight = session.inFlight[0], session.inFlight[1:]
 		s.router.HandleMessage(s.now, session.id)
+		if update.flow != (kv.Flow{}) {
+			s.router.HandleFlow(session.id, update.flow)
+		}
 		if update.notice != nil {
 			s.router.HandleNotice(s.now, session.id, *update.notice)
 		}
@@ -211,44 +225,38 @@ func (s *simulation) advanceSession(session *simulatedSession) {
 }
 
 func (s *simulation) startRequest() {
-	s.requests = append(s.requests, &simulatedRequest{startedAt: s.now, hedgeAt: s.now.Add(HedgeDelay), sentAt: map[SessionID]time.Time{}, replyAt: map[SessionID]time.Time{}})
+	s.requests = append(s.requests, &simulatedRequest{startedAt: s.now})
 }
 
 func (s *simulation) advanceRequest(request *simulatedRequest) (done bool) {
-	elapsed := s.now.Sub(request.startedAt)
-	request.busy = slices.DeleteFunc(request.busy, func(id SessionID) bool { return s.findSession(id) == nil })
-	var id SessionID
-	if len(request.busy) == 0 {
-		id = s.router.AcquireSession(s.now, nil, 0)
-	} else if !s.now.Before(request.hedgeAt) {
-		var interval time.Duration
-		id, interval = s.router.AcquireHedge(s.now, request.busy, elapsed)
-		s.stepRouter()
-		request.hedgeAt = s.now.Add(interval)
-	}
-	if session := s.findSession(id); session != nil {
+	session := s.findSession(request.session)
+	if session == nil {
+		request.session = s.router.AcquireSession(s.now, 0)
+		if session = s.findSession(request.session); session == nil {
+			return false
+		}
 		s.copyCount++
-		request.sentAt[id] = s.now
-		request.busy, request.replyAt[id] = append(request.busy, id), s.drawArrival(&s.nodes[session.cluster][session.endpoint])
-	}
-	for _, id := range request.busy {
-		session := s.findSession(id)
-		if session == nil || s.stalled || s.now.Before(request.replyAt[id]) {
-			continue
-		}
-		if node := s.nodes[session.cluster][session.endpoint]; !node.paused && !node.dead && !node.notServing && !node.unseeded {
-			s.router.HandleReply(s.now, id, request.sentAt[id])
-			if id != request.busy[0] {
-				s.router.HandleHedgeWin()
-			}
-			for _, id := range request.busy {
-				s.router.ReleaseSession(s.now, id)
-			}
-			s.maxLatency = max(s.maxLatency, elapsed)
-			return true
+		request.sentAt, request.replyAt = s.now, s.drawArrival(&s.nodes[session.cluster][session.endpoint])
+		if session.requestCount++; session.requestCount == 1 {
+			session.checkAt = s.now.Add(RequestCheckDelay)
 		}
 	}
-	return false
+	node := s.nodes[session.cluster][session.endpoint]
+	if s.stalled || s.now.Before(request.replyAt) || node.paused || node.dead || node.notServing || node.unseeded || node.isStuck {
+		return false
+	}
+	s.endAttempt(session, request)
+	s.router.HandleReply(s.now, session.id, request.sentAt)
+	s.maxLatency = max(s.maxLatency, s.now.Sub(request.startedAt))
+	return true
+}
+
+func (s *simulation) endAttempt(session *simulatedSession, request *simulatedRequest) {
+	s.router.ReleaseSession(s.now, session.id, request.sentAt)
+	request.session = 0
+	if session.requestCount--; session.requestCount == 0 {
+		session.checkAt = time.Time{}
+	}
 }
 
 func (s *simulation) stepRouter() {
@@ -281,6 +289,13 @@ func (s *simulation) stepRouter() {
 			s.reportCount++
 		case Probe:
 			session.probed = true
+			s.probeCount++
+		case Reroute:
+			for _, request := range s.requests {
+				if request.session == session.id {
+					s.endAttempt(session, request)
+				}
+			}
 		}
 	}
 	var sessionCounts [2]int
@@ -336,7 +351,7 @@ func runRandomFaults(t *testing.T, notServing simulatedNode) {
 		s.runUntil(2*time.Second+maxUrgentBackoff, "every request is answered", func() bool { return len(s.requests) == 0 })
 		s.runFor(2*maxBackgroundBackoff + spareRetention)
 		s.requireTrue(s.isServedBy(assigned), "client is on %+v, expected cluster %d", s.router.GetActive(), assigned)
-		s.runFor(falseDetectionMemory + minRebalanceDelay + rebalanceDelayJitter + spareRetention)
+		s.runFor(30*time.Second + minRebalanceDelay + rebalanceDelayJitter + spareRetention)
 		for _, session := range s.sessions {
 			s.requireTrue(session.endpoint == s.router.clusters[session.cluster].order[0], "session %+v is not on the preferred node", session)
 		}

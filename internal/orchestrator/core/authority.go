@@ -15,7 +15,7 @@ const (
 	// Retire is irreversible, so its gate must hold for longer than any client count can be out of date.
 	retireGateDuration = 500 * time.Millisecond
 	// Clients learn of a retire with their next progress notice.
-	idleCloseTimeout = kv.ProgressInterval + kv.ActiveHeartbeatInterval
+	idleCloseTimeout = kv.ProgressInterval + kv.MaxHeartbeatInterval
 	// etcdCloseTimeout outlasts gRPC's wait for a client that does not answer a GOAWAY.
 	etcdCloseTimeout = 10 * time.Second
 )

@@ -10,12 +10,17 @@ import (
 
 const (
 	heartbeatTick = 5 * time.Millisecond
-	// The first and the last tick of a silence are incomplete, so one tick is left as slack.
-	heartbeatTickCount = int64(kv.ActiveHeartbeatInterval/heartbeatTick) - 1
+	// A session is looked at that often, because any Update can shorten its interval.
+	minHeartbeatTickCount = int64(kv.ActiveHeartbeatInterval/heartbeatTick) - 1
 )
 
+// getHeartbeatTickCount leaves one tick as slack, because the first and the last tick of a silence are incomplete.
+func (s *serverSession) getHeartbeatTickCount() int64 {
+	return int64(s.flow.Load().HeartbeatInterval/heartbeatTick) - 1
+}
+
 // heartbeats sends an empty Update on each active session that has been sent nothing
-// for kv.ActiveHeartbeatInterval. Replies count, so a busy client gets none, and one
+// for the interval of its kv.Flow. Replies count, so a busy client gets none, and one
 // goroutine serves all sessions. See journal/heartbeats.md.
 type heartbeats struct {
 	tickCount atomic.Int64
@@ -24,7 +29,7 @@ type heartbeats struct {
 
 	mutex sync.Mutex
 	// due holds, for each tick modulo its length, the sessions to look at then.
-	due [heartbeatTickCount + 1][]*serverSession
+	due [minHeartbeatTickCount + 1][]*serverSession
 }
 
 // heartbeatState is the part of a session that heartbeats uses. heartbeats.mutex guards it.
@@ -82,13 +87,13 @@ func (h *heartbeats) advanceTick() []*serverSession {
 	*slot = nil
 	silent := sessions[:0]
 	for _, s := range sessions {
-		switch dueTick := s.connection.sentTick.Load() + heartbeatTickCount; {
+		switch dueTick := s.connection.sentTick.Load() + s.getHeartbeatTickCount(); {
 		case !s.heartbeat.isActive:
 			s.heartbeat.isScheduled = false
 		case dueTick > now:
-			h.schedule(s, dueTick)
+			h.schedule(s, min(dueTick, now+minHeartbeatTickCount))
 		default:
-			h.schedule(s, now+heartbeatTickCount)
+			h.schedule(s, now+minHeartbeatTickCount)
 			silent = append(silent, s)
 		}
 	}

@@ -3,25 +3,37 @@ package mux
 import (
 	"slices"
 	"testing"
+	"time"
+
+	"github.com/zorvanne/cutover/kv"
 )
 
 func TestHeartbeatFollowsOnlySilenceOnAnActiveSession(t *testing.T) {
+	for _, interval := range []time.Duration{kv.ActiveHeartbeatInterval, time.Second, kv.MaxHeartbeatInterval} {
+		checkHeartbeatTicks(t, interval)
+	}
+}
+
+func checkHeartbeatTicks(t *testing.T, interval time.Duration) {
 	var h heartbeats
 	s := &serverSession{connection: &serverConnection{}}
+	s.flow.Store(&kv.Flow{HeartbeatInterval: interval})
+	tickCount := int64(interval/heartbeatTick) - 1
 	h.setActive(s, true)
 	var actual []int64
-	for tick := int64(1); tick <= 6*heartbeatTickCount; tick++ {
+	for tick := int64(1); tick <= 6*tickCount; tick++ {
 		if len(h.advanceTick()) > 0 {
 			actual = append(actual, tick)
+			s.connection.sentTick.Store(tick)
 		}
 		switch tick {
-		case heartbeatTickCount + 5:
+		case tickCount + 5:
 			s.connection.sentTick.Store(tick)
-		case 4 * heartbeatTickCount:
+		case 4 * tickCount:
 			h.setActive(s, false)
 		}
 	}
-	if expected := []int64{heartbeatTickCount, 2*heartbeatTickCount + 5, 3*heartbeatTickCount + 5}; !slices.Equal(actual, expected) {
+	if expected := []int64{tickCount, 2*tickCount + 5, 3*tickCount + 5}; !slices.Equal(actual, expected) {
 		t.Fatalf("heartbeats were sent at ticks %v, expected %v", actual, expected)
 	}
 	if s.heartbeat.isScheduled {

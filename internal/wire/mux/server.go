@@ -372,7 +372,7 @@ func (call *serverCall) RunTask() {
 			reply.charge = call.charge.Finish(reply.getSize() + queuedOverheadBytes)
 		}
 		if c.session != nil {
-			c.session.queuePeriodicUpdate()
+			c.session.queuePendingUpdate()
 			if c.server.heartbeats.tickCount.Load()-call.startTick >= slowCallTickCount {
 				socket.DelayAcks(c.peer.Conn)
 			}

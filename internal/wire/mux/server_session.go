@@ -35,12 +35,21 @@ type RequestRecorder interface {
 	RecordRequest()
 }
 
+// FlowSource is a kv.Session that controls its client's flow.
+type FlowSource interface {
+	// GetFlow returns the Flow for a client that was last sent previous, and has requestCount requests in progress. It must not block.
+	GetFlow(previous kv.Flow, requestCount int64) kv.Flow
+}
+
 // serverSession connects a backend's session to a connection.
 type serverSession struct {
 	connection *serverConnection
 	backend    kv.Session
 	// recorder is backend, or nil.
-	recorder   RequestRecorder
+	recorder RequestRecorder
+	// flowSource is backend, or nil. flow is the last one that was sent; its writer holds sendMutex.
+	flowSource FlowSource
+	flow       atomic.Pointer[kv.Flow]
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -66,6 +75,11 @@ func newServerSession(connection *serverConnection, backend kv.Session) *serverS
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.window.initialize(updateWindowBytes)
 	s.recorder, _ = backend.(RequestRecorder)
+	s.flow.Store(&kv.Flow{Credit: kv.MaxCredit, HeartbeatInterval: kv.ActiveHeartbeatInterval})
+	// A client of release v0.1.0 ignores a Flow, so it needs its heartbeats at the fixed interval.
+	if connection.clientVersion != 0 {
+		s.flowSource, _ = backend.(FlowSource)
+	}
 	if budgeted, isBudgeted := backend.(budget.Session); isBudgeted {
 		budgeted.SetAccount(connection.account)
 	}
@@ -119,8 +133,24 @@ func (s *serverSession) waitForWindow() bool {
 	return s.window.waitUntilOpen(s.ctx.Done())
 }
 
-// encodeUpdate charges the account and the window for update. The caller holds sendMutex.
+// getChangedFlow returns nil if the client has the current Flow.
+func (s *serverSession) getChangedFlow() *kv.Flow {
+	if s.flowSource == nil {
+		return nil
+	}
+	previous := *s.flow.Load()
+	if flow := s.flowSource.GetFlow(previous, s.connection.usedSlots[MethodDo].Load()); flow != previous {
+		return new(flow)
+	}
+	return nil
+}
+
+// encodeUpdate adds a changed Flow to update, and charges the account and the window for it. The caller holds sendMutex.
 func (s *serverSession) encodeUpdate(update *kv.Update) message {
+	if flow := s.getChangedFlow(); flow != nil {
+		update.Flow = flow
+		s.flow.Store(flow)
+	}
 	next := encodeMessage(s.connection.server.format, Header{Type: FrameSession}, update)
 	// A larger update closes the window, so the backend's charge for it lasts until the client has consumed it.
 	next.charge = s.connection.account.ChargeUnsent(budget.Updates, min(next.getSize(), updateWindowBytes))
@@ -141,14 +171,14 @@ func (s *serverSession) sendHeartbeat() {
 	}
 }
 
-// queuePeriodicUpdate puts periodicUpdate, if any, into the write of the reply that the caller sends next.
-func (s *serverSession) queuePeriodicUpdate() {
-	if s.periodicUpdate.Load() == nil || !s.hasSpareWindow() || !s.sendMutex.TryLock() {
+// queuePendingUpdate puts periodicUpdate or a changed Flow, if any, into the write of the reply that the caller sends next.
+func (s *serverSession) queuePendingUpdate() {
+	if s.periodicUpdate.Load() == nil && s.getChangedFlow() == nil || !s.sendMutex.TryLock() {
 		return
 	}
 	defer s.sendMutex.Unlock()
-	if update := s.periodicUpdate.Swap(nil); update != nil && s.hasSpareWindow() {
-		s.connection.outbox.queueMessage(s.encodeUpdate(update))
+	if s.hasSpareWindow() {
+		s.connection.outbox.queueMessage(s.encodeUpdate(cmp.Or(s.periodicUpdate.Swap(nil), &kv.Update{})))
 	}
 }
 

@@ -1,0 +1,128 @@
+package route
+
+import (
+	"time"
+
+	"github.com/zorvanne/cutover/internal/peak"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// The failure detector judges a session by its messages, never by the latency of its requests: a node
+// that sends heartbeats is running, and says itself if it is busy or cannot serve. See journal/failure-detector.md.
+const (
+	// responseTimeout is how late a heartbeat or the answer to a probe may be. It allows for one retransmission.
+	responseTimeout = 300 * time.Millisecond
+	// normalDelay is the part of a message's delay that responseTimeout allows for besides.
+	normalDelay = 50 * time.Millisecond
+	// SilenceTimeout is how long an attached session of an idle node may go without a message.
+	SilenceTimeout = kv.ActiveHeartbeatInterval + responseTimeout
+	// probeDelay is how long a request waits on a quiet session before a probe, so that it need not wait for a heartbeat.
+	probeDelay = 300 * time.Millisecond
+	// suspectTimeout is how long an idle session may leave a probe unanswered before it counts as silent.
+	suspectTimeout = 8 * time.Second
+	// silentRetention is how long a silent session may still prove to have been slow. A later message ends an outage.
+	silentRetention = 1500 * time.Millisecond
+	// minStallTimeout, plus up to as much jitter, is how long a Serving node may hold a request. It is a
+	// last resort against a defect: a node that cannot answer stops being Serving long before that.
+	minStallTimeout = 3 * time.Second
+)
+
+func (s *Session) initializeDetector() {
+	s.flow = kv.Flow{Credit: kv.MaxCredit, HeartbeatInterval: kv.ActiveHeartbeatInterval}
+	// A client has only about one sample a second, so its memory is long.
+	s.delay = peak.Estimate{HalfLife: 16 * time.Second, MaxGrowth: 400 * time.Millisecond}
+}
+
+// getMargin returns what to add to every timeout of s, which may be nil: twice the delay that the node announces or the client sees.
+func (r *Router) getMargin(s *Session) time.Duration {
+	if s == nil {
+		return 0
+	}
+	return min(2*max(s.flow.Delay, s.observedDelay), kv.MaxSilenceTimeout-kv.MaxHeartbeatInterval-responseTimeout)
+}
+
+// HandleFlow records a session's Flow.
+func (r *Router) HandleFlow(id SessionID, flow kv.Flow) {
+	if s := r.findSession(id); s != nil {
+		flow.Credit, flow.HeartbeatInterval = min(max(flow.Credit, 1), kv.MaxCredit), min(flow.HeartbeatInterval, kv.MaxHeartbeatInterval)
+		s.flow = flow
+	}
+}
+
+// HandleMessage records that a session received an Update or a reply.
+func (r *Router) HandleMessage(now time.Time, id SessionID) {
+	s := r.findSession(id)
+	if s == nil {
+		return
+	}
+	r.now = now
+	switch {
+	case !s.open:
+		s.delay.RecordSample(now, now.Sub(s.dialedAt))
+	case s.silent && now.Sub(s.silentAt) >= silentRetention:
+	case s.isProbed:
+		s.delay.RecordSample(now, now.Sub(s.probedAt))
+	case r.isAttached(s):
+		s.delay.RecordSample(now, now.Sub(s.receivedAt)-s.flow.HeartbeatInterval)
+	}
+	// The margin is constant between two messages, so a deadline does not move.
+	s.observedDelay = max(s.delay.Get(now)-normalDelay, 0)
+	s.receivedAt, s.silent, s.isProbed, s.answered = now, false, false, true
+	if now.Sub(s.dialedAt) > stableSessionAge {
+		r.clusters[s.Cluster].failureCount = 0
+	}
+}
+
+// probeSession asks for a message, unless one is awaited already.
+func (r *Router) probeSession(s *Session) {
+	if !s.isProbed {
+		s.isProbed, s.probedAt = true, r.now
+		r.emitAction(Probe, s)
+		r.isSuspect(s)
+	}
+}
+
+func (r *Router) isSuspect(s *Session) bool {
+	return s.isProbed && r.hasPassed(s.probedAt.Add(responseTimeout+r.getMargin(s)))
+}
+
+func (r *Router) isStalled(s *Session) bool {
+	return len(s.sendTimes) > 0 && r.hasPassed(s.sendTimes[0].Add(r.stallTimeout+2*r.getMargin(s)))
+}
+
+// detectFailures probes the quiet sessions that hold a request, and marks the silent ones.
+func (r *Router) detectFailures() {
+	for _, s := range r.sessions {
+		if !s.open || s.silent {
+			continue
+		}
+		margin := r.getMargin(s)
+		if len(s.sendTimes) > 0 && !s.isProbed {
+			// After an answered probe, heartbeats are nearly as frequent as further probes would be.
+			if s.probedAt.Before(s.sendTimes[0]) && r.hasPassed(getLater(s.sendTimes[0], s.receivedAt).Add(probeDelay+margin)) ||
+				!r.isAttached(s) && r.hasPassed(getLater(s.sendTimes[0], s.receivedAt).Add(s.flow.HeartbeatInterval+margin)) {
+				r.probeSession(s)
+			}
+		}
+		var deadline time.Time
+		switch {
+		case r.isAttached(s):
+			deadline = getLater(s.receivedAt, s.attachedAt).Add(s.flow.HeartbeatInterval + responseTimeout)
+		case s.isProbed:
+			// A move to the cluster of a suspect session waits until that is replaced, which must not take IdleInterval.
+			deadline = s.probedAt.Add(suspectTimeout)
+		default:
+			deadline = s.receivedAt.Add(IdleInterval + kv.IdleHeartbeatInterval + responseTimeout)
+		}
+		if r.hasPassed(deadline.Add(margin)) {
+			s.silent, s.silentAt = true, r.now
+		}
+	}
+}
+
+func getLater(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
