@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/network"
-	"github.com/zorvanne/cutover/internal/pacing"
 )
 
 // refusalMemory is well below the shortest backoff, so it delays no client's return to a restarted node by much.
@@ -19,9 +18,6 @@ const refusalMemory = 50 * time.Millisecond
 // recentRefusals lets the clients of one process share the result of a refused dial.
 // Otherwise each of thousands tries every node of a dead cluster; see journal/overload.md.
 var recentRefusals = refusalTable{refusals: map[string]refusal{}}
-
-// dialLimiter keeps the dials of a process that is short of CPU from delaying the messages of its open sessions.
-var dialLimiter = pacing.NewLimiter(200)
 
 type refusal struct {
 	err       error
@@ -33,13 +29,10 @@ type refusalTable struct {
 	refusals map[string]refusal
 }
 
-// limitDialer returns a dialer that waits for dialLimiter, and repeats a recent refusal instead of dialing.
+// limitDialer returns a dialer that repeats a recent refusal instead of dialing.
 func limitDialer(dial network.DialFunc) network.DialFunc {
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		if err := recentRefusals.findRefusal(address, time.Now()); err != nil {
-			return nil, err
-		}
-		if err := dialLimiter.Wait(ctx); err != nil {
 			return nil, err
 		}
 		conn, err := dial(ctx, address)
