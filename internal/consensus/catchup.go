@@ -43,6 +43,11 @@ func newCatchUpThrottle(clusterSize int) *catchUpThrottle {
 // getLagIndex returns the commit index of lagTicks ago.
 func (t *catchUpThrottle) getLagIndex() uint64 { return t.commitIndexes[t.position] }
 
+// getRecentIndex returns the commit index at the tick before the last.
+func (t *catchUpThrottle) getRecentIndex() uint64 {
+	return t.commitIndexes[(t.position+lagTicks-2)%lagTicks]
+}
+
 func (t *catchUpThrottle) tick(lastIndex, commitIndex uint64) {
 	if t.stalledTickCount++; commitIndex == lastIndex || commitIndex > t.commitIndexes[(t.position+lagTicks-1)%lagTicks] {
 		t.stalledTickCount = 0

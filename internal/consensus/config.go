@@ -105,7 +105,9 @@ type State struct {
 	// partition, until the node has applied all such entries. Its reads and writes wait meanwhile.
 	IsLagging bool
 	// IsDiskStalled means that a quorum has overtaken a stalled write of this node, which will soon stop applying.
-	IsDiskStalled   bool
+	IsDiskStalled bool
+	// MedianDelay is the lower median of the connected members' SetDelay, as the leader last reported it.
+	MedianDelay     time.Duration
 	Term            uint64
 	AppliedIndex    uint64
 	CommitIndex     uint64

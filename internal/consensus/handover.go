@@ -22,7 +22,7 @@ const (
 var ErrNotTransferred = errors.New("no peer has taken over the leadership")
 
 // TransferLeadership makes the peer named successor the leader, or, if successor is empty, the
-// connected peer with the longest log. It returns nil once this node is not the leader, at once on
+// connected peer with a current log and the lowest delay. It returns nil once this node is not the leader, at once on
 // a follower. Commands wait meanwhile, for at most one election timeout.
 func (n *Node) TransferLeadership(ctx context.Context, successor string) error {
 	id := nodeID(slices.Index(n.members.getNames(), successor) + 1)
@@ -53,10 +53,14 @@ func (l *loop) transferLeadership(successor nodeID) nodeID {
 		return 0
 	}
 	if successor == 0 {
+		// Among followers that held the entries committed a tick ago, the lowest delay decides.
 		var bestMatch uint64
+		delays := l.delays.delays
 		l.replica.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if peer := nodeID(id); peer != l.node.members.self && progress.Match > bestMatch && l.node.transport.isConnected(peer) {
-				successor, bestMatch = peer, progress.Match
+			peer, match := nodeID(id), min(progress.Match, max(l.throttle.getRecentIndex(), 1))
+			isBetter := match > bestMatch || match == bestMatch && successor != 0 && delays[peer] < delays[successor]
+			if isBetter && peer != l.node.members.self && l.node.transport.isConnected(peer) {
+				successor, bestMatch = peer, match
 			}
 		})
 	}
@@ -66,15 +70,15 @@ func (l *loop) transferLeadership(successor nodeID) nodeID {
 	return successor
 }
 
-// resignIfUnfit hands over the leadership of a node that cannot apply, or whose disk a quorum has left behind.
+// resignIfUnfit hands over the leadership of a node that cannot apply, whose disk a quorum has left behind, or whose machine is far slower than most.
 func (l *loop) resignIfUnfit(now time.Time) {
 	isFetching := l.applier.isFetching.Load()
-	if !l.stall.isOutpaced && !isFetching || now.Sub(l.resignTime) < resignInterval {
+	if !l.stall.isOutpaced && !isFetching && !l.delays.mustResign() || now.Sub(l.resignTime) < resignInterval {
 		return
 	}
 	l.resignTime = now
 	if successor := l.transferLeadership(0); successor != 0 {
 		l.node.logger.Warn("giving up leadership", "disk_stalled", l.stall.isOutpaced, "fetching_checkpoint", isFetching,
-			"successor", l.node.members.getPeer(successor).Name)
+			"delay", l.delays.delays[l.node.members.self], "successor", l.node.members.getPeer(successor).Name)
 	}
 }

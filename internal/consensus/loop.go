@@ -54,6 +54,7 @@ type loop struct {
 	// electionCount counts the changes of term since the commit index last advanced.
 	electionCount int
 	stall         stallDetector
+	delays        delayTable
 	tickCount     uint64
 	readRounds    readRounds
 	snapshots     snapshotReceiver
@@ -95,6 +96,7 @@ func newLoop(n *Node, decision joinDecision, appender *appender, applier *applie
 		applier:       applier,
 		readRounds:    newReadRounds(),
 		leaderRounds:  leaderRounds{window: pacing.Window{Quantum: roundQuantum, MaxDelay: tickInterval}},
+		delays:        newDelayTable(len(n.members.peers)),
 		roundTimer:    time.NewTimer(0),
 		retention:     logRetention{tailBytes: n.tuning.tailBytes, maxBytes: n.retentionLimit, resumeIndexes: make([]uint64, len(n.members.peers))},
 		throttle:      newCatchUpThrottle(len(n.members.peers)),
@@ -245,6 +247,11 @@ func (l *loop) handleEnvelope(from nodeID, received *envelope) {
 		return
 	}
 	l.recordLagIndex(received)
+	if received.Message.Type == raftpb.MsgHeartbeatResp {
+		l.delays.delays[from] = received.Delay
+	} else if received.Message.Type == raftpb.MsgHeartbeat && from == l.leader {
+		l.node.medianDelay.Store(int64(received.Delay))
+	}
 	message := received.Message.convertToRaft(from, l.node.members.self)
 	switch {
 	case message.GetType() == raftpb.MsgSnap:
@@ -292,6 +299,7 @@ func (l *loop) tick(now time.Time) {
 			l.heartbeatTime = now
 			l.replica.stepLocal(raftpb.MsgBeat)
 		}
+		l.node.medianDelay.Store(int64(l.delays.tick(l.node.members.self, time.Duration(l.node.delay.Load()), l.node.transport.isConnected)))
 		l.resignIfUnfit(now)
 		l.node.lagIndex.Store(0)
 		for _, peer := range l.replica.others {
@@ -420,7 +428,7 @@ func (l *loop) publishLeadership(ready raft.Ready) {
 	}
 	l.leader, l.term, l.isLeaderBusy = leader, term, false
 	l.readRounds.restart()
-	l.leaderRounds.inFlight, l.answer = nil, followerAnswer{}
+	l.leaderRounds.inFlight, l.answer, l.delays = nil, followerAnswer{}, newDelayTable(len(l.node.members.peers))
 	l.throttle.dropAll()
 	l.assumeLagAfterAbsence()
 	close(l.node.leadership.Swap(&leadership{leader: leader, term: term, changed: make(chan struct{})}).changed)

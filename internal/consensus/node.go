@@ -49,6 +49,8 @@ type Node struct {
 	commitIndex   atomic.Uint64
 	recovery      *recoveryState
 	isDiskStalled atomic.Bool
+	// delay is the argument of SetDelay, and medianDelay is State.MedianDelay.
+	delay, medianDelay atomic.Int64
 	// lagIndex is the index that a lagging node must apply to stop being so.
 	lagIndex atomic.Uint64
 	// logWriteStart is when the log write in progress began, or nil.
@@ -188,6 +190,7 @@ func (n *Node) GetState() State {
 		Recovering:      n.recovery.isActive(),
 		IsLagging:       n.isLagging(),
 		IsDiskStalled:   n.isDiskStalled.Load(),
+		MedianDelay:     time.Duration(n.medianDelay.Load()),
 		Term:            current.term,
 		AppliedIndex:    n.reads.appliedIndex.Load(),
 		CommitIndex:     n.commitIndex.Load(),

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -57,8 +58,10 @@ func (l *loop) sendMessage(message *raftpb.Message) {
 		lane = purposeControl
 	}
 	outgoing := envelope{Message: convertFromRaft(message)}
-	if message.GetType() == raftpb.MsgHeartbeat {
-		outgoing.LagIndex = l.throttle.getLagIndex()
+	if message.GetType() == raftpb.MsgHeartbeatResp {
+		outgoing.Delay = time.Duration(l.node.delay.Load())
+	} else if message.GetType() == raftpb.MsgHeartbeat {
+		outgoing.LagIndex, outgoing.Delay = l.throttle.getLagIndex(), time.Duration(l.node.medianDelay.Load())
 		if lane == purposeControl {
 			outgoing.ResumeIndexes = slices.Clone(l.retention.resumeIndexes)
 		}

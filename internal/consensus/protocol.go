@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -74,6 +75,8 @@ type envelope struct {
 	ResumeIndexes []uint64 `field:"10"`
 	// LagIndex is the leader's commit index of lagTicks ago, in its heartbeats and appends.
 	LagIndex uint64 `field:"11"`
+	// Delay is the leader's State.MedianDelay or a follower's own delay, in every heartbeat and its response.
+	Delay time.Duration `field:"12"`
 }
 
 // peerMessage is the part of raftpb.Message that crosses the network.
