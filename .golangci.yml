@@ -12,7 +12,7 @@ linters:
           deny:
             - {pkg: github.com/zorvanne/cutover/internal, desc: kv is the innermost package}
         state-machines:
-          files: ["**/internal/{mvcc,lease,watch,replication,headroom,dedup,pagedmap,state,route,orchestrator/core}/*.go", "!$test"]
+          files: ["**/internal/{mvcc,lease,watch,replication,headroom,dedup,pagedmap,state,serving,route,orchestrator/core}/*.go", "!$test"]
           deny:
             - {pkg: net, desc: state machines do no I/O}
             - {pkg: os, desc: state machines do no I/O}

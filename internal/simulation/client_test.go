@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/serving"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -100,9 +101,7 @@ func (c *client) sendRequest(request *kv.Request, handle func(*kv.Response, *kv.
 		n = c.drawNode()
 	}
 	n.receive(func() {
-		n.dispatch(&call{request: request, deadline: c.now + callTimeout, reply: func(response *kv.Response, err *kv.Error) {
-			c.send(func() { handle(response, err) })
-		}})
+		n.startCall(request, serving.LocalOrigin, func(response *kv.Response, err *kv.Error) { c.send(func() { handle(response, err) }) })
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/lease"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/serving"
 	"github.com/zorvanne/cutover/internal/state"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -51,10 +52,10 @@ type nodeMemory struct {
 	ticker       lease.Ticker
 	tickDeadline time.Duration
 
-	contactAt, confirmStartedAt, leaderSeenAt, lagSince time.Duration
-	lagHead                                             replication.Sequence
-	status                                              *replication.Status
-	statusAt                                            time.Duration
+	health   serving.Health
+	verdict  serving.Verdict
+	status   *replication.Status
+	statusAt time.Duration
 }
 
 type waiter struct {
@@ -87,7 +88,7 @@ func (n *node) restart() {
 	}
 	n.down = false
 	n.nodeMemory = nodeMemory{
-		machine: n.newMachine(), recovering: true, proposals: map[*state.Command]func(state.Result){}, contactAt: n.now,
+		machine: n.newMachine(), recovering: true, proposals: map[*state.Command]func(state.Result){},
 	}
 	if n.checkpoint != nil {
 		n.machine, n.appliedCount = n.checkpoint.load(n.cluster), n.checkpoint.logIndex
@@ -218,17 +219,12 @@ func (n *node) runPeriodicTasks() {
 	if control := &n.view.Control; control.CanResumeAlone(n.Name) && n.now-n.roleSince >= replication.StandaloneResumeDelay {
 		n.propose(&state.Command{Control: &replication.Command{Resume: control.Restart.ID}, Token: aloneToken})
 	}
-	if n.isAvailable() {
-		n.leaderSeenAt = n.now
-		if n.recovering || n.stalledUntil != 0 && n.now >= n.stalledUntil {
-			n.stalledUntil = 0
-			n.applyThrough(len(n.log))
-			n.recovering = n.recovering && n.appliedCount < len(n.log)
-		}
+	if n.isAvailable() && (n.recovering || n.stalledUntil != 0 && n.now >= n.stalledUntil) {
+		n.stalledUntil = 0
+		n.applyThrough(len(n.log))
+		n.recovering = n.recovering && n.appliedCount < len(n.log)
 	}
-	if n.view.Control.Link.State == replication.LinkNone {
-		n.contactAt = n.now
-	} else {
+	if n.view.Control.Link.State != replication.LinkNone {
 		n.confirmWithPeer(func(*replication.Confirmation) {})
 	}
 	if acknowledgement := n.view.GetPendingAcknowledgement(); acknowledgement != nil && (n.view.Local.Gated || n.isLeader()) {
@@ -241,6 +237,7 @@ func (n *node) runPeriodicTasks() {
 	if n.drawChance(0.02) {
 		n.checkpoint = n.saveCheckpoint(n.machine, n.appliedCount)
 	}
+	n.verdict = n.health.Check(n.getTime(), n.view, serving.Condition{HasLeader: n.isAvailable(), IsBehind: n.recovering, BulkAge: time.Hour})
 	n.status, n.statusAt = n.buildStatus(), n.now
 }
 
@@ -265,30 +262,14 @@ func (n *node) tickLeaseClock() {
 	})
 }
 
-// measureLag returns for how long a change has been missing on one of the clusters.
-func (n *node) measureLag() time.Duration {
-	v := n.view
-	own, peer := v.Position.Sequence, v.GetPeerPosition().Sequence
-	if !v.IsReady() || !v.Control.Link.IsRetaining() || own == peer || min(own, peer) >= n.lagHead {
-		n.lagSince, n.lagHead = n.now, max(own, peer)
-	}
-	return n.now - n.lagSince
-}
-
 func (n *node) buildStatus() *replication.Status {
-	v, lag := n.view, n.measureLag()
-	isCurrent := v.IsAuthoritative() || v.SharesStream(&v.Peer.Confirmation) && lag < time.Second && n.now-n.contactAt < time.Second
 	status := &replication.Status{
-		Cluster: v.Name, Node: n.address, Version: n.Version.String(), IsLeader: n.isLeader(), Term: n.term, Recovering: n.recovering,
-		Serving: v.IsReady() && isCurrent && !n.recovering && n.now-n.leaderSeenAt < 400*time.Millisecond,
-		Control: v.Control, Position: v.Position, Digest: v.Digest, Released: v.GetReleased(), Acknowledged: v.GetPeerPosition(),
-		PeerContactAge: n.now - n.contactAt, Lag: lag, FreeDiskBytes: 1 << 30, Staged: n.staged.progress,
+		Node: n.address, Version: n.Version.String(), IsLeader: n.isLeader(), Term: n.term, Recovering: n.recovering,
+		FreeDiskBytes: 1 << 30, Staged: n.staged.progress,
 	}
+	n.health.FillStatus(n.getTime(), n.view, status)
 	if n.leader != n {
 		status.Term--
-	}
-	if v.PinnedSeed != nil {
-		status.PinnedSeed = v.PinnedSeed.Header.Control.Link.SeedID
 	}
 	for _, group := range groupNames {
 		counts := replication.GroupClients{Group: group}

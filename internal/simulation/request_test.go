@@ -5,58 +5,88 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/serving"
 	"github.com/zorvanne/cutover/internal/state"
 	"github.com/zorvanne/cutover/kv"
 )
 
-// This file follows write.go, read.go, proposal.go and relay.go of package store.
-
-const (
-	refusalRetryDelay  = 50 * time.Millisecond
-	maxStandbyReadWait = 25 * time.Millisecond
-)
-
-// call is a request in progress on a node.
+// call is a request in progress on a node. Package serving makes its decisions.
 type call struct {
-	request *kv.Request
-	// senderEpoch is 0 unless the other cluster forwarded the request.
-	senderEpoch replication.Epoch
-	deadline    time.Duration
-	reply       func(*kv.Response, *kv.Error)
+	serving.Attempt
+	deadline time.Duration
+	reply    func(*kv.Response, *kv.Error)
+	// roleSerial is the node's when the attempt began.
+	roleSerial int
 }
 
-func (n *node) dispatch(c *call) {
-	v := n.view
-	switch usable := v.IsReady() && !v.IsSuperseded(); {
+func (n *node) startCall(request *kv.Request, senderEpoch replication.Epoch, reply func(*kv.Response, *kv.Error)) {
+	n.beginAttempt(&call{Attempt: serving.Attempt{Request: request, SenderEpoch: senderEpoch}, deadline: n.now + callTimeout, reply: reply})
+}
+
+func (n *node) beginAttempt(c *call) {
+	switch c.roleSerial = n.roleSerial; {
 	case n.now > c.deadline:
-	case c.request.Renew != nil || c.request.IsWrite():
-		n.route(c, n.writeLocally)
-	case usable && c.request.Monotonic && v.GetReleased().Revision >= c.request.Floor && !n.recovering:
-		n.readReleased(c)
-	case usable && !v.IsPrimary() && c.senderEpoch == 0:
-		n.readLinearizably(c, func() { n.route(c, n.readOnPrimary) })
+	case c.Request.Renew != nil || c.Request.IsWrite():
+		n.takeStep(c, c.BeginWrite(n.view))
 	default:
-		n.route(c, n.readOnPrimary)
+		n.takeStep(c, c.BeginRead(n.view, n.recovering, n.verdict.CanStandbyRead))
 	}
 }
 
-func (n *node) dispatchLater(c *call) { n.startTimer(refusalRetryDelay, func() { n.dispatch(c) }) }
-
-func (n *node) route(c *call, execute func(*call)) {
-	v, roleSerial := n.view, n.roleSerial
-	switch {
-	case v.IsPrimary():
-		execute(c)
-	case c.senderEpoch == 0 && v.Control.Phase == replication.PhaseEmpty:
-		c.reply(nil, kv.ErrUnavailable)
-	case c.senderEpoch == 0 && v.Control.Link.State == replication.LinkNone:
-		n.dispatchLater(c)
-	case c.senderEpoch == 0:
-		n.forward(c)
-	case v.Control.Configuration.Epoch >= c.senderEpoch || !v.IsReady() || v.IsSuperseded():
-		c.reply(nil, kv.ErrRefused)
-	default:
-		n.waitUntil(c.deadline, func() bool { return n.roleSerial != roleSerial }, func() { n.dispatch(c) })
+func (n *node) takeStep(c *call, step serving.Step) {
+	var confirmation *replication.Confirmation
+	// A duplicated message may end a step twice.
+	isDone := false
+	endStep := func() {
+		if !isDone {
+			isDone = true
+			n.takeStep(c, c.Continue(serving.Outcome{View: n.view, HasRoleChanged: n.roleSerial != c.roleSerial, Confirmation: confirmation}))
+		}
+	}
+	waitForRoleOr := func(condition func() bool, resume func()) {
+		end := n.now + step.Timeout
+		if step.Timeout != 0 {
+			n.startTimer(step.Timeout, n.resumeWaiters)
+		}
+		n.waitUntil(c.deadline, func() bool { return n.roleSerial != c.roleSerial || step.Timeout != 0 && n.now >= end || condition() }, resume)
+	}
+	reply := func(response *kv.Response, err *kv.Error) {
+		if err != nil && err.Code == kv.CodeRefused {
+			endStep()
+		} else {
+			isDone = true
+			c.reply(response, err)
+		}
+	}
+	switch step.Action {
+	case serving.PassBarrier:
+		n.passReadBarrier(c.deadline, endStep)
+	case serving.Confirm, serving.ConfirmAndPassBarrier:
+		isConfirmed := false
+		n.confirmWithPeer(func(received *replication.Confirmation) {
+			confirmation, isConfirmed = received, true
+			n.resumeWaiters()
+		})
+		waitForConfirmation := func() { waitForRoleOr(func() bool { return isConfirmed }, endStep) }
+		if step.Action == serving.Confirm {
+			waitForConfirmation()
+		} else {
+			n.passReadBarrier(c.deadline, waitForConfirmation)
+		}
+	case serving.AwaitRelease:
+		waitForRoleOr(func() bool { return n.view.GetReleased().Sequence >= step.Sequence }, endStep)
+	case serving.Propose:
+		n.commitCommand(c.deadline, &state.Command{Request: c.Request}, func(result state.Result) { n.replyWhenReleased(c, result, reply) })
+	case serving.Forward:
+		n.forward(c.Request, reply)
+		waitForRoleOr(func() bool { return isDone }, endStep)
+	case serving.Read:
+		n.readReleased(c)
+	case serving.Fail:
+		c.reply(nil, step.Error)
+	case serving.Retry:
+		// The timer keeps a retry out of the stack of the step that caused it.
+		waitForRoleOr(func() bool { return false }, func() { n.startTimer(0, func() { n.beginAttempt(c) }) })
 	}
 }
 
@@ -69,39 +99,32 @@ func (n *node) callPeer(serve func(peer *node, respond func(func()))) {
 	peer.receive(func() { serve(peer, respond) })
 }
 
-func (n *node) forward(c *call) {
-	epoch, keyspace := n.view.Control.Configuration.Epoch, n.view.Control.Link.Keyspace
+func (n *node) forward(request *kv.Request, handle func(*kv.Response, *kv.Error)) {
+	forwarded := serving.NewForward(n.view, request)
 	n.callPeer(func(peer *node, respond func(func())) {
-		if peer.recovering {
-			return
+		reply := func(response *kv.Response, err *kv.Error) { respond(func() { handle(response, err) }) }
+		switch err := serving.CheckForward(peer.view, forwarded); {
+		case peer.recovering:
+		case err != nil:
+			reply(nil, err)
+		default:
+			peer.startCall(request, forwarded.Epoch, reply)
 		}
-		if peer.view.Control.Link.Keyspace != keyspace {
-			respond(func() { n.dispatchLater(c) })
-			return
-		}
-		peer.dispatch(&call{c.request, epoch, n.now + callTimeout, func(response *kv.Response, err *kv.Error) {
-			respond(func() {
-				if err != nil && err.Code == kv.CodeRefused {
-					n.dispatchLater(c)
-				} else {
-					c.reply(response, err)
-				}
-			})
-		}})
 	})
 }
 
+// confirmWithPeer calls resume with nil if the other cluster holds another keyspace.
 func (n *node) confirmWithPeer(resume func(*replication.Confirmation)) {
-	startedAt := n.now
+	startedAt := n.getTime()
 	n.callPeer(func(peer *node, respond func(func())) {
 		peer.passReadBarrier(n.now+callTimeout, func() {
 			confirmation := peer.view.GetConfirmation()
 			respond(func() {
 				if confirmation.Keyspace != n.view.Control.Link.Keyspace {
+					resume(nil)
 					return
 				}
-				if startedAt >= n.confirmStartedAt {
-					n.contactAt, n.confirmStartedAt = n.now, startedAt
+				if n.health.RecordContact(n.getTime(), startedAt) {
 					n.updatePeer(func(p *state.PeerState) { p.RecordConfirmation(*confirmation) })
 				}
 				resume(confirmation)
@@ -110,22 +133,17 @@ func (n *node) confirmWithPeer(resume func(*replication.Confirmation)) {
 	})
 }
 
-func (n *node) writeLocally(c *call) {
-	n.commitCommand(c.deadline, &state.Command{Request: c.request}, func(result state.Result) {
-		if result.Error != nil && result.Error.Code == kv.CodeRefused {
-			n.dispatch(c)
-			return
-		}
-		n.replyWhenReleased(c, result)
-	})
-}
-
-func (n *node) replyWhenReleased(c *call, result state.Result) {
+// replyWhenReleased replies with kv.ErrRefused if result is abandoned.
+func (n *node) replyWhenReleased(c *call, result state.Result, reply func(*kv.Response, *kv.Error)) {
+	if result.Error != nil && result.Error.Code == kv.CodeRefused {
+		reply(nil, result.Error)
+		return
+	}
 	n.waitUntilReleased(c.deadline, result, func(released bool) {
 		if released {
-			c.reply(result.Response, result.Error)
+			reply(result.Response, result.Error)
 		} else {
-			n.dispatchLater(c)
+			reply(nil, kv.ErrRefused)
 		}
 	})
 }
@@ -138,83 +156,34 @@ func (n *node) waitUntilReleased(deadline time.Duration, result state.Result, re
 	}, func() { resume(release == state.ReleaseDone) })
 }
 
-func (n *node) readOnPrimary(c *call) { n.readLinearizably(c, func() { n.dispatchLater(c) }) }
-
-// readLinearizably answers c from this node's copy, or calls fallBack if that is not current.
-func (n *node) readLinearizably(c *call, fallBack func()) {
-	if n.view.IsAuthoritative() {
-		n.passReadBarrier(c.deadline, func() {
-			if n.view.IsAuthoritative() {
-				n.readReleased(c)
-			} else {
-				n.dispatch(c)
-			}
-		})
+func (n *node) readReleased(c *call) {
+	inspect := c.Request.InspectLease
+	if inspect == nil {
+		response, err := n.view.Read(c.Request)
+		c.reply(response, kv.ConvertError(err))
 		return
 	}
-	roleSerial := n.roleSerial
-	n.confirmWithBothClusters(c.deadline, func(confirmation *replication.Confirmation) {
-		sequence, usable := n.view.GetReadSequence(confirmation)
-		isCurrent := func() bool { return usable && n.view.GetReleased().Sequence >= sequence }
-		waitEnd := n.now + maxStandbyReadWait
-		n.startTimer(maxStandbyReadWait, n.resumeWaiters)
-		n.waitUntil(c.deadline, func() bool { return n.roleSerial != roleSerial || isCurrent() || n.now >= waitEnd }, func() {
-			switch {
-			case n.roleSerial != roleSerial:
-				n.dispatch(c)
-			case isCurrent() && c.request.Floor <= n.view.GetReleased().Revision:
-				n.readReleased(c)
-			default:
-				fallBack()
-			}
-		})
-	})
-}
-
-// confirmWithBothClusters gets the other cluster's confirmation, and a read barrier if one is needed.
-func (n *node) confirmWithBothClusters(deadline time.Duration, resume func(*replication.Confirmation)) {
-	v, passedBarrier := n.view, false
-	isParallel := v.Control.Configuration.Mode == replication.ModeSync
-	var confirmed *replication.Confirmation
-	if isParallel {
-		n.passReadBarrier(deadline, func() {
-			if passedBarrier = true; confirmed != nil {
-				resume(confirmed)
-			}
-		})
-	}
-	n.confirmWithPeer(func(confirmation *replication.Confirmation) {
-		switch confirmed = confirmation; {
-		case passedBarrier || !isParallel && v.IsSoleAuthority(confirmation):
-			resume(confirmation)
-		case !isParallel:
-			n.passReadBarrier(deadline, func() { resume(confirmation) })
+	response := &kv.Response{Revision: n.view.Position.Revision, Leases: []kv.Lease{n.machine.InspectLease(inspect)}}
+	n.waitUntilReleased(c.deadline, state.Result{Sequence: n.view.Position.Sequence, Origin: n.view.Local.Origin}, func(released bool) {
+		if released {
+			c.reply(response, nil)
+		} else {
+			n.beginAttempt(c)
 		}
 	})
 }
 
-func (n *node) readReleased(c *call) {
-	if inspect := c.request.InspectLease; inspect != nil {
-		response := &kv.Response{Revision: n.view.Position.Revision, Leases: []kv.Lease{n.machine.InspectLease(inspect)}}
-		n.replyWhenReleased(c, state.Result{Response: response, Sequence: n.view.Position.Sequence, Origin: n.view.Local.Origin})
-		return
-	}
-	response, err := n.view.Read(c.request)
-	c.reply(response, kv.ConvertError(err))
-}
-
-// execute follows store.Node.Execute.
 func (n *node) execute(command *replication.Command, reply func(*kv.Error)) {
 	commit := func() {
 		n.commitCommand(n.now+callTimeout, &state.Command{Control: command, UnixMicroseconds: n.getUnixMicroseconds()}, func(result state.Result) { reply(result.Error) })
 	}
-	v, transition := n.view, command.Transition
-	if transition == nil || transition.Kind != replication.Promote || v.Control.Configuration.Epoch >= transition.To.Epoch {
+	v := n.view
+	if !serving.NeedsCloseStandby(v, command) {
 		commit()
 		return
 	}
 	n.confirmWithPeer(func(confirmation *replication.Confirmation) {
-		if v.SharesStream(confirmation) && confirmation.Position.Sequence >= v.Position.Sequence {
+		if confirmation != nil && serving.IsStandbyClose(v, confirmation) {
 			commit()
 		} else {
 			reply(kv.ErrRefused)

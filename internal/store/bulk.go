@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/serving"
 	"github.com/zorvanne/cutover/internal/wakeup"
 )
 
@@ -95,7 +96,7 @@ func (n *Node) waitForBarrierOrBulkWrite(ctx context.Context) (isBusy bool, err 
 			if age, _ := n.bulk.getAges(time.Now()); age < bulkReportInterval {
 				cancel(errBusy)
 			}
-			if !wakeup.Sleep(ctx, healthInterval) {
+			if !wakeup.Sleep(ctx, serving.CheckInterval) {
 				return
 			}
 		}

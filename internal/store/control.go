@@ -6,6 +6,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/fault"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/serving"
 	"github.com/zorvanne/cutover/internal/state"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -14,15 +15,15 @@ const (
 	// maxPromoteLag bounds the backlog that writes wait behind during a promote.
 	maxPromoteLag = 150 * time.Millisecond
 	// maxPromoteRoundTrip bounds the allowance for the link's latency. A write in sync
-	// mode waits up to two round trips, which must stay below maxServingLag.
+	// mode waits up to two round trips, which must stay below the lag at which a node stops serving.
 	maxPromoteRoundTrip = 200 * time.Millisecond
 )
 
 // Execute implements replication.Endpoint.
 func (n *Node) Execute(ctx context.Context, command *replication.Command) (*replication.Status, error) {
 	transition := command.Transition
-	if v := n.current.Load(); transition != nil && transition.Kind == replication.Promote && v.Control.Configuration.Epoch < transition.To.Epoch {
-		if err := n.checkStandbyIsClose(ctx, v); err != nil && n.current.Load().Control.Configuration.Epoch < transition.To.Epoch {
+	if v := n.current.Load(); serving.NeedsCloseStandby(v.View, command) {
+		if err := n.checkStandbyIsClose(ctx, v); err != nil && serving.NeedsCloseStandby(n.GetView(), command) {
 			return nil, err
 		}
 	}
@@ -58,7 +59,7 @@ func (n *Node) checkStandbyIsClose(ctx context.Context, v *view) error {
 				v.Position.Sequence, timeout.Round(time.Millisecond), n.current.Load().GetPeerPosition().Sequence)
 		case <-round.done:
 		}
-		if round.err == nil && v.SharesStream(round.result) && round.result.Position.Sequence >= v.Position.Sequence {
+		if round.err == nil && serving.IsStandbyClose(v.View, round.result) {
 			return nil
 		}
 	}

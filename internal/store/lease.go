@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/lease"
+	"github.com/zorvanne/cutover/internal/serving"
 	"github.com/zorvanne/cutover/internal/state"
 	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
@@ -52,7 +53,7 @@ func (n *Node) renewBatch(ctx context.Context, renewals []kv.LeaseRenewal) (*kv.
 	}
 	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
 	defer cancel()
-	response, err := n.write(ctx, &kv.Request{Renew: merged}, localOrigin)
+	response, err := n.write(ctx, &kv.Request{Renew: merged}, serving.LocalOrigin)
 	if err == nil && len(response.Leases) != count {
 		return nil, kv.NewError(kv.CodeUnavailable, "renewal of %d leases was answered for %d", count, len(response.Leases))
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/hedge"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/serving"
 	"github.com/zorvanne/cutover/internal/state"
 	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
@@ -86,14 +88,12 @@ func (s *relaySet) confirm(ctx context.Context, keyspace kv.KeyspaceID, logger *
 func (n *Node) forward(ctx context.Context, v *view, request *kv.Request) (*kv.Response, error) {
 	roleContext, cancel := withRole(ctx, v)
 	defer cancel()
-	forwarded := &replication.ForwardRequest{Epoch: v.Control.Configuration.Epoch, Request: request, Keyspace: v.Control.Link.Keyspace}
+	forwarded := serving.NewForward(v.View, request)
 	response, err := hedge.Follow(roleContext, &n.relays.clients, func(ctx context.Context, client RelayClient) (*kv.Response, error) {
 		return client.Forward(ctx, forwarded)
 	})
 	if errors.Is(err, kv.ErrRefused) || err != nil && roleContext.Err() != nil {
-		if err = wakeup.WaitForSignal(ctx, v.role.Done(), refusalRetryDelay); err == nil {
-			err = errRoleChanged
-		}
+		return nil, cmp.Or(ctx.Err(), errRoleChanged)
 	}
 	return response, err
 }

@@ -13,20 +13,15 @@ func (n *Node) GetStatus(context.Context, *replication.Empty) (*replication.Stat
 	v, raft := n.current.Load(), n.raft.GetState()
 	stats := v.Keys.GetStats()
 	status := &replication.Status{
-		Cluster: v.Name, Node: n.config.Name, Version: n.format.String(), BuildVersion: version.Current,
+		Node: n.config.Name, Version: n.format.String(), BuildVersion: version.Current,
 		Leader: raft.Leader, IsLeader: raft.IsLeader, Term: raft.Term, Recovering: raft.Recovering, IsLagging: raft.IsLagging,
-		Control: v.Control, Position: v.Position, Digest: v.Digest,
-		Released: v.GetReleased(), Acknowledged: v.GetPeerPosition(), Compaction: v.GetCompaction(),
 		KeyCount: stats.KeyCount, LeaseCount: int64(v.LeaseCount), DataBytes: stats.LiveBytes + stats.HistoryBytes,
 		RetainedBytes: v.RetainedBytes, FreeDiskBytes: n.config.Disk.GetFreeBytes(), IsDiskFull: n.config.Disk.IsFull(),
 		ExpiredLeaseCount: v.ExpiredLeaseCount, FailedRequestCount: n.failedRequestCount.Load(),
 		Staged: n.seed.getProgress(), MirroringBridge: n.readers.getActiveBridge(time.Now()),
 		ConnectedPeers: n.raft.ListConnectedPeers(), LogWriteAge: n.raft.GetLogWriteAge(), Headroom: *n.headroom.Load(),
 	}
-	if v.PinnedSeed != nil {
-		status.PinnedSeed = v.PinnedSeed.Header.Control.Link.SeedID
-	}
-	n.health.fillStatus(status)
+	n.health.fillStatus(v, status)
 	n.bulk.fillStatus(status)
 	n.config.Space.fillStatus(v.View, status)
 	n.fillGroups(status)

@@ -10,12 +10,9 @@ import (
 	"github.com/zorvanne/cutover/internal/fault"
 	"github.com/zorvanne/cutover/internal/headroom"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/serving"
 	"github.com/zorvanne/cutover/kv"
 )
-
-// refusalRetryDelay is the wait before a request that met no primary is routed
-// again, unless this node's role changes sooner.
-const refusalRetryDelay = 10 * time.Millisecond
 
 // write executes a write or a renewal on whichever cluster is the primary.
 func (n *Node) write(ctx context.Context, request *kv.Request, senderEpoch replication.Epoch) (*kv.Response, error) {
@@ -33,41 +30,12 @@ func (n *Node) write(ctx context.Context, request *kv.Request, senderEpoch repli
 			request.Floor, request.FloorSequence = released.Revision, kv.ChangeSequence(released.Sequence)
 		}
 	}
+	attempt := serving.Attempt{Request: request, SenderEpoch: senderEpoch}
 	for {
-		response, err := n.routeRequest(ctx, n.current.Load(), request, senderEpoch, n.writeLocally)
-		if !errors.Is(err, errRoleChanged) {
+		v := n.current.Load()
+		if response, err := n.runAttempt(ctx, v, &attempt, attempt.BeginWrite(v.View)); !errors.Is(err, errRoleChanged) {
 			return response, err
 		}
-	}
-}
-
-// routeRequest runs execute if this cluster is the primary, and otherwise forwards
-// request. A request crosses between the clusters at most once. errRoleChanged
-// means that the caller should route again.
-func (n *Node) routeRequest(ctx context.Context, v *view, request *kv.Request, senderEpoch replication.Epoch,
-	execute func(context.Context, *view, *kv.Request) (*kv.Response, error),
-) (*kv.Response, error) {
-	epoch := v.Control.Configuration.Epoch
-	switch {
-	case v.IsPrimary():
-		return execute(ctx, v, request)
-	case senderEpoch == localOrigin && v.Control.Phase == replication.PhaseEmpty:
-		return nil, n.confirmEmptyState(ctx)
-	case senderEpoch == localOrigin && v.Control.Link.State != replication.LinkNone:
-		return n.forward(ctx, v, request)
-	case senderEpoch == localOrigin && v.Control.Phase == replication.PhaseFenced:
-		return nil, kv.NewError(kv.CodeUnavailable, "cluster %s is fenced: another cluster holds a newer copy of its keyspace", v.Name)
-	case senderEpoch == localOrigin:
-		// An unproven primary without a link.
-	case epoch >= senderEpoch || !v.IsReady() || v.IsSuperseded():
-		return nil, kv.NewError(kv.CodeRefused, "cluster %s is not the primary at epoch %d", v.Name, epoch)
-	}
-	// Otherwise the sender has sealed, and its epoch change is on the way here.
-	select {
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case <-v.role.Done():
-		return nil, errRoleChanged
 	}
 }
 
