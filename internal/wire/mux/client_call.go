@@ -33,11 +33,15 @@ func (c *Client) Call(ctx context.Context, method Method, request, response any)
 	if size := uint64(next.getSize()); size > specification.maxRequestBytes {
 		return newTooLargeError(specification.name+" request", size, specification.maxRequestBytes)
 	}
-	call, err := c.registerCall(ctx, next)
+	call, hasOtherCalls, err := c.registerCall(ctx, next)
 	if err != nil {
 		return err
 	}
-	c.outbox.sendMessage(next)
+	if hasOtherCalls && !method.isUrgent() {
+		c.outbox.sendMessageInBatch(next)
+	} else {
+		c.outbox.sendMessage(next)
+	}
 	select {
 	case result := <-call.result:
 		callPool.Put(call)
@@ -55,23 +59,23 @@ func (c *Client) Call(ctx context.Context, method Method, request, response any)
 	}
 }
 
-func (c *Client) registerCall(ctx context.Context, request message) (*clientCall, error) {
+func (c *Client) registerCall(ctx context.Context, request message) (call *clientCall, hasOtherCalls bool, err error) {
 	slotCount := countSlots(request.getSize())
 	// A connection that fails releases all slots, so this wait also ends then.
 	if err := c.slots[request.Method].Acquire(ctx, slotCount); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	c.mutex.Lock()
 	if c.err != nil {
 		c.mutex.Unlock()
 		c.slots[request.Method].Release(slotCount)
-		return nil, c.getCallError()
+		return nil, false, c.getCallError()
 	}
-	call := callPool.Get().(*clientCall)
+	call, hasOtherCalls = callPool.Get().(*clientCall), len(c.calls) > 0
 	call.method, call.slotCount = request.Method, slotCount
 	c.calls[request.ID] = call
 	c.mutex.Unlock()
-	return call, nil
+	return call, hasOtherCalls, nil
 }
 
 func (c *Client) finishCall(call *clientCall, result callResult) {

@@ -1,6 +1,7 @@
 package mux
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -18,6 +19,8 @@ type outbox struct {
 	flushes   sync.WaitGroup
 	// account, if set, is told of the progress.
 	account atomic.Pointer[budget.Account]
+	// isYielding is true while a caller of sendMessageInBatch waits for other senders.
+	isYielding atomic.Bool
 
 	mutex     sync.Mutex
 	scheduler scheduler
@@ -30,7 +33,7 @@ func (o *outbox) initialize(transport Transport, onSent func(message)) {
 	o.scheduler = scheduler{appendFrame: transport.AppendFrame, onSent: onSent}
 }
 
-// queueMessage queues a small message for the write of the sendMessage call that must follow.
+// queueMessage queues next for a write that the caller must start afterwards.
 func (o *outbox) queueMessage(next message) {
 	next.trimPayload()
 	o.mutex.Lock()
@@ -38,6 +41,19 @@ func (o *outbox) queueMessage(next message) {
 	if !o.closed {
 		o.scheduler.addMessage(next)
 	}
+}
+
+// sendMessageInBatch is sendMessage for a connection with other calls in progress. The first sender lets the runnable
+// goroutines run before it writes, so that their messages share its system call and packet. It waits for nothing else.
+func (o *outbox) sendMessageInBatch(next message) {
+	o.queueMessage(next)
+	if o.isYielding.Swap(true) {
+		return
+	}
+	runtime.Gosched()
+	o.isYielding.Store(false)
+	o.mutex.Lock()
+	o.flushAndUnlock()
 }
 
 // sendMessage queues next. It never blocks, and drops next if the outbox is closed.
@@ -53,7 +69,12 @@ func (o *outbox) sendMessage(next message) {
 		}
 		o.scheduler.addMessage(next)
 	}
-	if o.closed || o.flushing {
+	o.flushAndUnlock()
+}
+
+// flushAndUnlock starts to write the queued messages, unless that is in progress. A closed outbox has none.
+func (o *outbox) flushAndUnlock() {
+	if o.flushing || o.scheduler.isEmpty() {
 		o.mutex.Unlock()
 		return
 	}

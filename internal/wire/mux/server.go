@@ -356,7 +356,7 @@ func (call *serverCall) RunTask() {
 	response, err := method.handle(call)
 	c.mutex.Lock()
 	delete(c.calls, call.header.ID)
-	ending := c.calls == nil
+	ending, hasOtherCalls := c.calls == nil, len(c.calls) > 0
 	c.mutex.Unlock()
 	if err == nil {
 		// Nothing awaits the response of a cancelled call, so it is not encoded.
@@ -377,7 +377,11 @@ func (call *serverCall) RunTask() {
 				socket.DelayAcks(c.peer.Conn)
 			}
 		}
-		c.outbox.sendMessage(reply)
+		if hasOtherCalls && !call.header.Method.isUrgent() {
+			c.outbox.sendMessageInBatch(reply)
+		} else {
+			c.outbox.sendMessage(reply)
+		}
 	}
 }
 
