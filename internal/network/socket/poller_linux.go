@@ -31,8 +31,9 @@ type poller struct {
 	// the poller blocks, so that a message wakes no thread at other times.
 	wakeSet *os.File
 
-	mutex   sync.Mutex
-	sockets map[int32]*polledSocket
+	mutex sync.Mutex
+	// sockets is indexed by descriptor.
+	sockets []*polledSocket
 }
 
 // getPoller returns the process's poller, whose goroutine runs until the process ends.
@@ -45,41 +46,42 @@ var getPoller = sync.OnceValues(func() (*poller, error) {
 		_, _ = unix.Close(socketSet), unix.Close(wakeSet)
 		return nil, err
 	}
-	p := &poller{socketSet: socketSet, wakeSet: os.NewFile(uintptr(wakeSet), "epoll"), sockets: map[int32]*polledSocket{}}
+	p := &poller{socketSet: socketSet, wakeSet: os.NewFile(uintptr(wakeSet), "epoll")}
 	go p.run()
 	return p, nil
 })
 
-// newPolledSocket returns a polled duplicate of descriptor.
-func newPolledSocket(descriptor uintptr) (*polledSocket, error) {
+// open makes s a polled duplicate of descriptor.
+func (s *polledSocket) open(descriptor uintptr) error {
 	p, err := getPoller()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	duplicate, err := unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	s := &polledSocket{descriptor: duplicate, release: p.removeSocket}
+	s.descriptor, s.release = duplicate, p.removeSocket
 	s.reads.ready.Initialize()
 	s.reads.ready.SetPool(&Readers)
 	s.writes.ready.Initialize()
 	p.mutex.Lock()
-	p.sockets[int32(duplicate)] = s
+	p.sockets = append(p.sockets, make([]*polledSocket, max(0, duplicate+1-len(p.sockets)))...)
+	p.sockets[duplicate] = s
 	p.mutex.Unlock()
 	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(duplicate)}
 	if err := unix.EpollCtl(p.socketSet, unix.EPOLL_CTL_ADD, duplicate, &event); err != nil {
 		p.removeSocket(duplicate)
-		return nil, err
+		return err
 	}
-	return s, nil
+	return nil
 }
 
 // removeSocket closes descriptor. An event that is still in flight may reach the
 // next socket with that number, which then makes one system call in vain.
 func (p *poller) removeSocket(descriptor int) {
 	p.mutex.Lock()
-	delete(p.sockets, int32(descriptor))
+	p.sockets[descriptor] = nil
 	p.mutex.Unlock()
 	// A child process holds the socket open between its fork and its exec.
 	_ = unix.EpollCtl(p.socketSet, unix.EPOLL_CTL_DEL, descriptor, nil)

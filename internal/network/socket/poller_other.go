@@ -4,4 +4,4 @@ package socket
 
 import "errors"
 
-func newPolledSocket(uintptr) (*polledSocket, error) { return nil, errors.ErrUnsupported }
+func (*polledSocket) open(uintptr) error { return errors.ErrUnsupported }

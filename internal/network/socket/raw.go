@@ -33,8 +33,9 @@ type rawConnection struct {
 	net.Conn
 	raw            syscall.RawConn
 	reader, writer transfer
-	// polled is set with all three mutexes held.
-	polled *polledSocket
+	// polled is set with all three mutexes held. It points to polledStorage, because a separate allocation costs a cache miss.
+	polled        *polledSocket
+	polledStorage polledSocket
 	// shouldPoll tells the next Read to hand the socket to the poller.
 	shouldPoll atomic.Bool
 	// isDrained is true if the last read did not fill its buffer. reader.mutex guards it.
@@ -99,7 +100,11 @@ func (c *rawConnection) startPolling() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.shouldPoll.Store(false)
-	_ = c.raw.Control(func(descriptor uintptr) { c.polled, _ = newPolledSocket(descriptor) })
+	_ = c.raw.Control(func(descriptor uintptr) {
+		if c.polledStorage.open(descriptor) == nil {
+			c.polled = &c.polledStorage
+		}
+	})
 	if c.polled != nil {
 		c.polled.reads.deadline.Store(c.readDeadline)
 		c.polled.writes.deadline.Store(c.writeDeadline)
@@ -147,7 +152,7 @@ func (c *rawConnection) Read(buffer []byte) (int, error) {
 	c.reader.begin(buffer, true)
 	var err error
 	if c.polled != nil {
-		err = c.polled.read(c.reader.callback, c.isDrained)
+		err = c.polled.read(c.reader.attempt, c.isDrained)
 	} else {
 		err = c.raw.Read(c.reader.callback)
 	}
@@ -163,7 +168,7 @@ func (c *rawConnection) Read(buffer []byte) (int, error) {
 func (c *rawConnection) writePart(data []byte, mayWait bool) (int, error) {
 	c.writer.begin(data, mayWait)
 	if c.polled != nil {
-		return c.writer.finish("write", c.polled.write(c.writer.callback))
+		return c.writer.finish("write", c.polled.write(c.writer.attempt))
 	}
 	return c.writer.finish("write", c.raw.Write(c.writer.callback))
 }

@@ -44,7 +44,7 @@ type Client struct {
 
 	mutex sync.Mutex
 	// calls holds each call until the server ends it, even if its caller has returned.
-	calls map[CallID]*clientCall
+	calls callTable[clientCall]
 	timer *time.Timer
 	// err is set once, before done is closed.
 	err *kv.Error
@@ -54,7 +54,7 @@ type Client struct {
 // With a hello the connection is a session; without one it carries replication calls.
 func Open(ctx context.Context, format codec.Format, transport Transport, address string, hello *kv.Hello) (*Client, error) {
 	c := &Client{
-		format: format, transport: transport, address: address, calls: map[CallID]*clientCall{}, liveness: endpointLiveness,
+		format: format, transport: transport, address: address, liveness: endpointLiveness,
 		accepted: make(chan struct{}), done: make(chan struct{}), isSession: hello != nil,
 	}
 	if hello != nil {
@@ -94,12 +94,12 @@ func (c *Client) Done() <-chan struct{} { return c.done }
 
 // Err returns why the connection ended, as a *kv.Error, or nil if it has not.
 func (c *Client) Err() error {
-	select {
-	case <-c.done:
-		return c.err
-	default:
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.err == nil {
 		return nil
 	}
+	return c.err
 }
 
 // Close ends the connection, its calls and its session.
@@ -119,8 +119,8 @@ func (c *Client) failConnection(cause error) {
 		c.mutex.Unlock()
 		return
 	}
-	calls := c.calls
-	c.err, c.calls = reason, nil
+	calls := c.calls.takeCalls()
+	c.err = reason
 	c.timer.Stop()
 	c.mutex.Unlock()
 	close(c.done)
@@ -185,8 +185,7 @@ func (c *Client) handleMessage(header Header, body payload) error {
 		return c.decodeError(body)
 	case FrameReply, FrameError:
 		c.mutex.Lock()
-		call := c.calls[header.ID]
-		delete(c.calls, header.ID)
+		call := c.calls.removeCall(header.ID)
 		c.mutex.Unlock()
 		if call == nil {
 			return NewMalformedError("reply to call %d, which is not in flight", header.ID)

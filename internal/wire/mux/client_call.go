@@ -71,9 +71,9 @@ func (c *Client) registerCall(ctx context.Context, request message) (call *clien
 		c.slots[request.Method].Release(slotCount)
 		return nil, false, c.getCallError()
 	}
-	call, hasOtherCalls = callPool.Get().(*clientCall), len(c.calls) > 0
+	call, hasOtherCalls = callPool.Get().(*clientCall), !c.calls.isEmpty()
 	call.method, call.slotCount = request.Method, slotCount
-	c.calls[request.ID] = call
+	c.calls.addCall(request.ID, call)
 	c.mutex.Unlock()
 	return call, hasOtherCalls, nil
 }

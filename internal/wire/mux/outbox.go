@@ -52,38 +52,48 @@ func (o *outbox) sendMessageInBatch(next message) {
 	}
 	runtime.Gosched()
 	o.isYielding.Store(false)
-	o.mutex.Lock()
-	o.flushAndUnlock()
+	o.flushQueue()
 }
 
 // sendMessage queues next. It never blocks, and drops next if the outbox is closed.
 func (o *outbox) sendMessage(next message) {
-	isLarge := next.getSize() > MaxFragmentBytes
-	if isLarge {
-		next.trimPayload()
-	}
 	o.mutex.Lock()
-	if !o.closed {
-		if o.flushing && !isLarge {
-			next.trimPayload()
-		}
-		o.scheduler.addMessage(next)
+	if o.closed || o.flushing || !o.scheduler.isEmpty() || next.getSize() > MaxFragmentBytes {
+		o.mutex.Unlock()
+		o.queueMessage(next)
+		o.flushQueue()
+		return
 	}
-	o.flushAndUnlock()
+	batch := o.beginFlush()
+	*batch = o.scheduler.appendMessage(*batch, next)
+	o.mutex.Unlock()
+	o.writeBatch(batch)
 }
 
-// flushAndUnlock starts to write the queued messages, unless that is in progress. A closed outbox has none.
-func (o *outbox) flushAndUnlock() {
+// flushQueue starts to write the queued messages, unless that is in progress. A closed outbox has none.
+func (o *outbox) flushQueue() {
+	o.mutex.Lock()
 	if o.flushing || o.scheduler.isEmpty() {
 		o.mutex.Unlock()
 		return
 	}
+	batch := o.beginFlush()
+	*batch = o.scheduler.fillBatch(*batch)
+	o.mutex.Unlock()
+	o.writeBatch(batch)
+}
+
+// beginFlush returns an empty batch. The caller holds the mutex.
+func (o *outbox) beginFlush() *[]byte {
 	o.flushing = true
 	o.flushes.Add(1)
 	batch := batchPool.Get().(*[]byte)
-	*batch = o.scheduler.fillBatch((*batch)[:0])
-	o.mutex.Unlock()
+	*batch = (*batch)[:0]
+	return batch
+}
 
+// writeBatch leaves to a new goroutine whatever it cannot write at once.
+func (o *outbox) writeBatch(batch *[]byte) {
 	if written := o.transport.TryWrite(*batch); written < len(*batch) {
 		go o.flushBatches(batch, written)
 	} else if o.refillBatch(batch) {

@@ -96,6 +96,12 @@ func (s *scheduler) addMessage(next message) {
 	}
 }
 
+// appendMessage is addMessage and fillBatch for an empty scheduler and a message of one fragment. It touches no queue.
+func (s *scheduler) appendMessage(batch []byte, next message) []byte {
+	s.queuedBytes += next.getSize()
+	return s.startMessage(batch, next)
+}
+
 // fillBatch appends the next frames to batch. It appends at least one unless s is empty.
 func (s *scheduler) fillBatch(batch []byte) []byte {
 	for len(batch) < batchBytes && !s.priority.IsEmpty() {

@@ -67,7 +67,7 @@ func (s *Server) Close() {
 // Serve runs the connection of peer. It calls onEnd once transport is closed and the connection's
 // calls are cancelled. It returns after that, or as soon as the reader of a session parks.
 func (s *Server) Serve(transport Transport, peer Peer, onEnd func()) {
-	c := &serverConnection{server: s, transport: transport, peer: peer, calls: map[CallID]*serverCall{}}
+	c := &serverConnection{server: s, transport: transport, peer: peer}
 	c.outbox.initialize(transport, c.recordSent)
 	c.closeTimer = time.AfterFunc(HandshakeTimeout, transport.Close)
 	c.incoming.getLimit = c.getMessageLimit
@@ -154,8 +154,9 @@ type serverConnection struct {
 	sentTick atomic.Int64
 
 	mutex sync.Mutex
-	// calls is nil once the connection is ending.
-	calls map[CallID]*serverCall
+	// calls stays empty once isEnding is true.
+	calls    callTable[serverCall]
+	isEnding bool
 }
 
 // readMessages returns nil if it has parked.
@@ -275,13 +276,13 @@ func (c *serverConnection) recordSent(sent message) {
 // cancelWork cancels every call and refuses new ones. It reports whether it was the first to do so.
 func (c *serverConnection) cancelWork() bool {
 	c.mutex.Lock()
-	calls := c.calls
-	c.calls = nil
+	calls, wasEnding := c.calls.takeCalls(), c.isEnding
+	c.isEnding = true
 	c.mutex.Unlock()
 	for _, call := range calls {
 		call.cancel()
 	}
-	return calls != nil
+	return !wasEnding
 }
 
 // abortConnection tells the client the cause, and closes the transport after closeTimeout at the latest.
@@ -327,13 +328,13 @@ func (c *serverConnection) startCall(header Header, body payload) error {
 	call.ctx, call.cancel = context.WithCancel(context.Background())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.calls[header.ID] != nil {
+	if c.calls.findCall(header.ID) != nil {
 		return NewMalformedError("call %d is already in flight", header.ID)
 	}
-	if c.calls == nil {
+	if c.isEnding {
 		return nil
 	}
-	if c.calls[header.ID] = call; header.Method.isUrgent() {
+	if c.calls.addCall(header.ID, call); header.Method.isUrgent() {
 		c.server.workers.StartUrgentTask(call)
 	} else {
 		c.server.workers.StartTask(call)
@@ -343,7 +344,7 @@ func (c *serverConnection) startCall(header Header, body payload) error {
 
 func (c *serverConnection) cancelCall(id CallID) {
 	c.mutex.Lock()
-	call := c.calls[id]
+	call := c.calls.findCall(id)
 	c.mutex.Unlock()
 	if call != nil {
 		call.cancel()
@@ -355,8 +356,8 @@ func (call *serverCall) RunTask() {
 	c, method := call.connection, &methods[call.header.Method]
 	response, err := method.handle(call)
 	c.mutex.Lock()
-	delete(c.calls, call.header.ID)
-	ending, hasOtherCalls := c.calls == nil, len(c.calls) > 0
+	c.calls.removeCall(call.header.ID)
+	ending, hasOtherCalls := c.isEnding, !c.calls.isEmpty()
 	c.mutex.Unlock()
 	if err == nil {
 		// Nothing awaits the response of a cancelled call, so it is not encoded.

@@ -74,10 +74,11 @@ func NewClientTransport(conn net.Conn) mux.Transport {
 	return newDirectTransport(conn, socket.NewReader(conn), clientOpening)
 }
 
+// newDirectTransport takes over the state of source, so that a read touches one allocation fewer.
 func newDirectTransport(conn net.Conn, source *socket.Reader, opening string) *directTransport {
 	t := &directTransport{}
 	t.initialize(conn, opening)
-	t.reader = directReader{source: source, writer: &t.directWriter, initialWindow: initialWindowBytes}
+	t.reader = directReader{source: *source, writer: &t.directWriter, initialWindow: initialWindowBytes}
 	t.readBatch = t.reader.readMessage
 	return t
 }

@@ -23,7 +23,7 @@ const maxHeaderBytes = 16 << 10
 
 // directReader extracts the gRPC messages of the Connect stream, and answers the other HTTP/2 frames.
 type directReader struct {
-	source *socket.Reader
+	source socket.Reader
 	writer *directWriter
 	// data is the unread part of the last DATA frame.
 	data []byte

@@ -22,7 +22,7 @@ const (
 type transport struct {
 	socket.TryWriter
 	conn   net.Conn
-	reader *socket.Reader
+	reader socket.Reader
 	// prefaceSent and prefaceChecked let the prefaces travel with the first frames.
 	prefaceSent, prefaceChecked bool
 }
@@ -32,8 +32,9 @@ func NewClientTransport(conn net.Conn) mux.Transport {
 	return newTransport(conn, socket.NewReader(conn))
 }
 
+// newTransport takes over the state of reader, so that a read touches one allocation fewer.
 func newTransport(conn net.Conn, reader *socket.Reader) *transport {
-	return &transport{TryWriter: socket.NewTryWriter(conn), conn: conn, reader: reader}
+	return &transport{TryWriter: socket.NewTryWriter(conn), conn: conn, reader: *reader}
 }
 
 func (t *transport) AppendFrame(batch []byte, frame mux.Frame) []byte {
@@ -55,7 +56,7 @@ func (t *transport) ReadFrame() (mux.Frame, error) {
 		}
 		t.prefaceChecked = true
 	}
-	return readFrame(t.reader)
+	return readFrame(&t.reader)
 }
 
 func (t *transport) ParkRead(resume func()) bool { return t.reader.ParkRead(resume) }
