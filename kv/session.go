@@ -177,4 +177,6 @@ type Flow struct {
 	HeartbeatInterval time.Duration `field:"2"`
 	// Delay is how late the node's messages to this client may be, although it is running.
 	Delay time.Duration `field:"3"`
+	// ShouldLeave asks the client to move to another node of the cluster, because this one is slower than most of them.
+	ShouldLeave bool `field:"4"`
 }

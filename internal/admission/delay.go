@@ -15,33 +15,57 @@ const (
 	// minSegmentCount makes a sample of the loss rate meaningful, and maxLossRate keeps the delay finite.
 	minSegmentCount = 1000
 	maxLossRate     = 0.5
+
+	// NodeLoad.LeavingShare rises and falls by these amounts a second. Leaving is urgent, and returning is not.
+	leavingRate   = 0.4
+	returningRate = 0.01
 )
 
-// DelayMeter derives NodeLoad.Delay from the lateness of a timer and the host's TCP counters.
-type DelayMeter struct {
-	estimate                      peak.Estimate
-	sampledAt                     time.Time
-	sentCount, retransmittedCount uint64
+// Sample is what a node observes at one time.
+type Sample struct {
+	At time.Time
+	// Interval is the time from the previous sample until this one was due.
+	Interval time.Duration
+	// SentCount and RetransmittedCount are the host's totals of TCP segments.
+	SentCount, RetransmittedCount uint64
+	// MedianDelay is the median NodeLoad.Delay of the cluster.
+	MedianDelay time.Duration
 }
 
-// NewDelayMeter returns a meter for which one sample, such as a pause of the process, stays below delayStep.
-func NewDelayMeter() *DelayMeter {
-	return &DelayMeter{estimate: peak.Estimate{HalfLife: 4 * time.Second, MaxGrowth: delayStep / 2}}
+// Meter derives a NodeLoad from the lateness of a timer and the host's TCP counters.
+type Meter struct {
+	estimate  peak.Estimate
+	sampledAt time.Time
+	// counted is the sample at which the current count of segments began.
+	counted      Sample
+	leavingShare float64
 }
 
-// RecordSample takes the host's totals at now, which was due one interval after the previous call. It returns the delay.
-func (m *DelayMeter) RecordSample(now time.Time, interval time.Duration, sentCount, retransmittedCount uint64) time.Duration {
-	if m.sampledAt.IsZero() || sentCount < m.sentCount || retransmittedCount < m.retransmittedCount {
-		m.sentCount, m.retransmittedCount = sentCount, retransmittedCount
-	} else {
-		m.estimate.RecordSample(now, now.Sub(m.sampledAt)-interval)
+// NewMeter returns a Meter for which one sample, such as a pause of the process, stays below delayStep.
+func NewMeter() *Meter {
+	return &Meter{estimate: peak.Estimate{HalfLife: 4 * time.Second, MaxGrowth: delayStep / 2}}
+}
+
+// RecordSample returns the load after sample, without ActiveSessionCount.
+func (m *Meter) RecordSample(sample Sample) NodeLoad {
+	if m.sampledAt.IsZero() || sample.SentCount < m.counted.SentCount || sample.RetransmittedCount < m.counted.RetransmittedCount {
+		m.sampledAt, m.counted = sample.At, sample
 	}
-	m.sampledAt = now
-	if count := sentCount - m.sentCount; count >= minSegmentCount {
-		m.estimate.RecordSample(now, getLossDelay(float64(retransmittedCount-m.retransmittedCount)/float64(count)))
-		m.sentCount, m.retransmittedCount = sentCount, retransmittedCount
+	current := sample.At.Sub(m.sampledAt) - sample.Interval
+	if count := sample.SentCount - m.counted.SentCount; count >= minSegmentCount {
+		current = max(current, getLossDelay(float64(sample.RetransmittedCount-m.counted.RetransmittedCount)/float64(count)))
+		m.counted = sample
 	}
-	return m.estimate.Get(now)
+	m.sampledAt = sample.At
+	m.estimate.RecordSample(sample.At, current)
+	delay := m.estimate.Get(sample.At)
+	// The estimate outlasts its cause, so clients leave only while the samples are high too.
+	rate := -returningRate
+	if min(current, delay) > 2*sample.MedianDelay+delayStep {
+		rate = leavingRate
+	}
+	m.leavingShare = min(max(m.leavingShare+rate*sample.Interval.Seconds(), 0), 1)
+	return NodeLoad{Delay: delay, LeavingShare: m.leavingShare}
 }
 
 // getLossDelay returns half the time of the retransmissions that a message may need beyond

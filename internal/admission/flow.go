@@ -23,15 +23,19 @@ type NodeLoad struct {
 	ActiveSessionCount int64
 	// Delay is how late its messages may be, for lack of CPU or through packet loss.
 	Delay time.Duration
+	// LeavingShare, from 0 to 1, is the share of the clients that should use another node.
+	LeavingShare float64
 }
 
-// GetFlow returns what to tell a session that was last told previous, and has requestCount requests on the node.
-func GetFlow(previous kv.Flow, requestCount int64, group GroupLoad, node NodeLoad) kv.Flow {
+// GetFlow returns what to tell client, which was last told previous and has requestCount requests on the node.
+func GetFlow(client kv.ClientID, previous kv.Flow, requestCount int64, group GroupLoad, node NodeLoad) kv.Flow {
 	interval := (time.Duration(node.ActiveSessionCount) * heartbeatSpacing).Round(delayStep)
 	return kv.Flow{
 		Credit:            getCredit(previous.Credit, requestCount, group.RequestCount),
 		HeartbeatInterval: min(min(max(interval, kv.ActiveHeartbeatInterval), maxBaseInterval)+2*roundDelay(node.Delay), kv.MaxHeartbeatInterval),
 		Delay:             roundDelay(max(group.QueueDelay, node.Delay)),
+		// The high bits of an ID order a move, so the low ones select the clients of all its steps alike.
+		ShouldLeave: float64(uint16(client)) < node.LeavingShare*(1<<16),
 	}
 }
 

@@ -14,15 +14,18 @@ const loadInterval = 100 * time.Millisecond
 
 // runLoadMeasurements keeps n.load current.
 func (n *Node) runLoadMeasurements(ctx context.Context) {
-	meter := admission.NewDelayMeter()
+	meter := admission.NewMeter()
 	wakeup.RunEvery(ctx, loadInterval, func() {
-		sentCount, retransmittedCount := hoststat.CountSentSegments()
-		delay := meter.RecordSample(time.Now(), loadInterval, sentCount, retransmittedCount)
-		n.load.Store(&admission.NodeLoad{ActiveSessionCount: n.sessions.countActive(), Delay: delay})
+		sample := admission.Sample{At: time.Now(), Interval: loadInterval, MedianDelay: n.raft.GetState().MedianDelay}
+		sample.SentCount, sample.RetransmittedCount = hoststat.CountSentSegments()
+		load := meter.RecordSample(sample)
+		load.ActiveSessionCount = n.sessions.countActive()
+		n.load.Store(&load)
+		n.raft.SetDelay(load.Delay)
 	})
 }
 
 // GetFlow implements mux.FlowSource.
 func (s *session) GetFlow(previous kv.Flow, requestCount int64) kv.Flow {
-	return admission.GetFlow(previous, requestCount, s.node.admission.GetLoad(s.hello.Group), *s.node.load.Load())
+	return admission.GetFlow(s.hello.Client, previous, requestCount, s.node.admission.GetLoad(s.hello.Group), *s.node.load.Load())
 }

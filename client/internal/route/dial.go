@@ -60,6 +60,8 @@ type cluster struct {
 	// rebalanceAt is when to dial the preferred node, or zero. rebalanceID is the session of that dial until it is adopted.
 	rebalanceAt time.Time
 	rebalanceID SessionID
+	// leaveAt is the earliest next dial for a node that has asked the client to leave.
+	leaveAt time.Time
 }
 
 func (c *cluster) resetBackoff() {

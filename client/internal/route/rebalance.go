@@ -12,25 +12,40 @@ const (
 	rebalanceDelayJitter = 20 * time.Second
 )
 
-// rebalanceCluster dials the preferred node, which is the first of the client's permutation.
-// findBest and findDestination adopt that session if it opens as Serving; otherwise it is surplus.
+// leaveRetryDelay, plus as much jitter, separates the dials of a client that its node has asked to leave.
+const leaveRetryDelay = time.Second
+
+// rebalanceCluster dials the preferred node, which is the first of the client's permutation, or any other if the active one
+// asks the client to leave. findBest and findDestination adopt that session if it opens as Serving; otherwise it is surplus.
 func (r *Router) rebalanceCluster(index int) {
 	c := &r.clusters[index]
 	best, bestHealth := r.findBest(index)
 	if r.getDemand(index) == demandNone && !slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.Cluster == index }) {
 		c.next = 0 // The first dial to a cluster that is not in use goes to the preferred node.
 	}
-	if best != nil && best.ID == c.rebalanceID {
+	if s := r.findSession(c.rebalanceID); s != nil && s.flow.ShouldLeave && !r.isAttached(s) {
+		r.closeSession(s)
+		best, bestHealth = r.findBest(index)
+	} else if s == best {
 		c.rebalanceID = 0
 	}
+	if bestHealth == healthServing && best == r.active && best.flow.ShouldLeave {
+		if r.candidate == nil && r.hasPassed(c.leaveAt) && r.reserveSlot(index) {
+			if endpoint, found := r.chooseEndpoint(index); found {
+				c.rebalanceID = r.dialEndpoint(index, endpoint)
+			}
+			c.leaveAt = r.now.Add(leaveRetryDelay + r.drawJitter(leaveRetryDelay))
+			r.hasPassed(c.leaveAt)
+		}
+		return
+	}
 	hasPreferred := slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.Cluster == index && s.Endpoint == c.order[0] })
-	// Moving watches would add to an overload.
-	isOverloaded := best != nil && best.flow.Delay > 0 || r.getMargin(best) > SilenceTimeout
-	if hasPreferred || isOverloaded || bestHealth < healthServing || !r.linked && !r.isAssigned(index) {
+	if hasPreferred || bestHealth < healthServing || !r.linked && !r.isAssigned(index) {
 		c.rebalanceAt = time.Time{}
 		return
 	}
-	if c.rebalanceAt.IsZero() {
+	// Moving watches would add to an overload.
+	if c.rebalanceAt.IsZero() || r.hasPassed(c.rebalanceAt) && (best.flow.Delay > 0 || best.delay.Get(r.now) > responseTimeout) {
 		c.rebalanceAt = r.now.Add(minRebalanceDelay + r.drawJitter(rebalanceDelayJitter))
 	}
 	if r.hasPassed(c.rebalanceAt) && r.reserveSlot(index) {
@@ -38,10 +53,10 @@ func (r *Router) rebalanceCluster(index int) {
 	}
 }
 
-// findRebalanceDestination returns the session on the preferred node of the active session's cluster, if it is ready for the watches.
+// findRebalanceDestination returns the session of a rebalance on the active session's cluster, if it is ready for the watches.
 func (r *Router) findRebalanceDestination() *Session {
 	s := r.findSession(r.clusters[r.active.Cluster].rebalanceID)
-	if s == r.active || !r.isAssigned(r.active.Cluster) || r.getHealth(s) < healthServing {
+	if s == r.active || !r.isAssigned(r.active.Cluster) || r.getHealth(s) < healthServing || s.flow.ShouldLeave {
 		return nil
 	}
 	return s

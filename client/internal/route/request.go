@@ -55,10 +55,10 @@ func (r *Router) GetCredit(now time.Time) int {
 	return kv.MaxCredit
 }
 
-// getRequestHealth is getHealth, but ranks a session that has stalled a request below one that is Serving.
+// getRequestHealth is getHealth, but ranks a session below one that is Serving if it has stalled a request, or the client has left it as asked.
 func (r *Router) getRequestHealth(s *Session) health {
 	h := r.getHealth(s)
-	if h == healthServing && (r.isStalled(s) || !r.hasPassed(s.stalledUntil)) {
+	if h == healthServing && (r.isStalled(s) || !r.hasPassed(s.stalledUntil) || s.flow.ShouldLeave && s != r.active) {
 		return healthElecting
 	}
 	return h

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -93,7 +94,7 @@ func startSimulation(t *testing.T, seed uint64, linked bool) *simulation {
 	s := newSimulation(t, seed)
 	s.linked = linked
 	s.runFor(idleDialJitter + 3*time.Second + time.Duration(s.random.IntN(50))*tickInterval)
-	s.dialCount, s.attachCount = 0, 0
+	s.dialCount, s.attachCount, s.probeCount = 0, 0, 0
 	return s
 }
 
@@ -211,9 +212,7 @@ func (s *simulation) advanceSession(session *simulatedSession) {
 	for len(session.inFlight) > 0 && !session.inFlight[0].arrivesAt.After(s.now) {
 		update, session.inFlight = session.inFlight[0], session.inFlight[1:]
 		s.router.HandleMessage(s.now, session.id)
-		if update.flow != (kv.Flow{}) {
-			s.router.HandleFlow(session.id, update.flow)
-		}
+		s.router.HandleFlow(session.id, cmp.Or(update.flow, kv.Flow{Credit: kv.MaxCredit, HeartbeatInterval: kv.ActiveHeartbeatInterval}))
 		if update.notice != nil {
 			s.router.HandleNotice(s.now, session.id, *update.notice)
 		}
@@ -325,7 +324,7 @@ func runRandomFaults(t *testing.T, notServing simulatedNode) {
 	for seed := range uint64(300) {
 		s := newSimulation(t, seed)
 		for range 25 {
-			faults := []simulatedNode{{}, {}, {dead: true}, {paused: true}, notServing, {unseeded: true}, {maxDelay: 2 * time.Second}}
+			faults := []simulatedNode{{}, {}, {dead: true}, {paused: true}, notServing, {unseeded: true}, {maxDelay: 2 * time.Second}, {isStuck: true}, {flow: leavingFlow}}
 			fault := faults[s.random.IntN(len(faults))]
 			switch s.random.IntN(6) {
 			case 0:
@@ -353,7 +352,7 @@ func runRandomFaults(t *testing.T, notServing simulatedNode) {
 		s.requireTrue(s.isServedBy(assigned), "client is on %+v, expected cluster %d", s.router.GetActive(), assigned)
 		s.runFor(30*time.Second + minRebalanceDelay + rebalanceDelayJitter + spareRetention)
 		for _, session := range s.sessions {
-			s.requireTrue(session.endpoint == s.router.clusters[session.cluster].order[0], "session %+v is not on the preferred node", session)
+			s.requireTrue(session.endpoint == s.router.clusters[session.cluster].order[0], "session %+v is not on the preferred node: %+v", session, s.router.findSession(session.id))
 		}
 		expectedCount := 1
 		if s.linked {
