@@ -12,24 +12,16 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// Go has no goroutine priorities, so Raft, the mirror and renewals are prompt only while the run queue is short.
-// A Queue therefore hands out turns only then. See journal/admission.md.
 const (
-	// turnsPerProcessor bounds the requests that start between two looks at the run queue.
-	turnsPerProcessor = 32
-	// maxRunnablePerProcessor is the longest run queue that counts as short.
-	maxRunnablePerProcessor = 16
-	// maxYieldCount gives requests a minimum share of a process whose run queue other work keeps long.
-	maxYieldCount = 16
-
-	sweepInterval = 100 * time.Millisecond
-	// retryDelay is the kv.Error.RetryAfter of a shed request.
-	retryDelay = time.Second
+	// SweepInterval is the period of Scheduler.Sweep.
+	SweepInterval = 100 * time.Millisecond
+	// RetryDelay is the kv.Error.RetryAfter of a shed request.
+	RetryDelay = time.Second
 )
 
 // Queue makes requests wait for their turn. Requests start only while Run is running.
 type Queue struct {
-	maxTurnCount Cost
+	processorCount int
 	// turnsNeeded wakes Run once half of the turns are used.
 	turnsNeeded chan struct{}
 
@@ -43,8 +35,8 @@ type Permit = Ticket[chan bool]
 
 // NewQueue returns an empty Queue.
 func NewQueue() *Queue {
-	q := &Queue{maxTurnCount: Cost(turnsPerProcessor * runtime.GOMAXPROCS(0)), turnsNeeded: make(chan struct{}, 1)}
-	q.scheduler.AddTurns(q.maxTurnCount)
+	q := &Queue{processorCount: runtime.GOMAXPROCS(0), turnsNeeded: make(chan struct{}, 1)}
+	q.scheduler.RefillTurns(q.processorCount)
 	return q
 }
 
@@ -83,7 +75,7 @@ func (q *Queue) Acquire(ctx context.Context, group string, class Class, size int
 		return nil, err
 	case !isAdmitted:
 		shed := kv.NewError(kv.CodeOverloaded, "the node is overloaded: a request of group %q waited %v for its turn", group, time.Since(permit.queuedAt).Round(time.Millisecond))
-		shed.RetryAfter = retryDelay
+		shed.RetryAfter = RetryDelay
 		return nil, shed
 	}
 	return permit, nil
@@ -102,14 +94,14 @@ func (q *Queue) startWaiting() {
 	for next := q.scheduler.TakeNext(time.Now); next != nil; next = q.scheduler.TakeNext(time.Now) {
 		next.Value <- true
 	}
-	if q.scheduler.GetTurnCount() <= q.maxTurnCount/2 {
+	if q.scheduler.NeedsTurns(q.processorCount) {
 		wakeup.SendSignal(q.turnsNeeded)
 	}
 }
 
 // Run hands out turns and sheds requests until ctx ends.
 func (q *Queue) Run(ctx context.Context) {
-	sweeps := time.NewTicker(sweepInterval)
+	sweeps := time.NewTicker(SweepInterval)
 	defer sweeps.Stop()
 	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	for {
@@ -119,14 +111,14 @@ func (q *Queue) Run(ctx context.Context) {
 		case <-sweeps.C:
 			q.sweep()
 		case <-q.turnsNeeded:
-			for range maxYieldCount {
-				if metrics.Read(runnable); runnable[0].Value.Uint64() <= uint64(q.maxTurnCount)*maxRunnablePerProcessor/turnsPerProcessor {
+			for yieldCount := 0; ; yieldCount++ {
+				if metrics.Read(runnable); !MustYield(q.processorCount, int(runnable[0].Value.Uint64()), yieldCount) {
 					break
 				}
 				runtime.Gosched()
 			}
 			q.mutex.Lock()
-			q.scheduler.AddTurns(q.maxTurnCount - q.scheduler.GetTurnCount())
+			q.scheduler.RefillTurns(q.processorCount)
 			q.startWaiting()
 			q.mutex.Unlock()
 		}
