@@ -16,7 +16,7 @@ const (
 	maxBatchBytes = replication.PageBytes
 	// The largest batch must fit in the log and in a message between peers, as must the largest chunk.
 	_ = uint(consensus.MaxCommandBytes - replication.MaxPageBytes)
-	// readChangesWait is below the hedging delay, so an idle stream is not taken for a slow node.
+	// readChangesWait bounds a call without changes, so that its bridge moves to a new leader.
 	readChangesWait = 100 * time.Millisecond
 	// maxGapWait is how long a batch waits for the one before it.
 	maxGapWait = time.Second
@@ -30,7 +30,6 @@ func (n *Node) ReadChanges(ctx context.Context, request *replication.ReadChanges
 		return nil, err
 	}
 	deadline := time.Now().Add(readChangesWait)
-	defer func() { n.readers.recordReply(time.Now(), request.Bridge) }()
 	if isAdmitted, err := n.waitForAdmission(ctx, request, deadline); err != nil {
 		return nil, err
 	} else if !isAdmitted {
@@ -51,12 +50,11 @@ func (n *Node) ReadChanges(ctx context.Context, request *replication.ReadChanges
 // waitForAdmission holds request until n.readers admits it, or returns false at deadline.
 func (n *Node) waitForAdmission(ctx context.Context, request *replication.ReadChangesRequest, deadline time.Time) (bool, error) {
 	for {
-		v, now := n.current.Load(), time.Now()
-		progress := mirrorProgress{epoch: v.Control.Configuration.Epoch, acknowledged: v.GetPeerPosition().Sequence, lag: n.health.getLag(now)}
-		if isAdmitted := n.readers.admitReader(now, request.Bridge, progress); isAdmitted || now.After(deadline) {
+		now := time.Now()
+		if isAdmitted := n.readers.admitReader(now, request.Bridge, n.health.getLag(now)); isAdmitted || now.After(deadline) {
 			return isAdmitted, nil
 		}
-		if err := wakeup.WaitForSignal(ctx, v.role.Done(), heldReadInterval); err != nil {
+		if err := wakeup.WaitForSignal(ctx, nil, heldReadInterval); err != nil {
 			return false, err
 		}
 	}
