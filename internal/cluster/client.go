@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/codec"
@@ -16,6 +17,7 @@ import (
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/version"
+	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -23,6 +25,8 @@ import (
 const (
 	pollInterval = 50 * time.Millisecond
 	pollTimeout  = 2 * time.Second
+	// retryInterval separates two attempts of a call of the mirror.
+	retryInterval = 10 * time.Millisecond
 	// scanHedgeDelay is longer than a scan of a full-size store.
 	scanHedgeDelay = 10 * time.Second
 )
@@ -33,14 +37,14 @@ type Address struct {
 	Endpoints []string
 }
 
-// Client calls a cluster: the leader first, then other nodes if that is slow or unavailable.
+// Client calls a cluster: the leader, or another node while the polls show that the leader cannot answer.
 type Client struct {
 	// PollInterval separates two polls of a node. It may be changed before Run.
 	PollInterval time.Duration
 
 	nodes []*wire.EndpointClient
-	// order lists the nodes by preference.
-	order hedge.Ranking[replication.Endpoint]
+	// order lists the nodes by preference. Its writer holds mutex.
+	order atomic.Pointer[[]peer]
 
 	mutex      sync.Mutex
 	views      []NodeView
@@ -48,15 +52,22 @@ type Client struct {
 	roundTrips []time.Duration
 }
 
+type peer struct {
+	*hedge.Peer[replication.Endpoint]
+	index int
+}
+
 // New returns a client. It connects on first use, and Run closes it.
 func New(address Address, dial network.DialFunc) *Client {
 	c := &Client{PollInterval: pollInterval, roundTrips: make([]time.Duration, len(address.Endpoints))}
+	var order []peer
 	for index, endpoint := range address.Endpoints {
 		c.nodes = append(c.nodes, wire.NewEndpointClient(address.Format, endpoint, c.recordDials(index, dial)))
 		c.views = append(c.views, NodeView{Address: endpoint, DialErr: errNotDialed})
 		c.receivedAt = append(c.receivedAt, time.Now())
+		order = append(order, peer{&hedge.Peer[replication.Endpoint]{Destination: c.nodes[index]}, index})
 	}
-	c.updateOrder()
+	c.order.Store(&order)
 	return c
 }
 
@@ -102,46 +113,41 @@ func (c *Client) pollNode(ctx context.Context, index int) {
 	sentAt := time.Now()
 	status, err := c.nodes[index].GetStatus(ctx, &replication.Empty{})
 	c.mutex.Lock()
-	c.views[index].Err = err
-	if err == nil {
-		c.views[index].Status, c.receivedAt[index] = status, time.Now()
-		c.roundTrips[index] = time.Since(sentAt)
+	defer c.mutex.Unlock()
+	if node, now := &c.views[index], time.Now(); err == nil {
+		// The time for which a node was down says nothing about its load.
+		if node.Status != nil && node.Err == nil {
+			node.Delay = updateDelay(node.Delay, now.Sub(c.receivedAt[index]), c.PollInterval)
+		} else {
+			node.Delay = 0
+		}
+		node.Status, c.receivedAt[index], c.roundTrips[index] = status, now, now.Sub(sentAt)
 	}
-	c.mutex.Unlock()
+	c.views[index].Err = err
 	c.updateOrder()
 }
 
-// updateOrder puts the leader first, then nodes that have a leader, then other fresh nodes.
+// updateOrder sorts the nodes by rank. It aborts the calls of a node only if that cannot answer and another can:
+// a node that is merely outranked finishes its calls.
 func (c *Client) updateOrder() {
-	view := c.GetView()
-	leader, _ := view.GetLeader()
-	getRank := func(index int) int {
-		switch node := view.Nodes[index]; {
-		case !node.IsFresh():
-			return 3
-		case node.Status == leader:
-			return 0
-		case node.Status.Leader != "" && !node.Status.Recovering:
-			return 1
+	ranks, order := rankNodes(c.copyView()), slices.Clone(*c.order.Load())
+	slices.SortStableFunc(order, func(a, b peer) int { return cmp.Compare(ranks[a.index], ranks[b.index]) })
+	c.order.Store(&order)
+	for _, node := range order {
+		if ranks[node.index] > max(ranks[order[0].index], rankFollower) {
+			node.Abort()
 		}
-		return 2
 	}
-	indexes := make([]int, len(c.nodes))
-	for index := range indexes {
-		indexes[index] = index
-	}
-	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(getRank(a), getRank(b)) })
-	order := make([]replication.Endpoint, len(indexes))
-	for rank, index := range indexes {
-		order[rank] = c.nodes[index]
-	}
-	c.order.Set(order)
 }
 
 // GetView returns the latest status of each node.
 func (c *Client) GetView() View {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	return c.copyView()
+}
+
+func (c *Client) copyView() View {
 	view := View{Nodes: slices.Clone(c.views)}
 	for index := range view.Nodes {
 		view.Nodes[index].Age = time.Since(c.receivedAt[index])
@@ -168,18 +174,33 @@ func (c *Client) GetNodeCount() int { return len(c.nodes) }
 // GetNode returns the node at index in Address.Endpoints.
 func (c *Client) GetNode(index int) replication.Endpoint { return c.nodes[index] }
 
-func call[Q, R any](ctx context.Context, nodes []replication.Endpoint, delay time.Duration,
-	method func(replication.Endpoint, context.Context, *Q) (*R, error), request *Q,
-) (*R, error) {
-	reply, _, err := hedge.Call(ctx, nodes, delay, func(ctx context.Context, node replication.Endpoint) (*R, error) {
-		return method(node, ctx, request)
+type method[Q, R any] = func(replication.Endpoint, context.Context, *Q) (*R, error)
+
+// callOnce makes one attempt at the preferred node. It is for relayed calls, which their sender repeats.
+func callOnce[Q, R any](ctx context.Context, c *Client, call method[Q, R], request *Q) (*R, error) {
+	return hedge.CallPeer(ctx, (*c.order.Load())[0].Peer, call, request)
+}
+
+// callUntilAvailable repeats callOnce. Only one copy is ever in flight.
+func callUntilAvailable[Q, R any](ctx context.Context, c *Client, call method[Q, R], request *Q) (*R, error) {
+	for {
+		if reply, err := callOnce(ctx, c, call, request); !errors.Is(err, kv.ErrUnavailable) || !wakeup.Sleep(ctx, retryInterval) {
+			return reply, err
+		}
+	}
+}
+
+// callAny tries every node. It is for rare calls, and needs no polls.
+func callAny[Q, R any](ctx context.Context, order []peer, delay time.Duration, call method[Q, R], request *Q) (*R, error) {
+	reply, _, err := hedge.Call(ctx, order, delay, func(ctx context.Context, node peer) (*R, error) {
+		return call(node.Destination, ctx, request)
 	})
 	return reply, err
 }
 
 // Confirm implements replication.Relay.
 func (c *Client) Confirm(ctx context.Context, request *replication.Empty) (*replication.Confirmation, error) {
-	confirmation, err := call(ctx, c.order.Get(), hedge.DefaultDelay, replication.Endpoint.Confirm, request)
+	confirmation, err := callOnce(ctx, c, replication.Endpoint.Confirm, request)
 	if err == nil {
 		confirmation.SupportedVersion = min(confirmation.SupportedVersion, version.Current)
 	}
@@ -188,29 +209,26 @@ func (c *Client) Confirm(ctx context.Context, request *replication.Empty) (*repl
 
 // Forward implements replication.Relay.
 func (c *Client) Forward(ctx context.Context, request *replication.ForwardRequest) (*kv.Response, error) {
-	return hedge.Follow(ctx, &c.order, func(ctx context.Context, node replication.Endpoint) (*kv.Response, error) {
-		return node.Forward(ctx, request)
-	})
+	return callOnce(ctx, c, replication.Endpoint.Forward, request)
 }
 
 // Execute is replication.Endpoint's Execute on any node.
 func (c *Client) Execute(ctx context.Context, command *replication.Command) (*replication.Status, error) {
-	return call(ctx, c.order.Get(), hedge.DefaultDelay, replication.Endpoint.Execute, command)
+	return callAny(ctx, *c.order.Load(), hedge.DefaultDelay, replication.Endpoint.Execute, command)
 }
 
-// ReadChanges is replication.Endpoint's ReadChanges on any node.
+// ReadChanges is replication.Endpoint's ReadChanges on the preferred node.
 func (c *Client) ReadChanges(ctx context.Context, request *replication.ReadChangesRequest) (*replication.ChangeBatch, error) {
-	return call(ctx, c.order.Get(), hedge.DefaultDelay, replication.Endpoint.ReadChanges, request)
+	return callUntilAvailable(ctx, c, replication.Endpoint.ReadChanges, request)
 }
 
-// ApplyChanges is replication.Endpoint's ApplyChanges on any node.
+// ApplyChanges is replication.Endpoint's ApplyChanges on the preferred node.
 func (c *Client) ApplyChanges(ctx context.Context, batch *replication.ChangeBatch) (*replication.Acknowledgement, error) {
-	return call(ctx, c.order.Get(), hedge.DefaultDelay, replication.Endpoint.ApplyChanges, batch)
+	return callUntilAvailable(ctx, c, replication.Endpoint.ApplyChanges, batch)
 }
 
 // Scan is replication.Endpoint's Scan on any node. It spares the leader, which is the busiest.
 func (c *Client) Scan(ctx context.Context, request *replication.ScanRequest) (*replication.ScanResult, error) {
-	order := c.order.Get()
-	first := min(1, len(order))
-	return call(ctx, slices.Concat(order[first:], order[:first]), scanHedgeDelay, replication.Endpoint.Scan, request)
+	order := *c.order.Load()
+	return callAny(ctx, slices.Concat(order[1:], order[:1]), scanHedgeDelay, replication.Endpoint.Scan, request)
 }

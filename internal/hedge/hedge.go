@@ -1,4 +1,5 @@
-// Package hedge sends an idempotent call to a second destination when the first is slow or unavailable.
+// Package hedge moves an idempotent call to another destination: a rare one when the first is slow,
+// and a frequent one only when the first has failed.
 package hedge
 
 import (

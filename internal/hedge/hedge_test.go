@@ -55,59 +55,21 @@ func TestCall(t *testing.T) {
 	}
 }
 
-func TestFollowCopiesARequestOnlyAfterThePreferenceChanges(t *testing.T) {
+func TestAbortEndsOnlyTheCallsInProgress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var destinations Ranking[string]
-		destinations.Set([]string{"silent", "refusing", "healthy"})
-		time.AfterFunc(time.Second, func() { destinations.Set([]string{"silent", "healthy", "refusing"}) })
-		time.AfterFunc(time.Minute, func() { destinations.Set([]string{"healthy", "silent", "refusing"}) })
+		peer := &Peer[struct{}]{}
+		call := func(_ struct{}, ctx context.Context, name string) (string, error) { return attemptByName(ctx, name) }
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
 		start := time.Now()
-		reply, err := Follow(t.Context(), &destinations, attemptByName)
-		if elapsed := time.Since(start); reply != "healthy" || err != nil || elapsed != time.Minute {
-			t.Errorf("got %q, %v after %v; expected the reply of healthy after 1m", reply, err, elapsed)
-		}
-	})
-}
-
-func TestFollowReturnsToAFirstDestinationThatHasRecovered(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var destinations Ranking[string]
-		destinations.Set([]string{"first", "silent"})
-		start := time.Now()
-		reply, err := Follow(t.Context(), &destinations, func(ctx context.Context, name string) (string, error) {
-			if name == "first" && time.Since(start) == 0 {
-				name = "down"
-			} else if name == "first" {
-				name = "healthy"
+		time.AfterFunc(time.Minute, peer.Abort)
+		for _, expected := range []struct {
+			err     error
+			elapsed time.Duration
+		}{{kv.ErrUnavailable, time.Minute}, {context.DeadlineExceeded, time.Hour}} {
+			if _, err := CallPeer(ctx, peer, call, "silent"); !errors.Is(err, expected.err) || time.Since(start) != expected.elapsed {
+				t.Fatalf("got %v after %v of simulated time, expected %+v", err, time.Since(start), expected)
 			}
-			return attemptByName(ctx, name)
-		})
-		if elapsed := time.Since(start); reply != "healthy" || err != nil || elapsed != DefaultDelay {
-			t.Errorf("got %q, %v after %v; expected the reply of healthy after %v", reply, err, elapsed, DefaultDelay)
-		}
-	})
-}
-
-func TestFollowFinishesWhileTheRankingKeepsChanging(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const replyDelay = 5 * time.Second
-		var destinations Ranking[int]
-		destinations.Set([]int{0, 1})
-		for change := 1; change < 1000; change++ {
-			defer time.AfterFunc(time.Duration(change)*50*time.Millisecond, func() { destinations.Set([]int{change % 2, 1 - change%2}) }).Stop()
-		}
-		start, attemptCount := time.Now(), 0
-		_, err := Follow(t.Context(), &destinations, func(ctx context.Context, _ int) (int, error) {
-			attemptCount++
-			select {
-			case <-ctx.Done():
-				return 0, ctx.Err()
-			case <-time.After(replyDelay):
-				return 0, nil
-			}
-		})
-		if elapsed := time.Since(start); err != nil || elapsed > 3*replyDelay || attemptCount > 7 {
-			t.Errorf("got %v after %v and %d attempts; expected a reply within %v and 7 attempts", err, elapsed, attemptCount, 3*replyDelay)
 		}
 	})
 }

@@ -45,6 +45,9 @@ type Endpoint interface {
 	Scan(ctx context.Context, request *ScanRequest) (*ScanResult, error)
 }
 
+// DelayFactor is how many times a peer's recent delay is added to its timeout, as in TCP's retransmission timer.
+const DelayFactor = 4
+
 // Empty is a message without fields.
 type Empty struct{}
 
@@ -341,7 +344,9 @@ type Status struct {
 func GetHeadroom(statuses []*Status) headroom.Reading {
 	readings := make([]headroom.Reading, len(statuses))
 	for index, status := range statuses {
-		readings[index] = status.Headroom
+		if readings[index] = status.Headroom; status.Headroom.Limit > 0 {
+			readings[index].Latency += status.QueueDelay
+		}
 	}
 	return headroom.GetMedian(readings)
 }

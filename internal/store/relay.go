@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/hedge"
@@ -26,13 +27,23 @@ const (
 	probeInterval    = 100 * time.Millisecond
 )
 
-// relaySet holds the node's connections to the bridges, the one that last answered first.
+type relay = hedge.Peer[RelayClient]
+
+// relaySet holds the node's connections to the bridges. Its confirmations are their failure detector.
 type relaySet struct {
 	dial      func(address string) RelayClient
 	mutex     sync.Mutex
 	addresses []string
-	clients   hedge.Ranking[RelayClient]
-	warnOnce  sync.Once
+	// relays has the preferred one first.
+	relays   atomic.Pointer[[]*relay]
+	warnOnce sync.Once
+}
+
+func (s *relaySet) getRelays() []*relay {
+	if relays := s.relays.Load(); relays != nil {
+		return *relays
+	}
+	return nil
 }
 
 func (s *relaySet) setAddresses(addresses []string) {
@@ -41,31 +52,40 @@ func (s *relaySet) setAddresses(addresses []string) {
 	if slices.Equal(addresses, s.addresses) {
 		return
 	}
-	for _, client := range s.clients.Get() {
-		client.Close()
+	for _, previous := range s.getRelays() {
+		previous.Destination.Close()
 	}
-	var clients []RelayClient
+	var relays []*relay
 	for _, index := range rand.Perm(len(addresses)) {
-		clients = append(clients, s.dial(addresses[index]))
+		relays = append(relays, &relay{Destination: s.dial(addresses[index])})
 	}
 	s.addresses = addresses
-	s.clients.Set(clients)
+	s.relays.Store(&relays)
 }
 
-func (s *relaySet) preferRelay(client RelayClient) {
+// recordWinner prefers winner if it has beaten the preferred relay, and aborts the requests that wait at any other.
+func (s *relaySet) recordWinner(winner, preferred *relay) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	clients := s.clients.Get()
-	if index := slices.Index(clients, client); index > 0 {
-		s.clients.Set(slices.Concat(clients[index:], clients[:index]))
+	relays := s.getRelays()
+	if index := slices.Index(relays, winner); index > 0 && relays[0] == preferred {
+		relays = slices.Concat(relays[index:], relays[:index])
+		s.relays.Store(&relays)
+	}
+	for _, other := range relays[min(1, len(relays)):] {
+		other.Abort()
 	}
 }
 
 // confirm asks the other cluster for a confirmation, and prefers the relay that answers for keyspace.
 func (s *relaySet) confirm(ctx context.Context, keyspace kv.KeyspaceID, logger *slog.Logger) (*replication.Confirmation, error) {
-	clients := s.clients.Get()
-	reply, client, err := hedge.Call(ctx, clients, hedge.DefaultDelay, func(ctx context.Context, client RelayClient) (*replication.Confirmation, error) {
-		reply, err := client.Confirm(ctx, &replication.Empty{})
+	relays := s.getRelays()
+	reply, winner, err := hedge.Call(ctx, relays, hedge.DefaultDelay, func(ctx context.Context, candidate *relay) (*replication.Confirmation, error) {
+		reply, err := candidate.Destination.Confirm(ctx, &replication.Empty{})
+		if err == nil && candidate != relays[0] {
+			// When a stall of the other cluster ends, all relays answer at once. Only a second round trip shows that the preferred one is at fault.
+			reply, err = candidate.Destination.Confirm(ctx, &replication.Empty{})
+		}
 		if err != nil || reply.Keyspace == keyspace {
 			return reply, err
 		}
@@ -77,25 +97,34 @@ func (s *relaySet) confirm(ctx context.Context, keyspace kv.KeyspaceID, logger *
 		}
 		return nil, kv.NewError(kv.CodeUnavailable, "the relay leads to keyspace %d, expected %d", reply.Keyspace, keyspace)
 	})
-	if err == nil && client != clients[0] {
-		s.preferRelay(client)
+	if err == nil {
+		s.recordWinner(winner, relays[0])
 	}
 	return reply, err
 }
 
-// forward sends request to the other cluster. It returns errRoleChanged if the
-// caller should route again, because that cluster is not the primary or this one's role changed.
+// forward sends request to the other cluster once. It returns errRoleChanged if the caller should route again:
+// that cluster is not the primary, this one's role changed, or the path failed. No other layer repeats a forwarded request.
 func (n *Node) forward(ctx context.Context, v *view, request *kv.Request) (*kv.Response, error) {
+	relays := n.relays.getRelays()
+	if len(relays) == 0 {
+		return nil, kv.NewError(kv.CodeUnavailable, "cluster %s has no bridge to forward the request to", v.Name)
+	}
 	roleContext, cancel := withRole(ctx, v)
 	defer cancel()
-	forwarded := serving.NewForward(v.View, request)
-	response, err := hedge.Follow(roleContext, &n.relays.clients, func(ctx context.Context, client RelayClient) (*kv.Response, error) {
-		return client.Forward(ctx, forwarded)
-	})
-	if errors.Is(err, kv.ErrRefused) || err != nil && roleContext.Err() != nil {
-		return nil, cmp.Or(ctx.Err(), errRoleChanged)
+	response, err := hedge.CallPeer(roleContext, relays[0], RelayClient.Forward, serving.NewForward(v.View, request))
+	switch {
+	case errors.Is(err, kv.ErrUnavailable):
+		// One confirmation finds a working path for all waiting requests.
+		round, _ := n.confirmations.join()
+		select {
+		case <-roleContext.Done():
+		case <-round.done:
+		}
+	case !errors.Is(err, kv.ErrRefused) && (err == nil || roleContext.Err() == nil):
+		return response, err
 	}
-	return response, err
+	return nil, cmp.Or(ctx.Err(), errRoleChanged)
 }
 
 func (n *Node) confirmWithPeer(ctx context.Context, _ []struct{}) (*replication.Confirmation, error) {

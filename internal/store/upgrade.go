@@ -34,8 +34,8 @@ func (n *Node) runUpgrades(ctx context.Context) {
 
 // getSupportedVersion returns the lowest version among the builds of the bridges and the other cluster, or 0 if one does not answer.
 func (s *relaySet) getSupportedVersion(ctx context.Context, link *replication.Link) (lowest version.Number) {
-	for index, client := range s.clients.Get() {
-		reply, err := client.Confirm(ctx, &replication.Empty{})
+	for index, relay := range s.getRelays() {
+		reply, err := relay.Destination.Confirm(ctx, &replication.Empty{})
 		if err != nil || reply.Keyspace != link.Keyspace {
 			return 0
 		}

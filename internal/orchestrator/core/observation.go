@@ -32,6 +32,8 @@ type NodeView struct {
 	// Status is nil if the node has never answered.
 	Status *replication.Status
 	Age    time.Duration
+	// Delay is by how much the node's replies have recently been late.
+	Delay time.Duration
 	// Err is the error of the latest poll.
 	Err error
 	// DialErr is the error of the latest dial. Unlike Err it keeps its cause.
