@@ -41,8 +41,3 @@ func (t *tick) compareDisks() {
 func (t *tick) discountStall(stall time.Duration) time.Duration {
 	return min(t.discountBulkWrite(stall), max(t.now.Sub(t.sharedStallAt), t.source.getContactAge(), t.target.getContactAge()))
 }
-
-// isSourceDiskBlocking reports whether the link works and the source's disks do not, so that a rollback would wait for them too.
-func (f *siteFacts) isSourceDiskBlocking() bool {
-	return f.source.isWaitingForDisks(diskStallAge) && f.target.getContactAge() < StallTimeout/2
-}

@@ -30,6 +30,7 @@ type fakeCluster struct {
 	pinnedSeed        replication.SeedID
 	seedStarted       time.Time
 	lastContact       time.Time
+	pollDelay         time.Duration
 	// behindSince is when the standby last held all of log.
 	behindSince time.Time
 	term        uint64
@@ -253,6 +254,7 @@ func (s *fakeSite) pollNodes(now time.Time, elapsed time.Duration, refresh bool)
 		for index, address := range cluster.Endpoints {
 			views[index].Address = address
 			views[index].Age += elapsed
+			views[index].Delay = cluster.pollDelay
 			views[index].Err, views[index].DialErr = cluster.pollErr, cluster.pollErr
 			if refresh && !cluster.down && !cluster.hidden && index < len(views)-max(cluster.deadNodeCount, cluster.hiddenNodeCount) {
 				views[index].Status, views[index].Age = s.getStatus(cluster, index, now), 0

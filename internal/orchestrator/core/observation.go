@@ -192,6 +192,35 @@ func (c *clusterFacts) getContactAge() time.Duration {
 
 func (c *clusterFacts) getLag() time.Duration { return cmp.Or(c.leader, c.latest).Lag }
 
+func (c *clusterFacts) getMedianLag() time.Duration {
+	var lags []time.Duration
+	for _, status := range c.fresh {
+		lags = append(lags, status.Lag)
+	}
+	return getMedian(lags)
+}
+
+// getDelay returns by how much the replies of the leader, or of most nodes, have recently been late.
+func (c *clusterFacts) getDelay() (leaderDelay time.Duration) {
+	var delays []time.Duration
+	for _, view := range c.views {
+		delays = append(delays, view.Delay)
+		if view.Status != nil && view.Status.Node == c.leaderName {
+			leaderDelay = view.Delay
+		}
+	}
+	return max(leaderDelay, getMedian(delays))
+}
+
+// getMedian sorts durations, and returns 0 if there are none.
+func getMedian(durations []time.Duration) time.Duration {
+	if len(durations) == 0 {
+		return 0
+	}
+	slices.Sort(durations)
+	return durations[len(durations)/2]
+}
+
 func (c *clusterFacts) getWriteLatency() time.Duration {
 	var latency time.Duration
 	for _, status := range c.fresh {

@@ -9,17 +9,13 @@ import (
 )
 
 const (
-	// StallTimeout is how long a handover or the sync confirmations may make no
-	// progress before one cluster is given up.
+	// StallTimeout is how long a handover or the sync confirmations may make no progress before one cluster is given up.
+	// Evidence of a failure shortens it and evidence of load extends it; see getStallTimeout.
 	StallTimeout = time.Second
-	// lostQuorumStallTimeout replaces StallTimeout if the orchestrator cannot reach a quorum of one cluster
-	// either. It leaves time to serve the backlog within the 2 s that a write may wait.
-	lostQuorumStallTimeout = 800 * time.Millisecond
-	// refusedStallTimeout replaces that if the cluster's nodes refuse connections: they have exited, and are not merely slow.
-	refusedStallTimeout = 400 * time.Millisecond
-	// silentLinkStallTimeout replaces StallTimeout if both leaders answer and neither cluster hears from the other.
-	// A slow disk or a backlog delays changes, but not that contact; see journal/link-failover.md.
-	silentLinkStallTimeout = 650 * time.Millisecond
+	// silenceTimeout replaces StallTimeout if one cluster does not hear from the other at all, which no slow disk or backlog causes.
+	silenceTimeout = 700 * time.Millisecond
+	// maxRecoveryDelay leaves time to recover and serve the backlog within the 2 s that a write may wait.
+	maxRecoveryDelay = 1300 * time.Millisecond
 	// extendedStallTimeout replaces StallTimeout during an election, and where no write is blocked.
 	extendedStallTimeout = 3 * time.Second
 	// confirmationPeriod is how long a stall must be seen in every tick. It is the last part
@@ -51,22 +47,33 @@ func (t *tick) detectRewind(cluster *clusterFacts) bool {
 		t.measureCondition("rewound "+string(cluster.Name), uint64(position)) >= confirmationPeriod
 }
 
+// getStallTimeout returns the time without progress after which a recovery is due; see journal/busy-is-not-dead.md.
+func (f *siteFacts) getStallTimeout(stall time.Duration) time.Duration {
+	timeout, isOneLost := StallTimeout, f.source.hasQuorum() != f.target.hasQuorum()
+	isLinkSilent := f.source.isLeaderObserved() && f.target.isLeaderObserved() &&
+		min(f.source.getContactAge(), f.target.getContactAge()) >= min(stall, silenceTimeout)-confirmationPeriod/2
+	switch {
+	case isOneLost && (f.source.isRefusing() || f.target.isRefusing()):
+		return silenceTimeout / 2 // The nodes have exited, and are not merely slow.
+	case isOneLost || isLinkSilent:
+		timeout = silenceTimeout
+	}
+	sourceTimeout, targetTimeout := timeout+replication.DelayFactor*f.source.getDelay(), timeout+replication.DelayFactor*f.target.getDelay()
+	if isOneLost {
+		return min(max(sourceTimeout, targetTimeout), maxRecoveryDelay)
+	}
+	// A target that is busy would be no faster without the source, and the source would be as busy with its load.
+	return max(min(sourceTimeout, maxRecoveryDelay), targetTimeout)
+}
+
 // isOverdue reports whether stall, the time without progress, calls for recovery.
 func (t *tick) isOverdue(name string, stall time.Duration) bool {
-	timeout, stall := StallTimeout, t.discountStall(stall)
-	if t.source.hasQuorum() != t.target.hasQuorum() {
-		timeout = lostQuorumStallTimeout
-		if t.source.isRefusing() || t.target.isRefusing() {
-			timeout = refusedStallTimeout
-		}
-	} else if t.source.isLeaderObserved() && t.target.isLeaderObserved() &&
-		min(t.source.getContactAge(), t.target.getContactAge()) >= min(stall, silentLinkStallTimeout)-confirmationPeriod/2 {
-		timeout = silentLinkStallTimeout
-	}
+	stall = t.discountStall(stall)
+	timeout := t.getStallTimeout(stall)
 	if stall < timeout-confirmationPeriod || t.measureCondition(name, 0) < confirmationPeriod {
 		return false
 	}
-	return stall >= extendedStallTimeout || stall >= timeout && !t.electing
+	return stall >= timeout && (!t.electing || stall >= extendedStallTimeout)
 }
 
 // measureWriteStall returns for how long cluster has had a waiting write and released
@@ -151,7 +158,8 @@ func (t *tick) recoverSyncMode() {
 		return
 	}
 
-	stall := max(t.target.getContactAge(), t.target.getLag())
+	// A leader that misses acknowledgements does not make the source slow.
+	stall := max(t.target.getContactAge(), min(t.target.getLag(), t.target.getMedianLag()))
 	if writeStall := t.measureWriteStall(t.target); writeStall > stall && stall < StallTimeout && canForce {
 		t.forceRollback(epoch, fmt.Sprintf("cluster %s has completed no write for %s", t.target.Name, roundDuration(writeStall)))
 		return
@@ -162,7 +170,9 @@ func (t *tick) recoverSyncMode() {
 	reason := fmt.Sprintf("cluster %s has confirmed nothing for %s", t.source.Name, roundDuration(stall))
 	operation := t.record.Operation
 	isRollingBack := operation != nil && operation.Step.getPriority() >= Step{Action: ActionRollback, Group: plan.AllGroups}.getPriority()
-	if canForce && !t.isSourceDiskBlocking() && (isRollingBack || t.source.mayHaveClients()) {
+	// While the link works, the source is slow and not cut off. It forwards its clients' requests, and could not take over the others.
+	isSourceSlow := max(t.source.getContactAge(), t.target.getContactAge()) < stall/2
+	if canForce && !isSourceSlow && (isRollingBack || t.source.mayHaveClients()) {
 		t.forceRollback(epoch, reason+", and is healthy and still needed")
 		return
 	}
