@@ -24,10 +24,12 @@ func (s *serverSession) getHeartbeatTickCount() int64 {
 // goroutine serves all sessions. See journal/heartbeats.md.
 type heartbeats struct {
 	tickCount atomic.Int64
-	stop      chan struct{}
 	runner    sync.WaitGroup
 
 	mutex sync.Mutex
+	// scheduledCount is the number of sessions in due. The ticks stop while it is 0, as on a standby or a bridge.
+	scheduledCount      int
+	isRunning, isClosed bool
 	// due holds, for each tick modulo its length, the sessions to look at then.
 	due [minHeartbeatTickCount + 1][]*serverSession
 }
@@ -37,29 +39,31 @@ type heartbeatState struct {
 	isActive, isScheduled bool
 }
 
-func (h *heartbeats) start() {
-	h.stop = make(chan struct{})
-	h.runner.Go(func() {
-		ticker := time.NewTicker(heartbeatTick)
-		defer ticker.Stop()
-		for startedAt := time.Now(); ; {
-			select {
-			case <-h.stop:
-				return
-			case <-ticker.C:
-			}
-			// A ticker drops ticks while this goroutine is delayed.
-			for h.tickCount.Load() < int64(time.Since(startedAt)/heartbeatTick) {
-				for _, s := range h.advanceTick() {
-					s.sendHeartbeat()
-				}
+func (h *heartbeats) runTicks() {
+	ticker := time.NewTicker(heartbeatTick)
+	defer ticker.Stop()
+	for startedAt, firstTick := time.Now(), h.tickCount.Load(); h.continueRunning(); {
+		<-ticker.C
+		// A ticker drops ticks while this goroutine is delayed.
+		for h.tickCount.Load()-firstTick < int64(time.Since(startedAt)/heartbeatTick) {
+			for _, s := range h.advanceTick() {
+				s.sendHeartbeat()
 			}
 		}
-	})
+	}
+}
+
+func (h *heartbeats) continueRunning() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.isRunning = h.scheduledCount > 0 && !h.isClosed
+	return h.isRunning
 }
 
 func (h *heartbeats) close() {
-	close(h.stop)
+	h.mutex.Lock()
+	h.isClosed = true
+	h.mutex.Unlock()
 	h.runner.Wait()
 }
 
@@ -68,6 +72,10 @@ func (h *heartbeats) setActive(s *serverSession, isActive bool) {
 	defer h.mutex.Unlock()
 	if s.heartbeat.isActive = isActive; isActive && !s.heartbeat.isScheduled {
 		h.schedule(s, h.tickCount.Load()+1)
+		if h.scheduledCount++; !h.isRunning {
+			h.isRunning = true
+			h.runner.Go(h.runTicks)
+		}
 	}
 }
 
@@ -90,6 +98,7 @@ func (h *heartbeats) advanceTick() []*serverSession {
 		switch dueTick := s.connection.sentTick.Load() + s.getHeartbeatTickCount(); {
 		case !s.heartbeat.isActive:
 			s.heartbeat.isScheduled = false
+			h.scheduledCount--
 		case dueTick > now:
 			h.schedule(s, min(dueTick, now+minHeartbeatTickCount))
 		default:

@@ -15,7 +15,8 @@ func TestHeartbeatFollowsOnlySilenceOnAnActiveSession(t *testing.T) {
 }
 
 func checkHeartbeatTicks(t *testing.T, interval time.Duration) {
-	var h heartbeats
+	// With isRunning set, only the test advances the ticks.
+	h := heartbeats{isRunning: true}
 	s := &serverSession{connection: &serverConnection{}}
 	s.flow.Store(&kv.Flow{HeartbeatInterval: interval})
 	tickCount := int64(interval/heartbeatTick) - 1
@@ -36,7 +37,7 @@ func checkHeartbeatTicks(t *testing.T, interval time.Duration) {
 	if expected := []int64{tickCount, 2*tickCount + 5, 3*tickCount + 5}; !slices.Equal(actual, expected) {
 		t.Fatalf("heartbeats were sent at ticks %v, expected %v", actual, expected)
 	}
-	if s.heartbeat.isScheduled {
-		t.Fatal("an inactive session is still scheduled")
+	if s.heartbeat.isScheduled || h.continueRunning() {
+		t.Fatal("an inactive session is still scheduled, or the ticks continue")
 	}
 }

@@ -26,8 +26,8 @@ const (
 	// maxCloseMessageBytes keeps FrameClose within maxControlBytes.
 	maxCloseMessageBytes = 1 << 10
 	refusalLogInterval   = time.Second
-	// A call of slowCallTickCount heartbeat ticks, with its wait to be read, may have outlasted the kernel's delayed ACK.
-	slowCallTickCount = int64(25 * time.Millisecond / heartbeatTick)
+	// A call of slowCallDuration, with its wait to be read, may have outlasted the kernel's delayed ACK.
+	slowCallDuration = 25 * time.Millisecond
 )
 
 // Server serves the connections of one listener.
@@ -54,7 +54,6 @@ func NewServer(format codec.Format, backend Backend) *Server {
 	s.evictionLog.First, s.evictionLog.Interval = 1, refusalLogInterval
 	s.budgets = cmp.Or(backend.Budgets, budget.ProcessSet)
 	s.workers.MaxIdleCount = maxIdleWorkerCount
-	s.heartbeats.start()
 	return s
 }
 
@@ -308,7 +307,7 @@ type serverCall struct {
 	body       payload
 	ctx        context.Context
 	cancel     context.CancelFunc
-	startTick  int64
+	startedAt  time.Time
 	// charge is used only if the method isBudgeted.
 	charge budget.Call
 }
@@ -323,7 +322,7 @@ func (c *serverConnection) startCall(header Header, body payload) error {
 		c.outbox.sendMessage(reply)
 		return nil
 	}
-	call := &serverCall{connection: c, header: header, body: body, startTick: c.server.heartbeats.tickCount.Load()}
+	call := &serverCall{connection: c, header: header, body: body, startedAt: time.Now()}
 	call.charge.Start(c.account, getCallCost(body.getSize()))
 	call.ctx, call.cancel = context.WithCancel(context.Background())
 	c.mutex.Lock()
@@ -374,7 +373,7 @@ func (call *serverCall) RunTask() {
 		}
 		if c.session != nil {
 			c.session.queuePendingUpdate()
-			if c.server.heartbeats.tickCount.Load()-call.startTick >= slowCallTickCount {
+			if time.Since(call.startedAt) >= slowCallDuration {
 				socket.DelayAcks(c.peer.Conn)
 			}
 		}
