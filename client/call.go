@@ -47,8 +47,6 @@ type call struct {
 	// isUnresolved is true once an attempt may have taken effect without a reply.
 	isUnresolved bool
 	lastErr      error
-	// cancelAttempt ends the attempt in progress.
-	cancelAttempt context.CancelFunc
 }
 
 // Do executes request, retrying until ctx ends. It ignores the request's ID,
@@ -153,16 +151,15 @@ func (k *call) sendAttempt(ctx context.Context, s *session, now time.Time) (_ *k
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		k.request.Timeout = max(deadline.Sub(now), 1)
 	}
-	ctx, k.cancelAttempt = context.WithCancel(ctx)
-	defer k.cancelAttempt()
-	if s.calls[k] = struct{}{}; len(s.calls) == 1 {
+	rerouted := s.rerouted
+	if s.attemptCount++; s.attemptCount == 1 {
 		s.checkTimer.Reset(route.RequestCheckDelay)
 	}
 	c.mutex.Unlock()
-	response, err := s.connection.Do(ctx, &k.request)
+	response, err := s.connection.DoUntil(ctx, rerouted, &k.request)
 	endedAt := time.Now()
 	c.mutex.Lock()
-	if delete(s.calls, k); len(s.calls) == 0 {
+	if s.attemptCount--; s.attemptCount == 0 {
 		s.checkTimer.Stop()
 	}
 	c.router.ReleaseSession(endedAt, s.id, now)
@@ -170,7 +167,7 @@ func (k *call) sendAttempt(ctx context.Context, s *session, now time.Time) (_ *k
 		c.router.HandleReply(endedAt, s.id, now)
 		c.floor = max(c.floor, response.Revision)
 	}
-	return response, ctx.Err() != nil, err
+	return response, err != nil && (ctx.Err() != nil || s.rerouted != rerouted), err
 }
 
 func (k *call) explainTimeout(err error) error {

@@ -30,9 +30,10 @@ type session struct {
 	connection connection
 	removed    bool
 
-	// calls holds those with an attempt on the session. checkTimer runs from the first until there is none.
-	calls      map[*call]struct{}
-	checkTimer *time.Timer
+	// rerouted is closed, and replaced, to end the attempts in progress. checkTimer runs while attemptCount is positive.
+	rerouted     chan struct{}
+	attemptCount int
+	checkTimer   *time.Timer
 
 	// outbox is the next message. A goroutine exists to send it only while sending is true.
 	outbox  kv.SessionMessage
@@ -108,7 +109,7 @@ func (c *Client) executeAction(action route.Action) {
 	if action.Kind == route.Dial {
 		ctx, cancel := context.WithCancel(context.Background())
 		s := &session{id: action.Session, cluster: action.Cluster, address: c.config.Clusters[action.Cluster].Endpoints[action.Endpoint], cancel: cancel}
-		s.calls, s.checkTimer = map[*call]struct{}{}, time.AfterFunc(time.Hour, c.handleStepTimer)
+		s.rerouted, s.checkTimer = make(chan struct{}), time.AfterFunc(time.Hour, c.handleStepTimer)
 		s.checkTimer.Stop()
 		c.sessions = append(c.sessions, s)
 		c.goroutines.Go(func() { c.runSession(ctx, s) })
@@ -132,9 +133,8 @@ func (c *Client) executeAction(action route.Action) {
 		s.outbox.RequestProgress = true
 		c.flushOutbox(s)
 	case route.Reroute:
-		for k := range s.calls {
-			k.cancelAttempt()
-		}
+		close(s.rerouted)
+		s.rerouted = make(chan struct{})
 	}
 }
 

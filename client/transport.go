@@ -12,7 +12,8 @@ import (
 // connection is one multiplexed connection to a node.
 type connection interface {
 	kv.Session
-	Do(ctx context.Context, request *kv.Request) (*kv.Response, error)
+	// DoUntil executes request. It returns context.Canceled if cancelled is closed first.
+	DoUntil(ctx context.Context, cancelled <-chan struct{}, request *kv.Request) (*kv.Response, error)
 	// Done is closed when the connection has ended.
 	Done() <-chan struct{}
 }

@@ -24,6 +24,19 @@ func WaitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Dur
 	return nil
 }
 
+// WithCancelChannel is context.WithCancel, except that closing cancelled, which may be nil, also cancels the result.
+func WithCancelChannel(parent context.Context, cancelled <-chan struct{}) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(parent)
+	go func() {
+		select {
+		case <-cancelled:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	return ctx, cancel
+}
+
 // SendSignal sends on signal, which has capacity 1, unless an earlier send is still pending.
 func SendSignal(signal chan<- struct{}) {
 	select {

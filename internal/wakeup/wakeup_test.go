@@ -53,3 +53,18 @@ func TestRunEveryCallsItsTaskAfterEachInterval(t *testing.T) {
 		}
 	})
 }
+
+func TestClosingTheChannelCancelsTheContext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cancelled := make(chan struct{})
+		ctx, cancel := WithCancelChannel(t.Context(), cancelled)
+		defer cancel()
+		if synctest.Wait(); ctx.Err() != nil {
+			t.Fatalf("the context ended with %v before the channel was closed", ctx.Err())
+		}
+		close(cancelled)
+		if synctest.Wait(); ctx.Err() == nil {
+			t.Fatal("the context has not ended after the channel was closed")
+		}
+	})
+}

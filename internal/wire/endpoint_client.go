@@ -34,7 +34,7 @@ func callEndpoint[Response, Request any](ctx context.Context, c *EndpointClient,
 	if request == nil {
 		request = new(Request)
 	}
-	return callMethod[Response](ctx, client, method, request)
+	return callMethod[Response](ctx, nil, client, method, request)
 }
 
 // Forward implements replication.Relay.

@@ -172,14 +172,19 @@ func TestCancellationReachesServer(t *testing.T) {
 		service := newMockService()
 		started := holdPuts(service, 1)
 		connection, _, _ := openSession(t, format, service)
-		ctx, cancel := context.WithCancel(t.Context())
-		result := startCall(ctx, connection.Do, newPut(nil))
-		serverContext := receiveValue(t, started)
-		cancel()
-		if err := receiveValue(t, result); !errors.Is(err, context.Canceled) {
-			t.Fatalf("error is %v; expected context.Canceled", err)
+		doUntil := func(ctx context.Context, request *kv.Request) (*kv.Response, error) {
+			return connection.DoUntil(t.Context(), ctx.Done(), request)
 		}
-		receiveValue(t, serverContext.Done())
+		for _, do := range []func(context.Context, *kv.Request) (*kv.Response, error){connection.Do, doUntil} {
+			ctx, cancel := context.WithCancel(t.Context())
+			result := startCall(ctx, do, newPut(nil))
+			serverContext := receiveValue(t, started)
+			cancel()
+			if err := receiveValue(t, result); !errors.Is(err, context.Canceled) {
+				t.Fatalf("error is %v; expected context.Canceled", err)
+			}
+			receiveValue(t, serverContext.Done())
+		}
 		_, err := connection.Do(newContext(t), &kv.Request{})
 		testsupport.RequireNoError(t, err)
 	})

@@ -77,11 +77,16 @@ func DialSession(ctx context.Context, format codec.Format, address string, hello
 
 // Do executes request on the node, as kv.Service.Do does. It is safe for concurrent use.
 func (c *Connection) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
+	return c.DoUntil(ctx, nil, request)
+}
+
+// DoUntil is Do with the cancelled channel of mux.Client.Call.
+func (c *Connection) DoUntil(ctx context.Context, cancelled <-chan struct{}, request *kv.Request) (*kv.Response, error) {
 	method := mux.MethodDo
 	if request.Renew != nil {
 		method = mux.MethodRenew
 	}
-	return callMethod[kv.Response](ctx, c.client, method, request)
+	return callMethod[kv.Response](ctx, cancelled, c.client, method, request)
 }
 
 // Send queues message, and blocks only while the node has 4 MiB of messages to apply.
@@ -105,9 +110,9 @@ func (c *Connection) Done() <-chan struct{} { return c.client.Done() }
 // Err returns why the connection ended, or nil if it has not.
 func (c *Connection) Err() error { return c.client.Err() }
 
-func callMethod[Response any](ctx context.Context, client *mux.Client, method mux.Method, request any) (*Response, error) {
+func callMethod[Response any](ctx context.Context, cancelled <-chan struct{}, client *mux.Client, method mux.Method, request any) (*Response, error) {
 	response := new(Response)
-	if err := client.Call(ctx, method, request, response); err != nil {
+	if err := client.Call(ctx, cancelled, method, request, response); err != nil {
 		return nil, err
 	}
 	return response, nil

@@ -1,6 +1,7 @@
 package mux
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -25,7 +26,8 @@ var callPool = sync.Pool{New: func() any { return &clientCall{result: make(chan 
 
 // Call sends request and decodes the reply into response; both are pointers to the structs of method.
 // It waits while method is at its in-flight limit. If ctx ends first, the server's call is cancelled.
-func (c *Client) Call(ctx context.Context, method Method, request, response any) error {
+// Closing cancelled, which may be nil, is like cancelling ctx. It saves the caller a derived context for each call.
+func (c *Client) Call(ctx context.Context, cancelled <-chan struct{}, method Method, request, response any) error {
 	specification := &methods[method]
 	id := CallID(c.lastID.Add(1))
 	next := encodeMessage(c.format, Header{Type: FrameRequest, Method: method, ID: id}, request)
@@ -33,7 +35,7 @@ func (c *Client) Call(ctx context.Context, method Method, request, response any)
 	if size := uint64(next.getSize()); size > specification.maxRequestBytes {
 		return newTooLargeError(specification.name+" request", size, specification.maxRequestBytes)
 	}
-	call, hasOtherCalls, err := c.registerCall(ctx, next)
+	call, hasOtherCalls, err := c.registerCall(ctx, cancelled, next)
 	if err != nil {
 		return err
 	}
@@ -54,15 +56,25 @@ func (c *Client) Call(ctx context.Context, method Method, request, response any)
 		}
 		return c.getCallError()
 	case <-ctx.Done():
-		c.outbox.sendMessage(message{Header: Header{Type: FrameCancel, ID: id}})
-		return ctx.Err()
+	case <-cancelled:
 	}
+	c.outbox.sendMessage(message{Header: Header{Type: FrameCancel, ID: id}})
+	return cmp.Or(ctx.Err(), context.Canceled)
 }
 
-func (c *Client) registerCall(ctx context.Context, request message) (call *clientCall, hasOtherCalls bool, err error) {
+// acquireSlots also returns once the connection has failed, because that releases all slots.
+func (c *Client) acquireSlots(ctx context.Context, cancelled <-chan struct{}, method Method, slotCount int64) error {
+	if err := ctx.Err(); err != nil || c.slots[method].TryAcquire(slotCount) {
+		return err
+	}
+	ctx, cancel := wakeup.WithCancelChannel(ctx, cancelled)
+	defer cancel()
+	return c.slots[method].Acquire(ctx, slotCount)
+}
+
+func (c *Client) registerCall(ctx context.Context, cancelled <-chan struct{}, request message) (call *clientCall, hasOtherCalls bool, err error) {
 	slotCount := countSlots(request.getSize())
-	// A connection that fails releases all slots, so this wait also ends then.
-	if err := c.slots[request.Method].Acquire(ctx, slotCount); err != nil {
+	if err := c.acquireSlots(ctx, cancelled, request.Method, slotCount); err != nil {
 		return nil, false, err
 	}
 	c.mutex.Lock()
