@@ -24,6 +24,8 @@ type Queue struct {
 	processorCount int
 	// turnsNeeded wakes Run once half of the turns are used.
 	turnsNeeded chan struct{}
+	// stopped is closed when Run has returned.
+	stopped chan struct{}
 
 	mutex     sync.Mutex
 	scheduler Scheduler[chan bool]
@@ -35,7 +37,7 @@ type Permit = Ticket[chan bool]
 
 // NewQueue returns an empty Queue.
 func NewQueue() *Queue {
-	q := &Queue{processorCount: runtime.GOMAXPROCS(0), turnsNeeded: make(chan struct{}, 1)}
+	q := &Queue{processorCount: runtime.GOMAXPROCS(0), turnsNeeded: make(chan struct{}, 1), stopped: make(chan struct{})}
 	q.scheduler.RefillTurns(q.processorCount)
 	return q
 }
@@ -81,11 +83,25 @@ func (q *Queue) Acquire(ctx context.Context, group string, class Class, size int
 	return permit, nil
 }
 
-// Release ends a request whose reply has replySize bytes.
+// Release ends a request, and waits for the turn of its reply of replySize bytes.
 func (q *Queue) Release(permit *Permit, replySize int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.scheduler.Finish(permit, GetCost(replySize))
+	if !q.scheduler.AddReply(permit, time.Now) {
+		permit.Value = make(chan bool, 1)
+		q.startWaiting()
+		q.mutex.Unlock()
+		select {
+		case <-permit.Value:
+		case <-q.stopped:
+		}
+		if q.mutex.Lock(); permit.IsWaiting() {
+			q.scheduler.Remove(permit)
+			return
+		}
+	}
+	q.scheduler.Finish(permit, 0)
 	q.startWaiting()
 }
 
@@ -101,6 +117,7 @@ func (q *Queue) startWaiting() {
 
 // Run hands out turns and sheds requests until ctx ends.
 func (q *Queue) Run(ctx context.Context) {
+	defer close(q.stopped)
 	sweeps := time.NewTicker(SweepInterval)
 	defer sweeps.Stop()
 	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}

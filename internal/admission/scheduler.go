@@ -5,6 +5,7 @@ package admission
 import (
 	"container/heap"
 	"container/list"
+	"math"
 	"time"
 )
 
@@ -18,14 +19,19 @@ const (
 	MonotonicRead
 	ForwardedWrite
 	ForwardedRead
+	// reply is the class of every finished request. One Raft round finishes thousands at once, and a reply is most of their work.
+	reply
 	classCount
 )
 
 // slotCounts bounds the total Cost of the running requests of each class.
-var slotCounts = [classCount]Cost{Write: 2048, Read: 4096, MonotonicRead: 4096, ForwardedWrite: 2048, ForwardedRead: 4096}
+var slotCounts = [classCount]Cost{Write: 2048, Read: 4096, MonotonicRead: 4096, ForwardedWrite: 2048, ForwardedRead: 4096, reply: math.MaxInt64}
+
+// replyWeight gives a group's replies as many turns as all its other flows together.
+const replyWeight = Cost(reply)
 
 // MaxQueueDelay is the wait after which a request is shed. A forwarded one never is: its sender's slots bound their number.
-const MaxQueueDelay = 5 * time.Second
+const MaxQueueDelay = 15 * time.Second
 
 // Cost measures work in small requests.
 type Cost int64
@@ -96,7 +102,15 @@ func (s *Scheduler[T]) GetTurnCount() Cost { return s.turnCount }
 // Add starts ticket if it can, and otherwise queues it. The caller calls TakeNext until
 // it returns nil after each AddTurns and Finish, so no waiting ticket can start instead.
 func (s *Scheduler[T]) Add(ticket *Ticket[T], groupName string, class Class, cost Cost, getTime func() time.Time) (isStarted bool) {
-	g := s.getGroup(groupName)
+	return s.addTicket(ticket, s.getGroup(groupName), class, cost, getTime)
+}
+
+// AddReply is Add for the reply of a ticket that has just been passed to Finish.
+func (s *Scheduler[T]) AddReply(ticket *Ticket[T], getTime func() time.Time) (isStarted bool) {
+	return s.addTicket(ticket, ticket.flow.group, reply, 1, getTime)
+}
+
+func (s *Scheduler[T]) addTicket(ticket *Ticket[T], g *group[T], class Class, cost Cost, getTime func() time.Time) (isStarted bool) {
 	f := &g.flows[class]
 	ticket.flow, ticket.cost = f, cost
 	g.RequestCount++
@@ -143,6 +157,9 @@ func (s *Scheduler[T]) startTicket(ticket *Ticket[T]) {
 
 func (s *Scheduler[T]) chargeFlow(f *flow[T], cost Cost) {
 	s.turnCount -= cost
+	if f.class != reply {
+		cost *= replyWeight
+	}
 	if f.virtualTime += cost; f.waiting.Len() > 0 {
 		heap.Fix(&s.backlogs[f.class], f.heapIndex)
 	}

@@ -4,9 +4,9 @@ package admission
 // Turns are therefore handed out only then. See journal/admission.md.
 const (
 	// turnsPerProcessor bounds the requests that start between two looks at the run queue.
-	turnsPerProcessor = 32
+	turnsPerProcessor = 8
 	// maxRunnablePerProcessor is the longest run queue that counts as short.
-	maxRunnablePerProcessor = 16
+	maxRunnablePerProcessor = 4
 	// maxYieldCount gives requests a minimum share of a process whose run queue other work keeps long.
 	maxYieldCount = 16
 )
