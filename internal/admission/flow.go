@@ -10,6 +10,10 @@ import (
 const (
 	// groupCapacity is the number of requests that the sessions of one group should have on a node in all.
 	groupCapacity = kv.MaxCredit
+	// targetQueueDelay lowers that number if it takes longer to serve.
+	targetQueueDelay = 100 * time.Millisecond
+	// minIdleCredit lets a quiet client overlap two requests.
+	minIdleCredit = 2
 	// heartbeatSpacing is the share of the heartbeat interval that each session adds, so that their rate is bounded.
 	heartbeatSpacing = 150 * time.Microsecond
 	// maxBaseInterval lets a quiet watcher leave a failed node within 2 s. Only a node that is late anyway exceeds it.
@@ -31,7 +35,7 @@ type NodeLoad struct {
 func GetFlow(client kv.ClientID, previous kv.Flow, requestCount int64, group GroupLoad, node NodeLoad) kv.Flow {
 	interval := (time.Duration(node.ActiveSessionCount) * heartbeatSpacing).Round(delayStep)
 	return kv.Flow{
-		Credit:            getCredit(previous.Credit, requestCount, group.RequestCount),
+		Credit:            getCredit(previous.Credit, requestCount, group, node.ActiveSessionCount),
 		HeartbeatInterval: min(min(max(interval, kv.ActiveHeartbeatInterval), maxBaseInterval)+2*roundDelay(node.Delay), kv.MaxHeartbeatInterval),
 		Delay:             roundDelay(max(group.QueueDelay, node.Delay)),
 		// The high bits of an ID order a move, so the low ones select the clients of all its steps alike.
@@ -39,11 +43,18 @@ func GetFlow(client kv.ClientID, previous kv.Flow, requestCount int64, group Gro
 	}
 }
 
-// getCredit scales a session's requests by the factor that would bring its group to groupCapacity. The one
-// request that it adds makes the shares of busy sessions converge. Small changes are not worth a message.
-func getCredit(previous, sessionCount, groupCount int64) int64 {
-	credit := min(1+max(sessionCount, 1)*groupCapacity/max(groupCount, 1), kv.MaxCredit)
-	if credit < previous && groupCount > groupCapacity || credit >= min(2*previous, kv.MaxCredit) {
+// getCredit scales a session's requests by the factor that would bring its group to its capacity.
+// The one request that it adds makes the shares of busy sessions converge.
+func getCredit(previous, requestCount int64, group GroupLoad, activeSessionCount int64) int64 {
+	capacity := int64(groupCapacity)
+	if group.QueueDelay > 0 {
+		capacity = min(capacity, group.RequestCount*int64(targetQueueDelay)/int64(group.QueueDelay))
+	}
+	// Credit that is not in use is a burst that the node must take, so it grows only with use, as in TCP's slow start.
+	limit := min(max(2*requestCount, groupCapacity/max(activeSessionCount, 1), minIdleCredit), kv.MaxCredit)
+	credit := min(1+max(requestCount, 1)*capacity/max(group.RequestCount, 1), limit)
+	// A small change is not worth a message, unless the group is over its capacity.
+	if credit < previous && group.RequestCount > capacity || credit <= previous/4 || credit >= min(2*previous, kv.MaxCredit) {
 		return credit
 	}
 	return previous
