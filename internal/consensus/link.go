@@ -24,8 +24,6 @@ const (
 	maxInlineBytes    = 32 << 10
 	minRedialInterval = time.Millisecond
 	maxRedialInterval = 50 * time.Millisecond
-	// minRetransmissionTimeout is what a lost packet costs if no later one reveals the loss.
-	minRetransmissionTimeout = 20 * time.Millisecond
 	// keepaliveTicks without a frame to the peer cause an empty one.
 	keepaliveTicks = 13
 )
@@ -112,7 +110,7 @@ func isTimeout(err error) bool {
 // serve makes c the link's connection until it fails or is replaced, and closes it.
 func (l *link) serve(nodeContext context.Context, c *connection, peerVersion version.Number) {
 	node := l.transport.node
-	socket.SetMinRetransmissionTimeout(c.socket, minRetransmissionTimeout)
+	socket.MarkPeer(c.socket)
 	ctx, cancel := context.WithCancelCause(nodeContext)
 	served := &linkConnection{connection: c, peerVersion: peerVersion, cancel: cancel}
 	if previous := l.current.Load(); previous != nil {

@@ -144,6 +144,8 @@ func dialTransport(ctx context.Context, format codec.Format, address string, isS
 	if isSession {
 		socket.MarkClient(conn)
 		socket.DisableKeepAlive(conn)
+	} else {
+		socket.MarkPeer(conn)
 	}
 	if format == codec.V1 {
 		return wirev1.NewClientTransport(conn), nil

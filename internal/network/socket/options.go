@@ -16,6 +16,15 @@ type Statistics struct {
 	RoundTrip time.Duration
 }
 
+// peerRetransmissionTimeout is what a lost packet between servers costs if no later one reveals the loss.
+const peerRetransmissionTimeout = 20 * time.Millisecond
+
+// MarkPeer says that conn is one of the few between servers, for which every write waits: those of Raft, the mirror
+// and the relays. Both ends must call it. conn may be wrapped as for MarkClient.
+func MarkPeer(conn net.Conn) {
+	setMinRetransmissionTimeout(conn, peerRetransmissionTimeout)
+}
+
 // DisableKeepAlive stops the TCP keepalives of a connection that has heartbeats of its own. Go sends them from
 // both ends after 15 s of silence. conn may be wrapped as for MarkClient; if it has no TCP socket, nothing changes.
 func DisableKeepAlive(conn net.Conn) {

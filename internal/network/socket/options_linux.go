@@ -39,10 +39,10 @@ func GetStatistics(conn net.Conn) (statistics Statistics) {
 	return statistics
 }
 
-// SetMinRetransmissionTimeout replaces the 200 ms that Linux adds to the round trip before it repeats a segment whose loss no later
+// setMinRetransmissionTimeout replaces the 200 ms that Linux adds to the round trip before it repeats a segment whose loss no later
 // one reveals. Both ends must call it, because it also shortens delayed ACKs, which the other end would take for losses. It has an
 // effect from Linux 6.15, if timeout is at least four of the kernel's ticks. conn may be wrapped as for MarkClient.
-func SetMinRetransmissionTimeout(conn net.Conn, timeout time.Duration) {
+func setMinRetransmissionTimeout(conn net.Conn, timeout time.Duration) {
 	controlSocket(conn, func(descriptor uintptr) {
 		if unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_DELACK_MAX_US, int(timeout.Microseconds()/2)) == nil {
 			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(timeout.Microseconds()))

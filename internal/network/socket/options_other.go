@@ -16,5 +16,5 @@ func UseLinearTimeouts(net.Conn) {}
 // GetStatistics returns zero statistics, except on Linux.
 func GetStatistics(net.Conn) Statistics { return Statistics{} }
 
-// SetMinRetransmissionTimeout has an effect only on Linux.
-func SetMinRetransmissionTimeout(net.Conn, time.Duration) {}
+// setMinRetransmissionTimeout has an effect only on Linux.
+func setMinRetransmissionTimeout(net.Conn, time.Duration) {}

@@ -224,6 +224,7 @@ func (c *serverConnection) openConnection(body payload) error {
 		if err := checkVersion("the caller", request.Version, version.Oldest); err != nil {
 			return err
 		}
+		socket.MarkPeer(c.peer.Conn)
 	} else {
 		shared = c.server.budgets.Clients
 	}
