@@ -1,20 +1,20 @@
 package client
 
 import (
-	"container/list"
 	"context"
 	"fmt"
 	"time"
 
+	"github.com/zorvanne/cutover/client/internal/route"
 	"github.com/zorvanne/cutover/kv"
 )
 
-// creditWindow holds the calls of one kind that exceed the node's credit. They wait in
-// arrival order and without a timer, so a backlog costs neither side anything. The client's mutex guards it.
+// creditWindow holds the calls of one kind that exceed the node's credit. They wait
+// without a timer, so a backlog costs neither side anything. The client's mutex guards it.
 type creditWindow struct {
 	activeCount int
 	// waiters holds a channel for each waiting call, which its admission closes.
-	waiters list.List
+	waiters route.Waiters[chan struct{}]
 }
 
 // The kinds of call have a window each, because one kind can be stalled while another is served. A renewal needs no credit.
@@ -37,12 +37,13 @@ func (c *Client) selectWindow(request *kv.Request, isWrite bool) *creditWindow {
 
 // acquireCredit releases the mutex while it waits. Close ends the active calls, which admits the waiting ones.
 func (c *Client) acquireCredit(ctx context.Context, w *creditWindow) error {
-	if w.activeCount == 0 || w.waiters.Len() == 0 && w.activeCount < c.router.GetCredit(time.Now()) {
+	if w.activeCount == 0 || w.waiters.GetCount() == 0 && w.activeCount < c.router.GetCredit(time.Now()) {
 		w.activeCount++
 		return nil
 	}
 	admitted := make(chan struct{})
-	waiter := w.waiters.PushBack(admitted)
+	deadline, _ := ctx.Deadline()
+	waiter := w.waiters.Add(time.Now(), deadline, admitted)
 	c.mutex.Unlock()
 	select {
 	case <-admitted:
@@ -64,10 +65,11 @@ func (c *Client) releaseCredit(w *creditWindow) {
 }
 
 func (c *Client) admitWaiters(w *creditWindow) {
-	if w.waiters.Len() == 0 {
+	if w.waiters.GetCount() == 0 {
 		return
 	}
-	for credit := c.router.GetCredit(time.Now()); w.waiters.Len() > 0 && w.activeCount < credit; w.activeCount++ {
-		close(w.waiters.Remove(w.waiters.Front()).(chan struct{}))
+	now := time.Now()
+	for credit := c.router.GetCredit(now); w.waiters.GetCount() > 0 && w.activeCount < credit; w.activeCount++ {
+		close(w.waiters.TakeNext(now))
 	}
 }
