@@ -71,18 +71,18 @@ func (d *direction) startMirror(from, to *replication.Status) {
 			return
 		}
 	}
-	if d.now >= d.readDeadline {
+	if d.Now >= d.readDeadline {
 		d.mirrorSerial++
 		d.readChanges(d.mirrorSerial, &replication.ReadChangesRequest{SeedID: seedID, After: min(from.Position.Sequence, to.Position.Sequence)})
 	}
 }
 
 func (d *direction) readChanges(serial int, request *replication.ReadChangesRequest) {
-	d.readDeadline = d.now + mirrorTimeout
+	d.readDeadline = d.Now + mirrorTimeout
 	n, maxBytes := d.from.cluster.pickNode(), drawElement(d.scheduler, []int{400, 1 << 20, 1 << 20})
 	d.callNode(n, func(respond func(func())) {
 		hasChanges := func() bool { return n.view.RetainedBytes > 0 && n.view.Position.Sequence > request.After }
-		n.waitUntil(d.now+mirrorTimeout+bridgeInterval, hasChanges, func() {
+		n.waitUntil(d.Now+mirrorTimeout+bridgeInterval, hasChanges, func() {
 			batch, err := n.view.ReadChanges(request, maxBytes)
 			respond(func() {
 				if err != nil || len(batch.Changes) == 0 || serial != d.mirrorSerial {
@@ -111,7 +111,7 @@ func (d *direction) applyChanges(batch *replication.ChangeBatch) {
 		if n.view.Position.Sequence < last {
 			n.propose(&state.Command{Mirror: batch})
 		}
-		n.waitUntil(d.now+mirrorTimeout, func() bool { return n.view.Position.Sequence >= last }, func() {
+		n.waitUntil(d.Now+mirrorTimeout, func() bool { return n.view.Position.Sequence >= last }, func() {
 			if acknowledgement, err := n.view.GetAcknowledgement(batch.SeedID); err == nil {
 				respond(func() {
 					applied = true
@@ -164,9 +164,9 @@ func (d *direction) stageOnQuorum(seedID replication.SeedID) bool {
 		}
 	}
 	if completeCount < quorumSize {
-		d.quorumSince = d.now
+		d.quorumSince = d.Now
 	}
-	return completeCount == nodeCount || completeCount >= quorumSize && d.now-d.quorumSince > 200*time.Millisecond
+	return completeCount == nodeCount || completeCount >= quorumSize && d.Now-d.quorumSince > 200*time.Millisecond
 }
 
 // stageChunk delivers chunk to n, and continues from n's cursor with a chunk from any node of the primary.

@@ -211,7 +211,7 @@ func (c *checker) recordRenewal(lease *leaseRecord, validUntil time.Duration) {
 
 func (c *checker) recordLeaseEnd(lease *leaseRecord) {
 	if lease.endedAt == 0 {
-		lease.endedAt = c.now
+		lease.endedAt = c.Now
 	}
 	c.checkLeaseEnd(lease)
 }
@@ -232,7 +232,7 @@ func (c *checker) recordLockHolder(lease *leaseRecord, token kv.Revision) {
 		if token < other.token {
 			earlier = next
 		}
-		if token == other.token || !earlier.lease.revoked && c.now < earlier.lease.validUntil {
+		if token == other.token || !earlier.lease.revoked && c.Now < earlier.lease.validUntil {
 			failf("two lock holders: lease %d with token %d, and lease %d with token %d", other.lease.id, other.token, lease.id, token)
 		}
 	}

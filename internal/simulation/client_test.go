@@ -113,7 +113,7 @@ func (c *client) run(request kv.Request, complete func(*kv.Response)) {
 		c.sequence++
 		request.ID, request.OldestPending = kv.RequestID{Writer: kv.WriterID(c.id), Sequence: c.sequence}, c.sequence
 	}
-	startedAt, done, operation := c.now, false, c.checker.beginOperation(&request)
+	startedAt, done, operation := c.Now, false, c.checker.beginOperation(&request)
 	c.retry = func() {
 		attempt := request
 		attempt.GroupEpoch = c.assignment.Epoch
@@ -167,7 +167,7 @@ func (c *client) startOperation() {
 }
 
 func (c *client) grantLease() {
-	sentAt, sendTime := c.now, c.getTime()
+	sentAt, sendTime := c.Now, c.GetTime()
 	c.run(kv.Request{Grant: &kv.GrantRequest{TTLSeconds: int64(leaseTTL / time.Second)}}, func(response *kv.Response) {
 		c.lease = c.checker.addLease(c.id, response.Leases[0].ID, sentAt+leaseTTL)
 		c.lease.clockSample = kv.LeaseClockSample{Reading: response.LeaseClock, SentAt: sendTime}
@@ -204,7 +204,7 @@ func (c *client) renewLease(lease *leaseRecord) {
 		c.lease = nil
 		return
 	}
-	sentAt, sendTime, request := c.now, c.getTime(), c.renewals.NewRequest([]kv.LeaseID{lease.id})
+	sentAt, sendTime, request := c.Now, c.GetTime(), c.renewals.NewRequest([]kv.LeaseID{lease.id})
 	request.Renew.SendClocks = []time.Duration{lease.clockSample.GetSendClock(sendTime)}
 	c.sendRequest(request, func(response *kv.Response, err *kv.Error) {
 		switch {

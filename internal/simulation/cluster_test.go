@@ -90,9 +90,9 @@ func (c *cluster) refreshCommitted() { c.committed = c.reference.GetView(state.P
 // getUnixMicroseconds returns the wall clock, which differs a little between the clusters.
 func (c *cluster) getUnixMicroseconds() int64 {
 	if c == c.target {
-		return c.getTime().UnixMicro() + 500
+		return c.GetTime().UnixMicro() + 500
 	}
-	return c.getTime().UnixMicro()
+	return c.GetTime().UnixMicro()
 }
 
 func (c *cluster) crashAll() {
@@ -119,13 +119,13 @@ func (c *cluster) countRunning() (count int) {
 func (c *cluster) isAvailable() bool { return c.hasLeader() && !c.needsRestart }
 
 func (c *cluster) hasLeader() bool {
-	return c.now >= c.electionEnd && !c.leader.down && c.countRunning() >= quorumSize
+	return c.Now >= c.electionEnd && !c.leader.down && c.countRunning() >= quorumSize
 }
 
 // startElection deposes the leader, which may not notice for a while.
 func (c *cluster) startElection() {
-	c.leader.leadsUntil = c.now + c.drawDuration(time.Second)
-	c.leader, c.term, c.electionEnd = drawElement(c.scheduler, c.nodes), c.term+1, c.now+c.drawDuration(600*time.Millisecond)
+	c.leader.leadsUntil = c.Now + c.drawDuration(time.Second)
+	c.leader, c.term, c.electionEnd = drawElement(c.scheduler, c.nodes), c.term+1, c.Now+c.drawDuration(600*time.Millisecond)
 }
 
 // pickNode prefers the leader, as cluster.Client does. Any other node stands for a hedged attempt.
@@ -255,7 +255,7 @@ func (o *observer) poll() {
 func (o *observer) forget() { *o = observer{cluster: o.cluster} }
 
 func (o *observer) getFresh(index int) *replication.Status {
-	if o.cluster.now-o.takenAt[index] > 300*time.Millisecond {
+	if o.cluster.Now-o.takenAt[index] > 300*time.Millisecond {
 		return nil
 	}
 	return o.statuses[index]

@@ -20,11 +20,11 @@ func (s *site) runFaults() {
 	// Transitions are short, so random times alone would rarely hit one.
 	s.orchestrator.onTransition = func() {
 		if s.drawChance(0.3) {
-			s.schedule(s.drawDuration(drawElement(s.scheduler, []time.Duration{20 * time.Millisecond, 200 * time.Millisecond})), s.injectFault)
+			s.Schedule(s.drawDuration(drawElement(s.scheduler, []time.Duration{20 * time.Millisecond, 200 * time.Millisecond})), s.injectFault)
 		}
 	}
 	faultChance := drawElement(s.scheduler, []float64{0.05, 0.15, 0.4})
-	for end := s.now + faultPeriod + s.drawDuration(faultPeriod); s.now < end; s.runFor(s.drawDuration(600 * time.Millisecond)) {
+	for end := s.Now + faultPeriod + s.drawDuration(faultPeriod); s.Now < end; s.RunFor(s.drawDuration(600 * time.Millisecond)) {
 		if s.drawChance(faultChance) {
 			s.injectFault()
 		}
@@ -33,7 +33,7 @@ func (s *site) runFaults() {
 		}
 	}
 	s.orchestrator.onTransition = func() {}
-	s.runFor(200 * time.Millisecond)
+	s.RunFor(200 * time.Millisecond)
 	s.heal()
 }
 
@@ -84,7 +84,7 @@ func (s *site) injectFault() {
 	chosen := drawElement(s.scheduler, []fault{
 		{"node crash", n.crash, n.restart},
 		{"node disk loss", func() { s.loseDisk(n) }, n.restart},
-		{"node stall", func() { n.stalledUntil = s.now + duration }, nil},
+		{"node stall", func() { n.stalledUntil = s.Now + duration }, nil},
 		{"election", c.startElection, nil},
 		{"cluster outage", c.crashAll, c.restartAll},
 		{"cluster wiped", func() { s.replaceDisks(c, backup{}) }, c.restartAll},
@@ -101,7 +101,7 @@ func (s *site) injectFault() {
 	})
 	s.tracef("fault: %s (%s, %s) for %v", chosen.name, c.Name, n.address, duration)
 	if chosen.start(); chosen.end != nil {
-		s.schedule(duration, chosen.end)
+		s.Schedule(duration, chosen.end)
 	}
 }
 
@@ -119,7 +119,7 @@ func (s *site) cutPower() {
 
 func (s *site) restorePower() {
 	for _, restart := range []func(){s.source.restartAll, s.target.restartAll, s.orchestrator.restart} {
-		s.schedule(s.drawDuration(time.Second), restart)
+		s.Schedule(s.drawDuration(time.Second), restart)
 	}
 }
 

@@ -99,7 +99,7 @@ func (n *node) restart() {
 // applyThrough applies the first count entries of the log. It publishes after each,
 // so the checker sees every state that a node can show.
 func (n *node) applyThrough(count int) {
-	for n.appliedCount < count && n.now >= n.stalledUntil {
+	for n.appliedCount < count && n.Now >= n.stalledUntil {
 		entry := n.log[n.appliedCount]
 		if n.machine.IsSeedCompletedBy(entry.command) {
 			if !n.staged.holds(entry.command.Control.CompleteSeed.Link.SeedID) {
@@ -133,7 +133,7 @@ func (n *node) publishView() {
 	n.peerState = n.view.Peer
 	if previous == nil || previous.GetRole() != n.view.GetRole() {
 		n.roleSerial++
-		n.roleSince = n.now
+		n.roleSince = n.Now
 	}
 	if previous == nil || previous.Keys != n.view.Keys || !previous.IsReady() {
 		n.watchCursor = n.view.Keys.SkipGap(n.view.Keys.GetHistoryFloor())
@@ -166,7 +166,7 @@ func (n *node) waitUntil(deadline time.Duration, condition func() bool, resume f
 func (n *node) resumeWaiters() {
 	var ready []func()
 	n.waiters = slices.DeleteFunc(n.waiters, func(w waiter) bool {
-		if n.now > w.deadline {
+		if n.Now > w.deadline {
 			return true
 		}
 		satisfied := w.condition()
@@ -185,7 +185,7 @@ func (n *node) commitCommand(deadline time.Duration, command *state.Command, del
 	n.proposals[command] = deliver
 	n.propose(command)
 	n.startTimer(reproposeDelay, func() {
-		if _, pending := n.proposals[command]; pending && n.now < deadline {
+		if _, pending := n.proposals[command]; pending && n.Now < deadline {
 			n.commitCommand(deadline, command, deliver)
 		} else {
 			delete(n.proposals, command)
@@ -206,20 +206,20 @@ func (n *node) passReadBarrier(deadline time.Duration, resume func()) {
 	})
 }
 
-func (n *node) isLeader() bool { return n.leader == n && n.isAvailable() || n.now < n.leadsUntil }
+func (n *node) isLeader() bool { return n.leader == n && n.isAvailable() || n.Now < n.leadsUntil }
 
 func (n *node) runPeriodicTasks() {
-	if n.leader.down && n.now >= n.electionEnd {
+	if n.leader.down && n.Now >= n.electionEnd {
 		n.startElection()
 	}
 	if n.needsRestart && n.hasLeader() {
 		n.needsRestart = false
 		n.commit(&state.Command{Restart: &state.RestartCommand{}, UnixMicroseconds: n.getUnixMicroseconds()})
 	}
-	if control := &n.view.Control; control.CanResumeAlone(n.Name) && n.now-n.roleSince >= replication.StandaloneResumeDelay {
+	if control := &n.view.Control; control.CanResumeAlone(n.Name) && n.Now-n.roleSince >= replication.StandaloneResumeDelay {
 		n.propose(&state.Command{Control: &replication.Command{Resume: control.Restart.ID}, Token: aloneToken})
 	}
-	if n.isAvailable() && (n.recovering || n.stalledUntil != 0 && n.now >= n.stalledUntil) {
+	if n.isAvailable() && (n.recovering || n.stalledUntil != 0 && n.Now >= n.stalledUntil) {
 		n.stalledUntil = 0
 		n.applyThrough(len(n.log))
 		n.recovering = n.recovering && n.appliedCount < len(n.log)
@@ -237,21 +237,21 @@ func (n *node) runPeriodicTasks() {
 	if n.drawChance(0.02) {
 		n.checkpoint = n.saveCheckpoint(n.machine, n.appliedCount)
 	}
-	n.verdict = n.health.Check(n.getTime(), n.view, serving.Condition{HasLeader: n.isAvailable(), IsBehind: n.recovering, BulkAge: time.Hour})
-	n.status, n.statusAt = n.buildStatus(), n.now
+	n.verdict = n.health.Check(n.GetTime(), n.view, serving.Condition{HasLeader: n.isAvailable(), IsBehind: n.recovering, BulkAge: time.Hour})
+	n.status, n.statusAt = n.buildStatus(), n.Now
 }
 
 func (n *node) tickLeaseClock() {
-	if n.now < n.tickDeadline {
+	if n.Now < n.tickDeadline {
 		return
 	}
-	proposedAt := n.getTime()
+	proposedAt := n.GetTime()
 	tick, due := n.ticker.GetTick(n.view.Local.Origin, n.view.LeaseClock, proposedAt)
 	if !due || !n.isLeader() || !n.view.IsPrimary() || n.view.LeaseCount == 0 {
 		return
 	}
 	tick.Deferral = n.view.LeaseDeferral
-	deadline := n.now + callTimeout
+	deadline := n.Now + callTimeout
 	n.tickDeadline = deadline
 	n.commitCommand(deadline, &state.Command{Tick: &tick}, func(result state.Result) {
 		n.waitUntilReleased(deadline, result, func(released bool) {
@@ -267,7 +267,7 @@ func (n *node) buildStatus() *replication.Status {
 		Node: n.address, Version: n.Version.String(), IsLeader: n.isLeader(), Term: n.term, Recovering: n.recovering,
 		FreeDiskBytes: 1 << 30, Staged: n.staged.progress,
 	}
-	n.health.FillStatus(n.getTime(), n.view, status)
+	n.health.FillStatus(n.GetTime(), n.view, status)
 	if n.leader != n {
 		status.Term--
 	}

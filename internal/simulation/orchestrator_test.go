@@ -75,7 +75,7 @@ func (o *orchestrator) observe() (observation core.Observation) {
 		}
 		observation[role] = make([]core.NodeView, nodeCount)
 		for index, status := range observer.statuses {
-			observation[role][index] = core.NodeView{Address: observer.cluster.Endpoints[index], Status: status, Age: o.now - observer.takenAt[index]}
+			observation[role][index] = core.NodeView{Address: observer.cluster.Endpoints[index], Status: status, Age: o.Now - observer.takenAt[index]}
 		}
 	}
 	return observation
@@ -85,12 +85,12 @@ func (o *orchestrator) runTick() {
 	if _, isKnown := o.state.Sites[siteName]; o.down || !isKnown {
 		return
 	}
-	output := o.machine.Tick(core.Input{Now: o.getTime(), State: o.state, Observation: o.observe(), Results: o.results})
+	output := o.machine.Tick(core.Input{Now: o.GetTime(), State: o.state, Observation: o.observe(), Results: o.results})
 	o.results, o.progress = nil, output.Progress
 	if decision := output.Decision; decision != nil && !o.drawChance(o.faultRate) {
 		o.uncommittedCount++
 		logSerial := o.logSerial
-		o.schedule(o.drawLatency(), func() {
+		o.Schedule(o.drawLatency(), func() {
 			if o.uncommittedCount--; logSerial == o.logSerial {
 				o.commitDecision(decision)
 			}
@@ -152,7 +152,7 @@ func (o *orchestrator) sendCommand(command core.Command) {
 }
 
 func (n *node) scan(revision kv.Revision, reply func(core.Result)) {
-	n.waitUntil(n.now+callTimeout, func() bool { return n.view.IsReady() && n.view.GetReleased().Revision >= revision }, func() {
+	n.waitUntil(n.Now+callTimeout, func() bool { return n.view.IsReady() && n.view.GetReleased().Revision >= revision }, func() {
 		pairs, _, err := n.view.Keys.ScanKeys(revision, nil, 1<<20)
 		if err != nil {
 			reply(core.Result{Err: err})

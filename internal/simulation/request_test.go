@@ -20,12 +20,12 @@ type call struct {
 }
 
 func (n *node) startCall(request *kv.Request, senderEpoch replication.Epoch, reply func(*kv.Response, *kv.Error)) {
-	n.beginAttempt(&call{Attempt: serving.Attempt{Request: request, SenderEpoch: senderEpoch}, deadline: n.now + callTimeout, reply: reply})
+	n.beginAttempt(&call{Attempt: serving.Attempt{Request: request, SenderEpoch: senderEpoch}, deadline: n.Now + callTimeout, reply: reply})
 }
 
 func (n *node) beginAttempt(c *call) {
 	switch c.roleSerial = n.roleSerial; {
-	case n.now > c.deadline:
+	case n.Now > c.deadline:
 	case c.Request.Renew != nil || c.Request.IsWrite():
 		n.takeStep(c, c.BeginWrite(n.view))
 	default:
@@ -44,11 +44,11 @@ func (n *node) takeStep(c *call, step serving.Step) {
 		}
 	}
 	waitForRoleOr := func(condition func() bool, resume func()) {
-		end := n.now + step.Timeout
+		end := n.Now + step.Timeout
 		if step.Timeout != 0 {
 			n.startTimer(step.Timeout, n.resumeWaiters)
 		}
-		n.waitUntil(c.deadline, func() bool { return n.roleSerial != c.roleSerial || step.Timeout != 0 && n.now >= end || condition() }, resume)
+		n.waitUntil(c.deadline, func() bool { return n.roleSerial != c.roleSerial || step.Timeout != 0 && n.Now >= end || condition() }, resume)
 	}
 	reply := func(response *kv.Response, err *kv.Error) {
 		if err != nil && err.Code == kv.CodeRefused {
@@ -115,16 +115,16 @@ func (n *node) forward(request *kv.Request, handle func(*kv.Response, *kv.Error)
 
 // confirmWithPeer calls resume with nil if the other cluster holds another keyspace.
 func (n *node) confirmWithPeer(resume func(*replication.Confirmation)) {
-	startedAt := n.getTime()
+	startedAt := n.GetTime()
 	n.callPeer(func(peer *node, respond func(func())) {
-		peer.passReadBarrier(n.now+callTimeout, func() {
+		peer.passReadBarrier(n.Now+callTimeout, func() {
 			confirmation := peer.view.GetConfirmation()
 			respond(func() {
 				if confirmation.Keyspace != n.view.Control.Link.Keyspace {
 					resume(nil)
 					return
 				}
-				if n.health.RecordContact(n.getTime(), startedAt) {
+				if n.health.RecordContact(n.GetTime(), startedAt) {
 					n.updatePeer(func(p *state.PeerState) { p.RecordConfirmation(*confirmation) })
 				}
 				resume(confirmation)
@@ -175,7 +175,7 @@ func (n *node) readReleased(c *call) {
 
 func (n *node) execute(command *replication.Command, reply func(*kv.Error)) {
 	commit := func() {
-		n.commitCommand(n.now+callTimeout, &state.Command{Control: command, UnixMicroseconds: n.getUnixMicroseconds()}, func(result state.Result) { reply(result.Error) })
+		n.commitCommand(n.Now+callTimeout, &state.Command{Control: command, UnixMicroseconds: n.getUnixMicroseconds()}, func(result state.Result) { reply(result.Error) })
 	}
 	v := n.view
 	if !serving.NeedsCloseStandby(v, command) {

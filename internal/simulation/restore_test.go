@@ -107,11 +107,11 @@ var overridePattern = regexp.MustCompile(`cutover recover --(?:primary (\w+)|dis
 
 func (s *site) followAlertsUntilQuiet() {
 	const quietDuration = 6 * time.Second
-	for deadline, quietSince := s.now+3*progressTimeout, s.now; s.now-quietSince < quietDuration; s.runFor(time.Second) {
+	for deadline, quietSince := s.Now+3*progressTimeout, s.Now; s.Now-quietSince < quietDuration; s.RunFor(time.Second) {
 		if s.followAlerts() {
-			quietSince = s.now
+			quietSince = s.Now
 		}
-		if s.now > deadline {
+		if s.Now > deadline {
 			failf("no progress: the overrides that the status names do not end its alerts")
 		}
 	}

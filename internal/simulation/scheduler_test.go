@@ -5,6 +5,8 @@ import (
 	"io"
 	"math/rand/v2"
 	"time"
+
+	"github.com/zorvanne/cutover/internal/simulation/virtual"
 )
 
 // violation is the panic value of a failed check.
@@ -18,36 +20,19 @@ func requireNoError(err error, action string) {
 	}
 }
 
-// clockResolution is the step of the virtual clock. Events of one step run in the order of their scheduling.
-const clockResolution = time.Millisecond
-
-// maxDelay bounds the delay of an event, so that a ring of steps can hold all pending ones.
-const maxDelay = 8 * time.Second
-
-type event struct {
-	run  func()
-	next *event
-}
-
-type eventList struct{ first, last *event }
-
 // scheduler is the virtual clock, the network and the only source of randomness.
 type scheduler struct {
-	random     *rand.Rand
-	now        time.Duration
-	steps      [maxDelay / clockResolution]eventList
-	eventCount uint64
+	virtual.Clock
+	random *rand.Rand
 	// faultRate is the probability of each of loss, duplication and a long delay of a message.
 	faultRate float64
 	// trace is nil unless a single seed is replayed.
 	trace io.Writer
 }
 
-func (s *scheduler) getTime() time.Time { return time.Unix(1_000_000, 0).Add(s.now) }
-
 func (s *scheduler) tracef(format string, arguments ...any) {
 	if s.trace != nil {
-		fmt.Fprintf(s.trace, "%9.3f %s\n", s.now.Seconds(), fmt.Sprintf(format, arguments...))
+		fmt.Fprintf(s.trace, "%9.3f %s\n", s.Now.Seconds(), fmt.Sprintf(format, arguments...))
 	}
 }
 
@@ -59,31 +44,8 @@ func (s *scheduler) drawDuration(limit time.Duration) time.Duration {
 
 func drawElement[T any](s *scheduler, elements []T) T { return elements[s.random.IntN(len(elements))] }
 
-func (s *scheduler) schedule(delay time.Duration, run func()) {
-	if delay >= maxDelay {
-		failf("delay %v is not below %v", delay, maxDelay)
-	}
-	s.eventCount++
-	step, added := s.getStep(s.now+delay), &event{run: run}
-	if step.first == nil {
-		step.first = added
-	} else {
-		step.last.next = added
-	}
-	step.last = added
-}
-
-func (s *scheduler) getStep(at time.Duration) *eventList {
-	return &s.steps[at%maxDelay/clockResolution]
-}
-
 func (s *scheduler) runEvery(interval time.Duration, task func()) {
-	var repeat func()
-	repeat = func() {
-		task()
-		s.schedule(interval, repeat)
-	}
-	s.schedule(s.drawDuration(interval), repeat)
+	s.Repeat(s.drawDuration(interval), interval, task)
 }
 
 // drawLatency returns the delay of one message. Messages overtake each other.
@@ -97,21 +59,10 @@ func (s *scheduler) drawLatency() time.Duration {
 // send delivers a message zero, one or two times.
 func (s *scheduler) send(deliver func()) {
 	if !s.drawChance(s.faultRate) {
-		s.schedule(s.drawLatency(), deliver)
+		s.Schedule(s.drawLatency(), deliver)
 	}
 	if s.drawChance(s.faultRate) {
-		s.schedule(s.drawDuration(3*time.Second), deliver)
-	}
-}
-
-func (s *scheduler) runFor(duration time.Duration) {
-	for end := s.now + duration; s.now < end; s.now += clockResolution {
-		for step := s.getStep(s.now); step.first != nil; {
-			current := step.first
-			step.first = current.next
-			current.run()
-		}
-		*s.getStep(s.now) = eventList{}
+		s.Schedule(s.drawDuration(3*time.Second), deliver)
 	}
 }
 
@@ -135,7 +86,7 @@ func (p *process) bind(task func()) func() {
 	}
 }
 
-func (p *process) startTimer(delay time.Duration, task func()) { p.clock.schedule(delay, p.bind(task)) }
+func (p *process) startTimer(delay time.Duration, task func()) { p.clock.Schedule(delay, p.bind(task)) }
 
 // receive sends the process a message, which handle processes.
 func (p *process) receive(handle func()) { p.clock.send(p.bind(handle)) }

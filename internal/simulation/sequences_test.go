@@ -8,6 +8,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/simulation/virtual"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -39,10 +40,10 @@ func (s *site) requireSteps(actions ...core.Action) {
 
 // saveDisks returns a backup, and then lets the clients write on.
 func (s *site) saveDisks(c *cluster) backup {
-	s.runFor(time.Second)
+	s.RunFor(time.Second)
 	c.takeBackup()
 	taken := c.backups[len(c.backups)-1]
-	s.runFor(2 * time.Second)
+	s.RunFor(2 * time.Second)
 	return taken
 }
 
@@ -50,9 +51,9 @@ func (s *site) saveDisks(c *cluster) backup {
 func (s *site) requireLossless() { s.checker.hasLoss, s.checker.mayRewind = false, false }
 
 func (s *site) requireNoWrite(duration time.Duration) {
-	s.runFor(time.Second)
+	s.RunFor(time.Second)
 	head := s.checker.head
-	if s.runFor(duration); s.checker.head != head {
+	if s.RunFor(duration); s.checker.head != head {
 		failf("revision %d was released, expected none after %d", s.checker.head, head)
 	}
 }
@@ -98,17 +99,17 @@ func TestDetachJumpsPastAForcedRollbackThatEveryoneForgot(t *testing.T) {
 		o, old := s.orchestrator, s.orchestrator.state
 		s.source.isolated, s.target.isolated, s.target.hidden = true, true, true
 		s.runUntil("the source has taken over", func() bool { return s.source.committed.IsAuthoritative() })
-		s.runFor(time.Second)
+		s.RunFor(time.Second)
 		s.replaceDisks(s.source, backup{})
 		o.replaceLog("restored", old)
 		s.source.restartAll()
 		s.target.hidden = false
-		s.runFor(time.Second)
+		s.RunFor(time.Second)
 		o.restart()
 		for o.getRecord().IsUnproven {
-			s.runFor(clockResolution)
+			s.RunFor(virtual.Resolution)
 		}
-		s.source.electionEnd = s.now + 10*time.Second
+		s.source.electionEnd = s.Now + 10*time.Second
 		s.runUntil("the source is detached", func() bool { return s.target.committed.IsAuthoritative() })
 		if revision := s.target.committed.Position.Revision; revision < s.checker.head {
 			failf("the target continues at revision %d, but clients saw %d", revision, s.checker.head)
@@ -125,7 +126,7 @@ func TestRestoredOrchestratorForgetsNoDetach(t *testing.T) {
 		s.source.hidden, s.target.hidden = false, true
 		o.replaceLog("restored", old)
 		o.restart()
-		if s.runFor(6 * time.Second); s.source.committed.IsPrimary() {
+		if s.RunFor(6 * time.Second); s.source.committed.IsPrimary() {
 			failf("both clusters are primaries")
 		}
 		s.requireAlert(core.AlertUnproven)
@@ -146,7 +147,7 @@ func TestDecisionThatTheLogForgotTakesNoEffect(t *testing.T) {
 		s.source.isolated, s.target.isolated, s.target.hidden = true, true, true
 		s.runUntil("the source has taken over", func() bool { return s.source.committed.IsAuthoritative() })
 		s.target.leader.execute(detach, func(*kv.Error) {})
-		s.runFor(2 * time.Second)
+		s.RunFor(2 * time.Second)
 	})
 }
 
@@ -196,7 +197,7 @@ func TestTargetRestoredInSyncModeIsRolledBack(t *testing.T) {
 		s.requireSteps(core.ActionRun)
 		s.replaceDisks(s.target, s.saveDisks(s.target))
 		s.target.restartAll()
-		s.runFor(5 * time.Second)
+		s.RunFor(5 * time.Second)
 		if record := s.orchestrator.getRecord(); record.Transition.Kind != replication.ForcedRollback || !record.Applied || s.checker.hasLoss {
 			failf("the record is %+v, expected an applied forced rollback without loss", record)
 		}
@@ -213,9 +214,9 @@ func TestForkIsKeptUntilItsRevisionsAreNamed(t *testing.T) {
 		s.target.restartAll()
 		held := s.target.committed.Position
 		s.orchestrator.submit(core.Step{Action: core.ActionSeed})
-		s.runFor(5 * time.Second)
+		s.RunFor(5 * time.Second)
 		s.orchestrator.submit(core.Step{Action: core.ActionRecover, Discard: core.RevisionRange{First: 1, Last: held.Revision}})
-		if s.runFor(7 * time.Second); s.target.committed.Position != held {
+		if s.RunFor(7 * time.Second); s.target.committed.Position != held {
 			failf("the target is at %+v, expected it to keep its copy at %+v", s.target.committed.Position, held)
 		}
 		s.requireAlert(core.AlertQuarantined)
@@ -234,7 +235,7 @@ func TestRestartOfEverythingNeedsNoOperator(t *testing.T) {
 			s.cutPower()
 			s.restorePower()
 			s.requireWrites()
-			s.runFor(5 * time.Second)
+			s.RunFor(5 * time.Second)
 			if after := s.orchestrator.getRecord(); after.Transition.To.Mode != before.Transition.To.Mode || after.Seed != before.Seed {
 				failf("the record went from %+v to %+v, expected the same mode and seed", before, after)
 			}
@@ -259,7 +260,7 @@ func TestBridgeFencesASourceRestoredAfterARetire(t *testing.T) {
 		s.replaceDisks(s.source, old)
 		s.orchestrator.kill()
 		s.source.restartAll()
-		if s.runFor(3 * time.Second); s.checker.hasLoss {
+		if s.RunFor(3 * time.Second); s.checker.hasLoss {
 			failf("the source served from its old disks")
 		}
 	})

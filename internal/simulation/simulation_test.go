@@ -35,9 +35,9 @@ func (s *site) catchViolation(run func()) (err error) {
 		switch failure := recover().(type) {
 		case nil:
 		case violation:
-			err = fmt.Errorf("at %v: %s", s.now, failure)
+			err = fmt.Errorf("at %v: %s", s.Now, failure)
 		default:
-			err = fmt.Errorf("at %v: panic: %v\n%s", s.now, failure, debug.Stack())
+			err = fmt.Errorf("at %v: panic: %v\n%s", s.Now, failure, debug.Stack())
 		}
 	}()
 	run()
@@ -70,7 +70,7 @@ func TestMigrationKeepsItsPromises(t *testing.T) {
 				for name, count := range s.coverage {
 					coverage[name] += count
 				}
-				coverage["events"] += int(s.eventCount)
+				coverage["events"] += int(s.EventCount)
 				mutex.Unlock()
 			}
 		})
@@ -96,7 +96,7 @@ func TestSeedIsDeterministic(t *testing.T) {
 		var traces [2]strings.Builder
 		for index := range traces {
 			s, err := runSeed(seed, &traces[index])
-			fmt.Fprintln(&traces[index], s.eventCount, s.random.Uint64(), err)
+			fmt.Fprintln(&traces[index], s.EventCount, s.random.Uint64(), err)
 		}
 		if traces[0].String() != traces[1].String() {
 			t.Fatalf("two runs of seed %d differ:\n%s\n%s", seed, &traces[0], &traces[1])

@@ -81,8 +81,8 @@ func newSite(seed uint64, trace io.Writer) *site {
 }
 
 func (s *site) runUntil(description string, condition func() bool) {
-	for deadline := s.now + progressTimeout; !condition(); s.runFor(50 * time.Millisecond) {
-		if s.now > deadline {
+	for deadline := s.Now + progressTimeout; !condition(); s.RunFor(50 * time.Millisecond) {
+		if s.Now > deadline {
 			failf("no progress: %v passed before %s\nactivity: %s\nrecord: %+v\nsource: %+v\ntarget: %+v", progressTimeout, description,
 				s.orchestrator.progress.Message, s.orchestrator.getRecord(), getOutcome(s.source.committed), getOutcome(s.target.committed))
 		}
@@ -90,7 +90,7 @@ func (s *site) runUntil(description string, condition func() bool) {
 }
 
 func (s *site) requireWrites() {
-	since := s.now
+	since := s.Now
 	s.runUntil("every client completed a write", func() bool {
 		return !slices.ContainsFunc(s.clients, func(c *client) bool { return c.writeStartedAt < since })
 	})
@@ -102,7 +102,7 @@ func (s *site) requireStep(step core.Step) {
 	s.runUntil(fmt.Sprintf("%q was done", step), func() bool {
 		progress, _ := s.orchestrator.state.Sites[siteName].FindProgress(id)
 		if progress.Outcome == core.OutcomeRefused || progress.Outcome == core.OutcomeInterrupted {
-			s.runFor(500 * time.Millisecond)
+			s.RunFor(500 * time.Millisecond)
 			id = s.orchestrator.submit(step)
 		}
 		return progress.Outcome == core.OutcomeDone
