@@ -68,9 +68,13 @@ func (c *congestion) isDeferred(clock replication.LeaseTime) bool {
 }
 
 // isLate reports whether a renewal that finds remaining of ttl is late. previousRemaining is what the previous one found, or 0.
-// A holder that sends its clock renews every third of the TTL. Any other has its own schedule, and is compared with that.
 func isLate(ttl, remaining, previousRemaining time.Duration, hasSendClock bool) bool {
-	return remaining < ttl/2 && (hasSendClock || remaining < max(previousRemaining-ttl/6, deadlineMargin))
+	if hasSendClock {
+		// This holder renews every third of the TTL, so it is over deadlineMargin behind.
+		return remaining < ttl-ttl/3
+	}
+	// Any other has a schedule of its own, which may be slow or have jitter.
+	return remaining < max(min(ttl/2, previousRemaining-ttl/6), deadlineMargin)
 }
 
 // GetDeferral returns the Deferral for the next tick.
