@@ -2,7 +2,6 @@ package bridge
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -27,14 +26,9 @@ const (
 // mirrorChanges copies the changes that d.from makes, until either cluster refuses the stream.
 // Both directions always run, so a promote or rollback needs no action here.
 func (d *direction) mirrorChanges(ctx context.Context, from, to *replication.Status) error {
-	seedID := from.Control.Link.SeedID
-	for _, status := range []*replication.Status{from, to} {
-		if control := &status.Control; control.Phase != replication.PhaseReady || !control.Link.IsRetaining() || control.Link.SeedID != seedID {
-			return nil
-		}
-	}
-	if keyspace := to.Control.Link.Keyspace; keyspace != from.Control.Link.Keyspace {
-		return fmt.Errorf("cluster %s holds keyspace %d, and cluster %s keyspace %d; check the plan's endpoints", from.Cluster, from.Control.Link.Keyspace, to.Cluster, keyspace)
+	request, err := replication.GetMirrorStart(from, to)
+	if request == nil {
+		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	mailboxes := make([]chan acknowledgement, d.from.GetNodeCount())
@@ -44,8 +38,7 @@ func (d *direction) mirrorChanges(ctx context.Context, from, to *replication.Sta
 	}
 	slots := make(chan struct{}, maxBatchesInFlight)
 	group.Go(func() error {
-		// A standby has acknowledged whatever it made itself, so its position is a valid start in either role.
-		after := min(from.Position.Sequence, to.Position.Sequence)
+		seedID, after := request.SeedID, request.After
 		for resumedAt := time.Now(); ; {
 			reply, err := d.from.ReadChanges(ctx, &replication.ReadChangesRequest{SeedID: seedID, After: after, ExtraPageCount: d.getExtraPageCount(), Bridge: d.name})
 			if err != nil {

@@ -28,23 +28,15 @@ const (
 
 // advanceSeed does the next step of the seed that d.from has opened, if any.
 func (d *direction) advanceSeed(ctx context.Context, from, to *replication.Status) error {
-	if !from.Control.IsPrimary(from.Cluster) || from.Control.Link.State != replication.LinkSeeding {
+	command := replication.GetSeedStep(from, to)
+	if command == nil || command.CompleteSeed != nil && !d.stageOnQuorum(ctx, command.CompleteSeed.Link.SeedID) {
 		return nil
 	}
-	command := from.GetSeedCommand()
-	switch link := to.Control.Link; {
-	case link.SeedID < command.Link.SeedID || link.Keyspace != command.Link.Keyspace:
-		err := d.execute(ctx, &replication.Command{BeginSeed: command})
-		if errors.Is(err, kv.ErrRefused) {
-			wakeup.Sleep(ctx, time.Second)
-		}
-		return err
-	case link.SeedID == command.Link.SeedID && to.Control.Phase == replication.PhaseSeeding:
-		if d.stageOnQuorum(ctx, link.SeedID) {
-			return d.execute(ctx, &replication.Command{CompleteSeed: command})
-		}
+	err := d.execute(ctx, command)
+	if command.BeginSeed != nil && errors.Is(err, kv.ErrRefused) {
+		wakeup.Sleep(ctx, time.Second)
 	}
-	return nil
+	return err
 }
 
 func (d *direction) execute(ctx context.Context, command *replication.Command) error {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/serving"
 	"github.com/zorvanne/cutover/internal/state"
 )
 
@@ -13,7 +14,7 @@ const (
 	mirrorTimeout = 400 * time.Millisecond
 )
 
-// bridge is the equivalent of package bridge, and of the node calls that it makes.
+// bridge carries out the decisions of package replication, and the node calls those of package serving.
 type bridge struct {
 	process
 	*site
@@ -65,53 +66,48 @@ func (b *bridge) callNode(n *node, serve func(respond func(func()))) {
 }
 
 func (d *direction) startMirror(from, to *replication.Status) {
-	seedID := from.Control.Link.SeedID
-	for _, status := range []*replication.Status{from, to} {
-		if control := &status.Control; control.Phase != replication.PhaseReady || !control.Link.IsRetaining() || control.Link.SeedID != seedID {
-			return
-		}
-	}
-	if d.Now >= d.readDeadline {
+	if request, _ := replication.GetMirrorStart(from, to); request != nil && d.Now >= d.readDeadline {
+		request.ExtraPageCount, request.Bridge = uint8(d.random.IntN(3)), "bridge"
 		d.mirrorSerial++
-		d.readChanges(d.mirrorSerial, &replication.ReadChangesRequest{SeedID: seedID, After: min(from.Position.Sequence, to.Position.Sequence)})
+		d.readChanges(d.mirrorSerial, *request)
 	}
 }
 
-func (d *direction) readChanges(serial int, request *replication.ReadChangesRequest) {
+func (d *direction) readChanges(serial int, request replication.ReadChangesRequest) {
 	d.readDeadline = d.Now + mirrorTimeout
 	n, maxBytes := d.from.cluster.pickNode(), drawElement(d.scheduler, []int{400, 1 << 20, 1 << 20})
 	d.callNode(n, func(respond func(func())) {
 		hasChanges := func() bool { return n.view.RetainedBytes > 0 && n.view.Position.Sequence > request.After }
 		n.waitUntil(d.Now+mirrorTimeout+bridgeInterval, hasChanges, func() {
-			batch, err := n.view.ReadChanges(request, maxBytes)
+			batch, err := serving.ReadChangePages(n.view, request, maxBytes)
 			respond(func() {
 				if err != nil || len(batch.Changes) == 0 || serial != d.mirrorSerial {
 					return
 				}
-				last := batch.Changes[len(batch.Changes)-1].Position.Sequence
-				if last > request.After {
-					d.mirrorSerial++
-					d.readChanges(d.mirrorSerial, &replication.ReadChangesRequest{SeedID: request.SeedID, After: last})
+				batches, next := append([]replication.ChangeBatch{*batch}, batch.Following...), request
+				for _, page := range batches {
+					page.Following, next.After = nil, page.Changes[len(page.Changes)-1].Position.Sequence
+					d.applyChanges(&page)
 				}
-				d.applyChanges(batch)
+				if next.After > request.After {
+					d.mirrorSerial++
+					d.readChanges(d.mirrorSerial, next)
+				}
 			})
 		})
 	})
 }
 
-// applyChanges does not order the batches as store.Node does, so the state machine meets every gap.
 func (d *direction) applyChanges(batch *replication.ChangeBatch) {
-	n, last, applied := d.to.cluster.pickNode(), batch.Changes[len(batch.Changes)-1].Position.Sequence, false
+	n, applied := d.to.cluster.pickNode(), false
 	d.startTimer(mirrorTimeout/2, func() {
 		if !applied {
 			d.mirrorSerial, d.readDeadline = d.mirrorSerial+1, 0
 		}
 	})
 	d.callNode(n, func(respond func(func())) {
-		if n.view.Position.Sequence < last {
-			n.propose(&state.Command{Mirror: batch})
-		}
-		n.waitUntil(d.Now+mirrorTimeout, func() bool { return n.view.Position.Sequence >= last }, func() {
+		n.proposeChanges(batch)
+		n.waitUntil(d.Now+mirrorTimeout, func() bool { return serving.HoldsBatch(n.view, batch) }, func() {
 			if acknowledgement, err := n.view.GetAcknowledgement(batch.SeedID); err == nil {
 				respond(func() {
 					applied = true
@@ -120,6 +116,25 @@ func (d *direction) applyChanges(batch *replication.ChangeBatch) {
 			}
 		})
 	})
+}
+
+// proposeChanges sometimes bypasses the intake, so that the state machine meets every gap and duplicate.
+func (n *node) proposeChanges(batch *replication.ChangeBatch) {
+	if serving.HoldsBatch(n.view, batch) {
+		return
+	}
+	if n.drawChance(0.3) {
+		n.propose(&state.Command{Mirror: batch})
+		return
+	}
+	selected, hasGap, _ := n.intake.SelectChanges(n.GetTime(), n.view, n.term, batch)
+	if selected != nil {
+		n.intake.RecordProposal(selected)
+		n.propose(&state.Command{Mirror: selected})
+	} else if hasGap {
+		isNext := func() bool { return n.view.Position.Sequence+1 >= batch.Changes[0].Position.Sequence }
+		n.waitUntil(n.Now+mirrorTimeout, isNext, func() { n.proposeChanges(batch) })
+	}
 }
 
 func (d *direction) sendAcknowledgements(acknowledgement replication.Acknowledgement) {
@@ -131,17 +146,8 @@ func (d *direction) sendAcknowledgements(acknowledgement replication.Acknowledge
 }
 
 func (d *direction) advanceSeed(from, to *replication.Status) {
-	if !from.Control.IsPrimary(from.Cluster) || from.Control.Link.State != replication.LinkSeeding {
-		return
-	}
-	command := from.GetSeedCommand()
-	switch link := to.Control.Link; {
-	case link.SeedID < command.Link.SeedID || link.Keyspace != command.Link.Keyspace:
-		d.execute(&replication.Command{BeginSeed: command})
-	case link.SeedID == command.Link.SeedID && to.Control.Phase == replication.PhaseSeeding:
-		if d.stageOnQuorum(link.SeedID) {
-			d.execute(&replication.Command{CompleteSeed: command})
-		}
+	if command := replication.GetSeedStep(from, to); command != nil && (command.CompleteSeed == nil || d.stageOnQuorum(command.CompleteSeed.Link.SeedID)) {
+		d.execute(command)
 	}
 }
 

@@ -13,15 +13,14 @@ import (
 
 const (
 	// nodeInterval is the period of a node's probes, lease ticks, acknowledgements and status.
-	nodeInterval   = 100 * time.Millisecond
-	reproposeDelay = 300 * time.Millisecond
+	nodeInterval = 100 * time.Millisecond
 	// callTimeout is how long a node works on a call.
 	callTimeout = time.Second
 	// aloneToken marks the command with which a standalone primary resumes unaided.
 	aloneToken = 1
 )
 
-// node is the equivalent of store.Node.
+// node drives package serving and a state machine, as store.Node does.
 type node struct {
 	process
 	*cluster
@@ -53,6 +52,7 @@ type nodeMemory struct {
 	tickDeadline time.Duration
 
 	health   serving.Health
+	intake   serving.Intake
 	verdict  serving.Verdict
 	status   *replication.Status
 	statusAt time.Duration
@@ -184,7 +184,7 @@ func (n *node) resumeWaiters() {
 func (n *node) commitCommand(deadline time.Duration, command *state.Command, deliver func(state.Result)) {
 	n.proposals[command] = deliver
 	n.propose(command)
-	n.startTimer(reproposeDelay, func() {
+	n.startTimer(serving.ReproposeDelay, func() {
 		if _, pending := n.proposals[command]; pending && n.Now < deadline {
 			n.commitCommand(deadline, command, deliver)
 		} else {
@@ -227,7 +227,7 @@ func (n *node) runPeriodicTasks() {
 	if n.view.Control.Link.State != replication.LinkNone {
 		n.confirmWithPeer(func(*replication.Confirmation) {})
 	}
-	if acknowledgement := n.view.GetPendingAcknowledgement(); acknowledgement != nil && (n.view.Local.Gated || n.isLeader()) {
+	if acknowledgement := serving.GetAcknowledgementToLog(n.view, n.isLeader()); acknowledgement != nil {
 		n.propose(&state.Command{Acknowledge: acknowledgement})
 	}
 	n.tickLeaseClock()

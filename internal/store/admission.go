@@ -8,11 +8,9 @@ import (
 
 	"github.com/zorvanne/cutover/internal/admission"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/serving"
 	"github.com/zorvanne/cutover/kv"
 )
-
-// localOrigin is the sender epoch of a request that came straight from a client.
-const localOrigin replication.Epoch = 0
 
 // dispatch executes request once it is admitted. A renewal does not wait for that.
 func (n *Node) dispatch(ctx context.Context, request *kv.Request, senderEpoch replication.Epoch) (response *kv.Response, err error) {
@@ -28,14 +26,14 @@ func (n *Node) dispatch(ctx context.Context, request *kv.Request, senderEpoch re
 		request.Timeout = 0
 	}
 	switch {
-	case request.Renew != nil && senderEpoch == localOrigin:
+	case request.Renew != nil && senderEpoch == serving.LocalOrigin:
 		return n.renew(ctx, request.Renew)
 	case request.Renew != nil:
 		return n.write(ctx, request, senderEpoch)
 	}
 	isWrite := request.IsWrite()
 	// Stock etcd clients name no group, and have one share whether they use this node or a gateway.
-	permit, err := n.admission.Acquire(ctx, cmp.Or(request.Group, kv.GatewayGroup), getClass(isWrite, request.Monotonic, senderEpoch != localOrigin), request.GetSize())
+	permit, err := n.admission.Acquire(ctx, cmp.Or(request.Group, kv.GatewayGroup), getClass(isWrite, request.Monotonic, senderEpoch != serving.LocalOrigin), request.GetSize())
 	if err != nil {
 		return nil, err
 	}

@@ -12,8 +12,6 @@ import (
 	"github.com/zorvanne/cutover/internal/wakeup"
 )
 
-const maxServingLag = serving.MaxLag
-
 // healthState holds the measurements that depend on this node's clock.
 type healthState struct {
 	serving atomic.Bool

@@ -19,6 +19,7 @@ import (
 	"github.com/zorvanne/cutover/internal/headroom"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/serving"
 	"github.com/zorvanne/cutover/internal/state"
 	"github.com/zorvanne/cutover/internal/watch"
 	"github.com/zorvanne/cutover/kv"
@@ -153,7 +154,7 @@ func (n *Node) Do(ctx context.Context, request *kv.Request) (*kv.Response, error
 		named := *request
 		named.Group, request = kv.DefaultGroup, &named
 	}
-	response, err := n.dispatch(ctx, request, localOrigin)
+	response, err := n.dispatch(ctx, request, serving.LocalOrigin)
 	if err != nil && ctx.Err() == nil && kv.ConvertError(err).Code == kv.CodeUnavailable {
 		n.failedRequestCount.Add(1)
 	}
@@ -162,15 +163,11 @@ func (n *Node) Do(ctx context.Context, request *kv.Request) (*kv.Response, error
 
 // Forward implements replication.Relay.
 func (n *Node) Forward(ctx context.Context, request *replication.ForwardRequest) (*kv.Response, error) {
-	if request.Request == nil || request.Epoch == localOrigin {
-		return nil, kv.NewError(kv.CodeInvalidRequest, "a forwarded request needs a request and the sender's epoch")
-	}
 	if err := n.checkRecovered(); err != nil {
 		return nil, err
 	}
-	if v := n.current.Load(); v.Control.Link.Keyspace != request.Keyspace {
-		// The sender retries through the relay that its probes prefer.
-		return nil, kv.NewError(kv.CodeRefused, "cluster %s holds keyspace %d, but the forwarded request is for keyspace %d", v.Name, v.Control.Link.Keyspace, request.Keyspace)
+	if err := serving.CheckForward(n.GetView(), request); err != nil {
+		return nil, err
 	}
 	return n.dispatch(ctx, request.Request, request.Epoch)
 }

@@ -6,11 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/serving"
 	"github.com/zorvanne/cutover/internal/state"
 )
-
-// reproposeDelay is how often a waiting command checks whether its proposal was lost.
-const reproposeDelay = 300 * time.Millisecond
 
 // errRoleChanged tells the caller to decide again where its request goes.
 var errRoleChanged = errors.New("the node's role changed")
@@ -48,7 +46,7 @@ func newProposal() *proposal { return &proposal{result: make(chan state.Result, 
 func (t *proposalTable) beginAttempt(p *proposal, now time.Time, force bool) (token uint64, isDue bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if !force && t.appliedAttempt < p.lastAttempt && now.Sub(t.attemptedAt) < reproposeDelay || len(p.result) > 0 {
+	if !force && t.appliedAttempt < p.lastAttempt && now.Sub(t.attemptedAt) < serving.ReproposeDelay || len(p.result) > 0 {
 		return 0, false
 	}
 	if t.waiters == nil {
@@ -96,7 +94,7 @@ func (t *proposalTable) deliver(commands []state.Command, results []state.Result
 func (n *Node) commit(ctx context.Context, command state.Command, abort <-chan struct{}) (state.Result, error) {
 	waiter := newProposal()
 	defer n.proposals.remove(waiter)
-	timer := time.NewTimer(reproposeDelay)
+	timer := time.NewTimer(serving.ReproposeDelay)
 	defer timer.Stop()
 	// leaderTerm is that of the leader that got the latest attempt, or 0 while the attempt waits for one.
 	var leaderTerm uint64
@@ -110,7 +108,7 @@ func (n *Node) commit(ctx context.Context, command state.Command, abort <-chan s
 			if err := n.attemptProposal(ctx, waiter, command, force); err != nil {
 				return state.Result{}, err
 			}
-			timer.Reset(reproposeDelay)
+			timer.Reset(serving.ReproposeDelay)
 		}
 		select {
 		case applied := <-waiter.result:

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/serving"
 	"github.com/zorvanne/cutover/internal/state"
 )
 
@@ -18,7 +19,7 @@ func TestOnlyLostProposalsAreRepeated(t *testing.T) {
 		tokens, proposals = append(tokens, token), append(proposals, p)
 	}
 	countRepeats := func(candidates []*proposal) (count int) {
-		now = now.Add(reproposeDelay)
+		now = now.Add(serving.ReproposeDelay)
 		for _, p := range candidates {
 			if _, isDue := table.beginAttempt(p, now, false); isDue {
 				count++
