@@ -1,6 +1,7 @@
 package wakeup
 
 import (
+	"runtime"
 	"sync"
 
 	"github.com/zorvanne/cutover/internal/fifo"
@@ -23,6 +24,9 @@ func (f TaskFunc) RunTask() { f() }
 type Pool struct {
 	// MaxIdleCount bounds the workers that wait for a task, with their stacks already grown. With 0, Close is optional.
 	MaxIdleCount int
+	// MaxBurstCount, if positive, is the number of tasks of StartTask after which the next waits behind the runnable
+	// goroutines. The scheduler runs a woken worker first, so a stream of tasks that block would otherwise starve those.
+	MaxBurstCount int
 
 	workers sync.WaitGroup
 
@@ -30,6 +34,9 @@ type Pool struct {
 	urgent, normal fifo.Queue[Task]
 	// hasSpare is true while a worker has been woken and has not yet looked at the queues.
 	hasSpare bool
+	// burstCount counts the tasks that have left normal since the last yield. None leaves it while isYielding is true.
+	burstCount int
+	isYielding bool
 	// idle is a stack, because the most recently idle worker has the best chance of being in the CPU's cache.
 	idle     []chan struct{}
 	isClosed bool
@@ -47,9 +54,9 @@ func (p *Pool) queueTask(queue *fifo.Queue[Task], task Task) {
 	p.unlockWithSpare()
 }
 
-// unlockWithSpare releases the mutex, and wakes a spare worker if a task is queued and there is none.
+// unlockWithSpare releases the mutex, and wakes a spare worker if a task may start and there is none.
 func (p *Pool) unlockWithSpare() {
-	if p.hasSpare || p.urgent.IsEmpty() && p.normal.IsEmpty() {
+	if p.hasSpare || p.urgent.IsEmpty() && (p.normal.IsEmpty() || p.isYielding) {
 		p.mutex.Unlock()
 		return
 	}
@@ -84,15 +91,26 @@ func (p *Pool) runWorker() {
 	}
 }
 
-// popTask returns nil if no task is queued. The caller holds the mutex.
+// popTask returns nil if no task may start. The caller holds the mutex.
 func (p *Pool) popTask() Task {
 	switch {
 	case !p.urgent.IsEmpty():
 		return p.urgent.PopFront()
-	case !p.normal.IsEmpty():
-		return p.normal.PopFront()
+	case p.normal.IsEmpty() || p.isYielding:
+		return nil
+	case p.MaxBurstCount > 0 && p.burstCount == p.MaxBurstCount:
+		p.isYielding = true
+		return TaskFunc(p.yieldProcessor)
 	}
-	return nil
+	p.burstCount++
+	return p.normal.PopFront()
+}
+
+func (p *Pool) yieldProcessor() {
+	runtime.Gosched()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.burstCount, p.isYielding = 0, false
 }
 
 // Close waits for the queued and running tasks, and ends the workers. Only those tasks may start others afterwards.

@@ -34,6 +34,27 @@ func TestBlockedTasksDelayNoOther(t *testing.T) {
 	})
 }
 
+func TestBlockingTasksDoNotStarveRunnableGoroutines(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const taskCount, maxBurstCount = 2000, 20
+	pool := Pool{MaxBurstCount: maxBurstCount}
+	defer pool.Close()
+	release := make(chan struct{})
+	defer close(release)
+	var startedCount atomic.Int64
+	for range taskCount {
+		pool.StartTask(TaskFunc(func() { startedCount.Add(1); <-release }))
+	}
+	for previousCount := int64(0); previousCount < taskCount; {
+		runtime.Gosched()
+		count := startedCount.Load()
+		if count-previousCount > 4*maxBurstCount {
+			t.Fatalf("%d tasks started while a goroutine was runnable; expected at most %d", count-previousCount, 4*maxBurstCount)
+		}
+		previousCount = count
+	}
+}
+
 func TestUrgentTasksStartFirst(t *testing.T) {
 	// With hasSpare set, no worker starts until the test runs one.
 	pool := Pool{hasSpare: true}
@@ -52,7 +73,7 @@ func TestUrgentTasksStartFirst(t *testing.T) {
 
 func TestCloseWaitsForEveryTask(t *testing.T) {
 	const producerCount, taskCount = 4, 5000
-	pool := Pool{MaxIdleCount: 8}
+	pool := Pool{MaxIdleCount: 8, MaxBurstCount: 5}
 	var producers sync.WaitGroup
 	var finishedCount atomic.Int64
 	for range producerCount {

@@ -9,8 +9,6 @@ const (
 	// callOverheadBytes is charged for a call's goroutine, and queuedOverheadBytes for a reply's entry in the outbox.
 	callOverheadBytes   = 8 << 10
 	queuedOverheadBytes = 128
-	// maxIdleWorkerCount bounds the goroutines that wait for a call, which no account is charged for.
-	maxIdleWorkerCount = 512
 )
 
 // errNoRoom has the code after which the library and a forwarding node try again.

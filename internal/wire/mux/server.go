@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,11 @@ const (
 	refusalLogInterval   = time.Second
 	// A call of slowCallDuration, with its wait to be read, may have outlasted the kernel's delayed ACK.
 	slowCallDuration = 25 * time.Millisecond
+	// maxIdleWorkerCount bounds the goroutines that wait for a call.
+	maxIdleWorkerCount = 512
+	// tasksPerProcessor calls start in one pass of the run queue. It is several times what package
+	// admission lets run in one, so that a backlog waits in its fair queue and not in the order of arrival.
+	tasksPerProcessor = 128
 )
 
 // Server serves the connections of one listener.
@@ -53,7 +59,7 @@ func NewServer(format codec.Format, backend Backend) *Server {
 	s.refusalLog.First, s.refusalLog.Interval = 1, refusalLogInterval
 	s.evictionLog.First, s.evictionLog.Interval = 1, refusalLogInterval
 	s.budgets = cmp.Or(backend.Budgets, budget.ProcessSet)
-	s.workers.MaxIdleCount = maxIdleWorkerCount
+	s.workers.MaxIdleCount, s.workers.MaxBurstCount = maxIdleWorkerCount, tasksPerProcessor*runtime.GOMAXPROCS(0)
 	return s
 }
 
