@@ -1,0 +1,94 @@
+package admission
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/zorvanne/cutover/kv"
+)
+
+// Each session has an unlimited backlog, so it uses all its credit.
+func TestCreditsOfBusySessionsConvergeToTheCapacity(t *testing.T) {
+	for _, sessionCount := range []int{1, 7, 300, 8000} {
+		random := rand.New(rand.NewPCG(uint64(sessionCount), 0))
+		credits := slices.Repeat([]int64{minIdleCredit}, sessionCount)
+		group := GroupLoad{RequestCount: int64(sessionCount) * minIdleCredit}
+		for range 30 * sessionCount {
+			index := random.IntN(sessionCount)
+			credit := getCredit(credits[index], credits[index], group, 8000)
+			group.RequestCount, credits[index] = group.RequestCount+credit-credits[index], credit
+			if credit < 1 || group.RequestCount > 2*groupCapacity+minIdleCredit*int64(sessionCount) {
+				t.Fatalf("%d sessions: a credit is %d, and the total %d", sessionCount, credit, group.RequestCount)
+			}
+		}
+		if group.RequestCount < groupCapacity/2 || group.RequestCount > groupCapacity+int64(sessionCount) {
+			t.Errorf("%d sessions have %d requests, expected about %d", sessionCount, group.RequestCount, groupCapacity)
+		}
+	}
+}
+
+func TestQuietSessionGetsOneFlow(t *testing.T) {
+	node := NodeLoad{ActiveSessionCount: 8000, Delay: 30 * time.Millisecond}
+	expected := kv.Flow{Credit: minIdleCredit, HeartbeatInterval: maxBaseInterval}
+	flow := kv.Flow{Credit: kv.MaxCredit}
+	for groupCount := range int64(1000) {
+		if flow = GetFlow(1, flow, groupCount%2, GroupLoad{RequestCount: groupCount, QueueDelay: time.Millisecond * time.Duration(groupCount%20)}, node); flow != expected {
+			t.Fatalf("with %d requests in the group, the flow is %+v, expected %+v", groupCount, flow, expected)
+		}
+	}
+	if flow = GetFlow(1, flow, 0, GroupLoad{}, NodeLoad{ActiveSessionCount: 800}); flow.HeartbeatInterval != kv.ActiveHeartbeatInterval {
+		t.Errorf("a small node's flow is %+v", flow)
+	}
+}
+
+// meterFixture feeds a Meter one sample of 2,000 segments every 100 ms.
+type meterFixture struct {
+	*Meter
+	sample Sample
+}
+
+func newMeterFixture() *meterFixture {
+	return &meterFixture{NewMeter(), Sample{At: time.Unix(1000, 0), Interval: 100 * time.Millisecond}}
+}
+
+func (f *meterFixture) runSamples(count int, lateness time.Duration, retransmittedCount uint64) (load NodeLoad) {
+	for range count {
+		f.sample.At = f.sample.At.Add(f.sample.Interval + lateness)
+		f.sample.SentCount += 2000
+		f.sample.RetransmittedCount += retransmittedCount
+		load = f.RecordSample(f.sample)
+	}
+	return load
+}
+
+func TestOnePauseAnnouncesNoDelay(t *testing.T) {
+	f := newMeterFixture()
+	f.runSamples(10, 0, 0)
+	if load := f.runSamples(1, time.Minute, 0); roundDelay(load.Delay) != 0 || load.LeavingShare != 0 {
+		t.Errorf("the load is %+v", load)
+	}
+}
+
+func TestClientsLeaveOnlyANodeThatIsSlowerThanItsPeers(t *testing.T) {
+	f := newMeterFixture()
+	f.sample.MedianDelay = 300 * time.Millisecond
+	if load := f.runSamples(50, 0, 200); load.Delay < 300*time.Millisecond || load.LeavingShare != 0 {
+		t.Fatalf("with 10%% loss on every node, the load is %+v", load)
+	}
+	f.sample.MedianDelay = 0
+	load := f.runSamples(10, 0, 200)
+	leavingCount := 0
+	for client := range kv.ClientID(1 << 16) {
+		if GetFlow(client, kv.Flow{}, 0, GroupLoad{}, load).ShouldLeave {
+			leavingCount++
+		}
+	}
+	if share := float64(leavingCount) / (1 << 16); share < 0.35 || share > 0.45 {
+		t.Errorf("%.2f of the clients should leave after 1 s of loss on one node, expected 0.4", share)
+	}
+	if later := f.runSamples(100, 0, 0); later.LeavingShare > load.LeavingShare || later.LeavingShare < 0.25 || roundDelay(later.Delay) != 0 {
+		t.Errorf("10 s after the loss ended, the load is %+v", later)
+	}
+}

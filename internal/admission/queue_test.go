@@ -1,0 +1,47 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/zorvanne/cutover/kv"
+)
+
+func TestCancelledAndFinishedRequestsLeaveNothingBehind(t *testing.T) {
+	q := NewQueue()
+	ctx, stop := context.WithCancel(t.Context())
+	var runner, callers sync.WaitGroup
+	runner.Go(func() { q.Run(ctx) })
+	for index := range 2000 {
+		callers.Go(func() {
+			callContext := ctx
+			if index%2 == 0 {
+				var cancel context.CancelFunc
+				callContext, cancel = context.WithTimeout(ctx, rand.N(time.Millisecond))
+				defer cancel()
+			}
+			permit, err := q.Acquire(callContext, "group", Class(index%int(reply)), index*100)
+			if err == nil {
+				q.Release(permit, index*100)
+			} else if index%2 == 1 || !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, kv.ErrOverloaded) {
+				t.Errorf("Acquire %d returned %v", index, err)
+			}
+		})
+	}
+	callers.Wait()
+	permit, err := q.Acquire(ctx, "group", Write, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	stop()
+	runner.Wait()
+	// This reply has no turn, and must not wait for one.
+	q.Release(permit, 1<<30)
+	if load := q.GetLoad("group"); load.RequestCount != 0 || q.scheduler.usedSlots != [classCount]Cost{} {
+		t.Errorf("the load is %+v and the slots are %v without a request", load, q.scheduler.usedSlots)
+	}
+}

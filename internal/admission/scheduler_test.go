@@ -1,0 +1,135 @@
+package admission
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+// fixture is a Scheduler whose tickets name their group, with a manual clock.
+type fixture struct {
+	Scheduler[string]
+	now time.Time
+}
+
+func (f *fixture) getTime() time.Time { return f.now }
+
+func (f *fixture) addTickets(count int, group string, class Class, cost Cost) (tickets []*Ticket[string]) {
+	for range count {
+		ticket := &Ticket[string]{Value: group}
+		f.Add(ticket, group, class, cost, f.getTime)
+		tickets = append(tickets, ticket)
+	}
+	return tickets
+}
+
+// serveTurns finishes each ticket as soon as it starts, and counts them by group.
+func (f *fixture) serveTurns(turnCount Cost, extraCosts map[string]Cost) map[string]int {
+	counts := map[string]int{}
+	f.AddTurns(turnCount)
+	for ticket := f.TakeNext(f.getTime); ticket != nil; ticket = f.TakeNext(f.getTime) {
+		counts[ticket.Value]++
+		f.Finish(ticket, extraCosts[ticket.Value])
+	}
+	return counts
+}
+
+func TestBackloggedGroupsGetEqualCost(t *testing.T) {
+	var f fixture
+	f.addTickets(10000, "small", Read, 1)
+	f.addTickets(10000, "large requests", Read, 10)
+	f.addTickets(10000, "large replies", Read, 1)
+	counts := f.serveTurns(3000, map[string]Cost{"large replies": 4})
+	for group, expected := range map[string]int{"small": 1000, "large requests": 100, "large replies": 200} {
+		if count := counts[group]; count < expected*99/100 || count > expected*101/100 {
+			t.Errorf("group %q started %d requests, expected about %d", group, count, expected)
+		}
+	}
+}
+
+func TestLightFlowWaitsForOneTurnOfEachOther(t *testing.T) {
+	var f fixture
+	f.addTickets(10000, "greedy", Read, 1)
+	f.serveTurns(500, nil)
+	// An idle flow saves no turns, and a group's writes do not wait behind its reads.
+	light, write := f.addTickets(100, "light", Read, 1), f.addTickets(1, "greedy", Write, 1)
+	if f.serveTurns(3, nil); light[0].IsWaiting() || write[0].IsWaiting() {
+		t.Error("a new flow waited for over one turn of the others")
+	}
+	if counts := f.serveTurns(100, nil); counts["greedy"] < 49 {
+		t.Errorf("the counts are %v, expected equal shares", counts)
+	}
+}
+
+func TestStalledClassHoldsUpNoOther(t *testing.T) {
+	var f fixture
+	f.AddTurns(1 << 20)
+	writes := f.addTickets(int(slotCounts[Write])+1, "group", Write, 1)
+	if !writes[len(writes)-1].IsWaiting() || writes[len(writes)-2].IsWaiting() {
+		t.Fatal("the running writes are not limited to their slots")
+	}
+	for class := Read; class < reply; class++ {
+		if f.addTickets(1, "group", class, 1)[0].IsWaiting() {
+			t.Errorf("class %d waits behind the writes", class)
+		}
+	}
+	if f.Finish(writes[0], 0); !f.AddReply(writes[0], f.getTime) || f.TakeNext(f.getTime) != writes[len(writes)-1] {
+		t.Error("a finished write did not get its reply's turn, or did not free its slot")
+	}
+}
+
+func TestSweepShedsOnlyOldLocalRequestsAndReportsTheFairDelay(t *testing.T) {
+	var f fixture
+	old := f.addTickets(3, "greedy", Write, 1)
+	f.addTickets(1, "greedy", ForwardedWrite, 1)
+	f.now = f.now.Add(MaxQueueDelay - time.Second)
+	f.addTickets(1, "greedy", Write, 1)
+	f.addTickets(1, "light", Write, 1)
+	f.now = f.now.Add(time.Second)
+	shed, fairDelay := f.Sweep(f.now)
+	expected := GroupLoad{RequestCount: 2, QueueDelay: MaxQueueDelay, ShedCount: 3}
+	if !slices.Equal(shed, old) || fairDelay != time.Second || f.GetLoad("greedy") != expected {
+		t.Errorf("Sweep shed %d requests with a fair delay of %v and the load %+v, expected 3, 1s and %+v", len(shed), fairDelay, f.GetLoad("greedy"), expected)
+	}
+}
+
+func TestRandomOperationsConserveWorkAndSlots(t *testing.T) {
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var f fixture
+		var open []*Ticket[string]
+		for step := 0; step < 2000 || len(open) > 0; step++ {
+			switch operation := random.IntN(4); {
+			case operation < 2 && step < 2000:
+				open = append(open, f.addTickets(1, fmt.Sprint(random.IntN(4)), Class(random.IntN(int(reply))), 1+Cost(random.IntN(300)))...)
+			case operation == 2:
+				f.AddTurns(Cost(random.IntN(1000)))
+			case len(open) > 0:
+				index := random.IntN(len(open))
+				if ticket := open[index]; ticket.IsWaiting() {
+					f.Remove(ticket)
+				} else if f.Finish(ticket, Cost(random.IntN(3))); ticket.flow.class != reply {
+					f.AddReply(ticket, f.getTime)
+					break
+				}
+				open = slices.Delete(open, index, index+1)
+			}
+			for ticket := f.TakeNext(f.getTime); ticket != nil; ticket = f.TakeNext(f.getTime) {
+				if ticket.IsWaiting() || f.usedSlots[ticket.flow.class]-ticket.cost >= slotCounts[ticket.flow.class] {
+					t.Fatalf("seed %d: ticket %+v started without a slot", seed, ticket)
+				}
+			}
+			for _, ticket := range open {
+				if ticket.IsWaiting() && f.canStart(ticket.flow.class) {
+					t.Fatalf("seed %d: ticket %+v waits although it could start", seed, ticket)
+				}
+			}
+		}
+		f.Sweep(f.now)
+		if f.Sweep(f.now); f.usedSlots != [classCount]Cost{} || len(f.groups) != 0 {
+			t.Fatalf("seed %d: slots %v and %d groups are left without a request", seed, f.usedSlots, len(f.groups))
+		}
+	}
+}
