@@ -99,15 +99,6 @@ func (c *connection) appendFrame(frame any) {
 	getByteOrder(c.format).PutUint32(c.pending[start:], uint32(len(c.pending)-start-frameHeaderBytes))
 }
 
-// appendEnvelope encodes a zero envelope as an empty frame, which is a keepalive.
-func (c *connection) appendEnvelope(outgoing *envelope) {
-	if outgoing.Stamp.Boot == 0 {
-		c.pending = append(c.pending, make([]byte, frameHeaderBytes)...)
-	} else {
-		c.appendFrame(outgoing)
-	}
-}
-
 // tryFlush writes without blocking, and reports whether nothing is left for flush.
 func (c *connection) tryFlush() bool {
 	c.pending = slices.Delete(c.pending, 0, c.tryWriter.TryWrite(c.pending))
@@ -143,16 +134,6 @@ func (c *connection) readFrame(frame any, maxBytes uint32) error {
 		return err
 	}
 	return c.format.Unmarshal(data[frameHeaderBytes:], frame)
-}
-
-// skipEmptyFrame waits for the next frame, and consumes it if it is empty.
-func (c *connection) skipEmptyFrame() (isEmpty bool, err error) {
-	header, err := c.reader.Peek(frameHeaderBytes)
-	if err != nil || getByteOrder(c.format).Uint32(header) != 0 {
-		return false, err
-	}
-	_, err = c.reader.Discard(frameHeaderBytes)
-	return true, err
 }
 
 // hasBufferedFrame reports whether readFrame can return without waiting.

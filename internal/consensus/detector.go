@@ -18,18 +18,25 @@ const (
 
 // failureDetector tells a dead peer from a slow one. It counts the loop's ticks, not time, so a pause of this process is no silence.
 type failureDetector struct {
-	silentTicks int32
-	// longestSilence is the longest recent silence that ended, in units of 1/silenceDecayTicks of a tick.
+	// silentTicks have passed since the peer's last message or keepalive, and loopSilentTicks since its last message.
+	silentTicks, loopSilentTicks int32
+	// longestSilence is the longest recent loopSilentTicks that the peer outlived, in units of 1/silenceDecayTicks of a tick.
 	longestSilence int32
 }
 
 func (d *failureDetector) recordMessage() {
-	d.longestSilence = max(d.longestSilence, min(d.silentTicks, maxTimeoutTicks/2)*silenceDecayTicks)
+	d.recordKeepalive()
+	d.loopSilentTicks = 0
+}
+
+func (d *failureDetector) recordKeepalive() {
+	d.longestSilence = max(d.longestSilence, d.loopSilentTicks*silenceDecayTicks)
 	d.silentTicks = 0
 }
 
 func (d *failureDetector) tick() {
 	d.silentTicks = min(d.silentTicks+1, maxTimeoutTicks+1)
+	d.loopSilentTicks = min(d.loopSilentTicks+1, maxTimeoutTicks/2)
 	d.longestSilence = max(d.longestSilence-1, 0)
 }
 
@@ -67,6 +74,12 @@ func (v *liveness) recordMessage(message *raftpb.Message) {
 		if message.GetTerm() == v.term {
 			v.detectors[message.GetFrom()].recordMessage()
 		}
+	}
+}
+
+func (v *liveness) recordKeepalive(peer nodeID, term uint64) {
+	if term != 0 && term == v.term {
+		v.detectors[peer].recordKeepalive()
 	}
 }
 

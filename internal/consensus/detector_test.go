@@ -3,9 +3,12 @@ package consensus
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/zorvanne/cutover/internal/codec"
 )
 
 // tickAll ticks nodes tickCount times, and delivers the messages among connected after each tick.
@@ -92,5 +95,43 @@ func TestLeaderThatHearsNoFollowerIsReplaced(t *testing.T) {
 	}
 	if status := leader.replica.raft.BasicStatus(); status.RaftState == raft.StateLeader || !slices.ContainsFunc(followers, (*modelNode).isLeader) {
 		t.Fatalf("the node that received nothing is in %v, and no other leads", status.RaftState)
+	}
+}
+
+func TestKeepalivesOfTheCurrentTermKeepALateLeaderInOffice(t *testing.T) {
+	t.Parallel()
+	for _, isCurrent := range []bool{true, false} {
+		m, leader, followers := newModelWithLeader(1)
+		term := leader.replica.raft.BasicStatus().GetTerm()
+		if !isCurrent {
+			term = 0
+		}
+		for range 2 * maxTimeoutTicks / 10 {
+			m.tickAll(10, followers, followers)
+			for _, follower := range followers {
+				follower.replica.liveness.recordKeepalive(leader.id, term)
+			}
+		}
+		if isReplaced := slices.ContainsFunc(followers, (*modelNode).isLeader); isReplaced == isCurrent {
+			t.Errorf("keepalives with term %d: the leader was replaced: %t", term, isReplaced)
+		}
+	}
+}
+
+func TestLeaderWithBlockedLoopIsNotReplaced(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, codec.V2, 3)
+	c.startAll()
+	leader := c.getProcess(c.waitForLeader())
+	term := leader.GetState().Term
+	// The loop takes this mutex in every step.
+	leader.proposals.mutex.Lock()
+	time.Sleep(3 * time.Duration(maxTimeoutTicks) * tickInterval / 2)
+	leader.proposals.mutex.Unlock()
+	for index := range c.nodes {
+		c.write(index, 1)
+		if actual := c.getProcess(index).GetState().Term; actual != term {
+			t.Errorf("node %s is in term %d, expected %d", c.peers[index].Name, actual, term)
+		}
 	}
 }

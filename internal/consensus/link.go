@@ -24,8 +24,6 @@ const (
 	maxInlineBytes    = 32 << 10
 	minRedialInterval = time.Millisecond
 	maxRedialInterval = 50 * time.Millisecond
-	// keepaliveTicks without a frame to the peer cause an empty one.
-	keepaliveTicks = 13
 )
 
 var (
@@ -36,9 +34,8 @@ var (
 // link exchanges the envelopes of one purpose with one peer. Both directions share a connection,
 // so that an answer carries TCP's acknowledgement. The member with the lower id opens it.
 type link struct {
-	transport *transport
-	key       linkKey
-	// queue may also hold zero envelopes, which are keepalives.
+	transport   *transport
+	key         linkKey
 	queue       *mailbox[envelope]
 	queuedBytes atomic.Int64
 	// current is nil while the link is down, and disconnected is signalled when it goes down.
@@ -49,9 +46,8 @@ type link struct {
 	// isRefused means that the last attempt to connect failed, and not by a timeout.
 	isRefused atomic.Bool
 
-	// The loop owns the other fields. isUnflushed means that it has queued envelopes since the last flush.
-	isUnflushed   bool
-	idleTickCount int
+	// isUnflushed means that envelopes have been queued since the last flush, and hasSent that there was a flush since the last keepalive check.
+	isUnflushed, hasSent atomic.Bool
 }
 
 // linkConnection is one connection of a link.
@@ -135,22 +131,22 @@ func (l *link) serve(nodeContext context.Context, c *connection, peerVersion ver
 	}
 }
 
-// enqueue adds an envelope for the next flush, or drops it if the link is down or full. Only the loop calls it.
+// enqueue adds an envelope for the next flush, or drops it if the link is down or full.
 func (l *link) enqueue(outgoing envelope) {
 	if l.isConnected() && l.queuedBytes.Load() <= maxLinkBytes {
 		l.queuedBytes.Add(int64(outgoing.getSize()))
 		l.queue.add(outgoing)
-		l.isUnflushed = true
+		l.isUnflushed.Store(true)
 	}
 }
 
-// flush sends the queued envelopes without blocking. Only the loop calls it.
+// flush sends the queued envelopes without blocking.
 func (l *link) flush() {
 	c := l.current.Load()
-	if !l.isUnflushed || c == nil {
+	if !l.isUnflushed.Swap(false) || c == nil {
 		return
 	}
-	l.isUnflushed, l.idleTickCount = false, 0
+	l.hasSent.Store(true)
 	if l.queuedBytes.Load() > maxInlineBytes || !l.tryWrite(c) {
 		wakeup.SendSignal(l.queue.wake)
 	}
@@ -167,17 +163,14 @@ func (l *link) tryWrite(c *linkConnection) bool {
 	}
 	c.spare = l.queue.take(c.spare)
 	for position := range c.spare {
-		c.appendEnvelope(&c.spare[position])
+		c.appendFrame(&c.spare[position])
 	}
 	l.subtractSizes(c.spare)
 	return c.tryFlush()
 }
 
-// tick keeps the connection from falling silent, and closes it if the peer has. Only the loop calls it.
+// tick closes the connection if the peer has fallen silent. Only the loop calls it.
 func (l *link) tick() {
-	if l.idleTickCount++; l.idleTickCount >= keepaliveTicks && !l.isUnflushed {
-		l.enqueue(envelope{})
-	}
 	if c := l.current.Load(); c != nil && c.silentTickCount.Add(1) > maxTimeoutTicks {
 		c.cancel(errSilent)
 	}
@@ -204,7 +197,7 @@ func (l *link) writeQueue(c *linkConnection) error {
 	err := c.flush()
 	c.spare = l.queue.take(c.spare)
 	for position := 0; position < len(c.spare) && err == nil; position++ {
-		c.appendEnvelope(&c.spare[position])
+		c.appendFrame(&c.spare[position])
 		if len(c.pending) >= maxWriteBytes || position == len(c.spare)-1 {
 			err = c.flush()
 		}
@@ -229,7 +222,6 @@ func (l *link) receiveEnvelopes(c *connection) error {
 		switch {
 		case err != nil:
 			return err
-		case received == nil:
 		case len(received.Commands) > 0:
 			node.proposals.addForwarded(received.Commands)
 		case node.inbox.getLength() < maxInboxEvents:
@@ -243,16 +235,12 @@ func (l *link) receiveEnvelopes(c *connection) error {
 	}
 }
 
-// readEnvelope returns nil for a keepalive.
 func readEnvelope(c *connection) (*envelope, error) {
-	if isEmpty, err := c.skipEmptyFrame(); isEmpty || err != nil {
-		return nil, err
-	}
 	received := new(envelope)
 	if err := c.readFrame(received, maxFrameBytes); err != nil {
 		return nil, err
 	}
-	if received.Stamp.Boot == 0 {
+	if received.Stamp.Boot == 0 && received.Keepalive == nil {
 		return nil, errors.New("an envelope has no stamp")
 	}
 	if received.Message != nil {

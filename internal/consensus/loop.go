@@ -216,6 +216,10 @@ func (l *loop) checkHistory(received *envelope) error {
 }
 
 func (l *loop) handleEnvelope(from nodeID, received *envelope) {
+	if received.Keepalive != nil {
+		l.replica.liveness.recordKeepalive(from, received.Keepalive.Term)
+		return
+	}
 	if !l.node.incarnations.admit(from, received.Incarnations) {
 		return
 	}

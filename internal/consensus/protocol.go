@@ -77,6 +77,14 @@ type envelope struct {
 	LagIndex uint64 `field:"11"`
 	// Delay is the leader's State.MedianDelay or a follower's own delay, in every heartbeat and its response.
 	Delay time.Duration `field:"12"`
+	// Keepalive excludes all other fields.
+	Keepalive *keepalive `field:"13"`
+}
+
+// keepalive shows that the sender's process runs.
+type keepalive struct {
+	// Term is one in which the sender leads or follows the receiver, or 0.
+	Term uint64 `field:"1"`
 }
 
 // peerMessage is the part of raftpb.Message that crosses the network.

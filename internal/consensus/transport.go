@@ -64,6 +64,7 @@ func (t *transport) startLinks(ctx context.Context, group *errgroup.Group) {
 	for _, link := range t.links {
 		group.Go(func() error { return link.run(ctx) })
 	}
+	t.sendKeepalives(ctx, 0)
 }
 
 // isConnected reports whether member is this node, or has an open connection that has not fallen silent.

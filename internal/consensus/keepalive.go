@@ -1,0 +1,36 @@
+package consensus
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	// keepaliveInterval is the period of the check for idle links. It exceeds the interval of heartbeats.
+	keepaliveInterval = 75 * time.Millisecond
+	// Links that no failure detector observes are checked once in unobservedCheckDivisor checks.
+	unobservedCheckDivisor = 3
+)
+
+// sendKeepalives shows the peers that this process runs, however late its loop is, and schedules itself until ctx ends.
+//
+// Go has no priorities: in a saturated process the loop can wait for a second behind thousands of runnable goroutines.
+// A timer's goroutine runs next on its processor, so each check gets a new one, which no preemption of an earlier one delays.
+func (t *transport) sendKeepalives(ctx context.Context, checkCount int) {
+	if ctx.Err() != nil {
+		return
+	}
+	time.AfterFunc(keepaliveInterval, func() { t.sendKeepalives(ctx, checkCount+1) })
+	current := t.node.leadership.Load()
+	for key, link := range t.links {
+		var term uint64
+		if key.purpose == purposeControl && (current.leader == t.node.members.self || current.leader == key.peer) {
+			term = current.term
+		}
+		if (term != 0 || checkCount%unobservedCheckDivisor == 0) && !link.hasSent.Swap(false) {
+			link.enqueue(envelope{Keepalive: &keepalive{Term: term}})
+			link.flush()
+			link.hasSent.Store(false)
+		}
+	}
+}
