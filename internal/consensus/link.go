@@ -107,6 +107,11 @@ func isTimeout(err error) bool {
 func (l *link) serve(nodeContext context.Context, c *connection, peerVersion version.Number) {
 	node := l.transport.node
 	socket.MarkPeer(c.socket)
+	releaseSocket := func() {}
+	if l.isDialer() {
+		// network.MarkInUse has done this for an accepted connection.
+		releaseSocket = socket.CloseFirstAtExit(c.socket)
+	}
 	ctx, cancel := context.WithCancelCause(nodeContext)
 	served := &linkConnection{connection: c, peerVersion: peerVersion, cancel: cancel}
 	if previous := l.current.Load(); previous != nil {
@@ -120,6 +125,7 @@ func (l *link) serve(nodeContext context.Context, c *connection, peerVersion ver
 	group.Go(func() { cancel(l.writeEnvelopes(ctx, served)) })
 	group.Go(func() { cancel(l.receiveEnvelopes(c)) })
 	<-ctx.Done()
+	releaseSocket()
 	c.close()
 	group.Wait()
 	l.current.Store(nil)

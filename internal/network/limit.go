@@ -53,19 +53,26 @@ func listenWithLimit(address string, maxCount int64) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &limitedListener{TCPListener: listener.(*net.TCPListener), maxCount: maxCount}, nil
+	tcp := listener.(*net.TCPListener)
+	return &limitedListener{TCPListener: tcp, maxCount: maxCount, releaseSocket: socket.CloseListenerFirstAtExit(tcp)}, nil
 }
 
 // limitedListener holds at most maxCount connections. A further one replaces the connection that has been
 // idle for longest. If none is idle, it is closed at once, so that its client tries another server.
 type limitedListener struct {
 	*net.TCPListener
-	maxCount int64
+	maxCount      int64
+	releaseSocket func()
 
 	mutex sync.Mutex
 	count int64
 	// idle holds the *countedConnection values that are idle, the oldest first.
 	idle list.List
+}
+
+func (l *limitedListener) Close() error {
+	l.releaseSocket()
+	return l.TCPListener.Close()
 }
 
 func (l *limitedListener) Accept() (net.Conn, error) {
@@ -106,7 +113,22 @@ func (l *limitedListener) admitConnection() (replaced *countedConnection, isAdmi
 
 // MarkInUse keeps a full listener from closing conn for a new connection. An accepted connection is idle until
 // its server calls this, after the handshake. A wrapper of that connection needs a NetConn method, as tls.Conn has.
-func MarkInUse(conn net.Conn) { setIdle(conn, false) }
+// Unless socket.MarkClient has marked conn, it also gets socket.CloseFirstAtExit.
+func MarkInUse(conn net.Conn) {
+	switch c := conn.(type) {
+	case *countedConnection:
+		release := socket.CloseFirstAtExit(c.Conn)
+		c.listener.mutex.Lock()
+		defer c.listener.mutex.Unlock()
+		if c.removeFromIdleList(); c.isRemoved || c.releaseSocket != nil {
+			release()
+		} else {
+			c.releaseSocket = release
+		}
+	case interface{ NetConn() net.Conn }:
+		MarkInUse(c.NetConn())
+	}
+}
 
 // TrackHTTPState is the ConnState of an http.Server. A connection is in use from a request's header until its response.
 func TrackHTTPState(conn net.Conn, state http.ConnState) {
@@ -129,9 +151,10 @@ type countedConnection struct {
 	socket.TryWriter
 	socket.Parker
 	listener *limitedListener
-	// listener.mutex guards idleElement, which is nil while the connection is in use, and isRemoved.
-	idleElement *list.Element
-	isRemoved   bool
+	// listener.mutex guards idleElement, which is nil while the connection is in use, isRemoved and releaseSocket.
+	idleElement   *list.Element
+	isRemoved     bool
+	releaseSocket func()
 }
 
 func (c *countedConnection) setIdle(isIdle bool) {
@@ -159,7 +182,9 @@ func (c *countedConnection) removeFromListener() {
 
 func (c *countedConnection) Close() error {
 	c.listener.mutex.Lock()
-	c.removeFromListener()
+	if c.removeFromListener(); c.releaseSocket != nil {
+		c.releaseSocket()
+	}
 	c.listener.mutex.Unlock()
 	return c.Conn.Close()
 }
