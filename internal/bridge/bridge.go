@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/cluster"
-	"github.com/zorvanne/cutover/internal/headroom"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wakeup"
 )
@@ -95,7 +94,7 @@ func (d *direction) fenceOutdatedPrimary(ctx context.Context, from, to *replicat
 
 // getPageInterval returns the time that a page gets with the primary's current headroom.
 func (d *direction) getPageInterval() time.Duration {
-	return replication.GetHeadroom(d.from.GetView().GetFresh()).GetShare(headroom.MinCopyShare).StretchInterval(pageInterval)
+	return replication.GetHeadroom(d.from.GetView().GetFresh()).GetCopyShare().StretchInterval(pageInterval)
 }
 
 // getExtraPageCount sizes a call so that a link of any latency carries one page per pageInterval.

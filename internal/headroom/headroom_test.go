@@ -21,9 +21,9 @@ func recordWrites(m *Meter, latency, duration time.Duration) (reading Reading) {
 func TestShareFollowsTheRatioToAnyBaseline(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var meter Meter
-		baseline := drawDuration(t, "baseline", time.Millisecond, time.Second)
+		baseline := drawDuration(t, "baseline", time.Millisecond, 200*time.Millisecond)
 		expectShare := func(latency, duration time.Duration, low, high Share) {
-			if share := recordWrites(&meter, latency, duration).GetShare(MinMoveShare); share < low || share > high {
+			if share := recordWrites(&meter, latency, duration).GetMoveShare(); share < low || share > high {
 				t.Fatalf("share is %v after %v at a latency of %v, expected %v to %v", share, duration, latency, low, high)
 			}
 		}
@@ -33,10 +33,11 @@ func TestShareFollowsTheRatioToAnyBaseline(t *testing.T) {
 		expectShare(overloaded, 200*time.Millisecond, 0.25, 0.25)
 		expectShare(baseline, 400*time.Millisecond, 0.25, 0.5)
 		expectShare(overloaded, 50*time.Second, 0.25, 0.25)
-		expectShare(100*overloaded, time.Second, MinMoveShare, MinMoveShare)
+		expectShare(100*overloaded, time.Second, 0, 0)
 		expectShare(baseline, 9*time.Second, 1, 1)
 		// A lasting latency becomes the baseline.
 		expectShare(overloaded, 61*time.Second, 1, 1)
+		expectShare(maxMoveLatency, 61*time.Second, 0, 0)
 	})
 }
 
@@ -45,13 +46,13 @@ func TestStalledNodeHasNoHeadroomAndIdleNodeHasAll(t *testing.T) {
 	recordWrites(&meter, 5*time.Millisecond, 2*time.Second)
 	var stalled, idle Share
 	for range recentSampleCount {
-		stalled = meter.RecordSample(Sample{}, time.Second).GetShare(MinCopyShare)
+		stalled = meter.RecordSample(Sample{}, time.Second).GetCopyShare()
 	}
 	for range 10 * samplesPerSecond {
-		idle = meter.RecordSample(Sample{}, 0).GetShare(MinCopyShare)
+		idle = meter.RecordSample(Sample{}, 0).GetCopyShare()
 	}
-	if stalled != MinCopyShare || idle != 1 {
-		t.Fatalf("shares are %v when stalled and %v when idle, expected %v and 1", stalled, idle, MinCopyShare)
+	if stalled != minCopyShare || idle != 1 {
+		t.Fatalf("shares are %v when stalled and %v when idle, expected %v and 1", stalled, idle, minCopyShare)
 	}
 }
 
@@ -62,8 +63,20 @@ func TestMedianIsTheReadingOfAMajority(t *testing.T) {
 		}
 		majority := draw()
 		readings := rapid.Permutation([]Reading{majority, majority, majority, draw(), draw(), {}, {}, {}}).Draw(t, "order")
-		if actual, expected := GetMedian(readings).GetShare(0), majority.GetShare(0); actual != expected {
+		if actual, expected := GetMedian(readings).getShare(), majority.getShare(); actual != expected {
 			t.Fatalf("share of %v is %v, expected %v", readings, actual, expected)
+		}
+	})
+}
+
+func TestSlowedMoveTakesAsLongOnASmallSite(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		fullRate, clientCount := float64(rapid.IntRange(1, 100_000).Draw(t, "fullRate")), rapid.Int64Range(1, 1_000_000).Draw(t, "clientCount")
+		if rate := Share(1).GetMoveRate(fullRate, clientCount); rate < fullRate*0.999 || rate > fullRate*1.001 {
+			t.Fatalf("rate is %v at a share of 1, expected %v", rate, fullRate)
+		}
+		if rate := Share(0.5).GetMoveRate(fullRate, clientCount); rate <= 0 || rate > 1.001*min(fullRate/2, float64(clientCount)/siteMoveDuration.Seconds()) {
+			t.Fatalf("rate is %v at a share of 0.5, expected at most half, and at least %v for the site", rate, siteMoveDuration)
 		}
 	})
 }

@@ -6,30 +6,54 @@ import (
 	"time"
 )
 
-// Share is a fraction of some work's full rate, above 0 and up to 1.
+// Share is a fraction of some work's full rate, from 0 to 1.
 type Share float64
 
-// The minimum shares.
 const (
-	// MinCopyShare applies to seeds, backlogs and scans, whose cost ends with them.
-	MinCopyShare Share = 1.0 / 6
-	// MinMoveShare is far lower, because a moved client costs more until the promote: slowing down later does not undo it.
-	MinMoveShare Share = 1.0 / 64
+	// minCopyShare lets a seed of the planned size and its backlog end within three minutes.
+	minCopyShare Share = 1.0 / 6
+	// Below minMoveShare, or from maxMoveLatency on, a move pauses. The latter is half of what a write may wait.
+	minMoveShare   Share = 1.0 / 64
+	maxMoveLatency       = time.Second
+	// siteMoveDuration is the time that the default pace takes for a site of the planned size.
+	siteMoveDuration = 10 * time.Second
 )
 
 // catchUpFactor is how much faster than the primary writes a backlog is copied, at least.
 const catchUpFactor = 2
 
-// GetShare returns 1 up to r.Limit. Beyond it, the share falls with the square of the latency, down to minimum.
-func (r Reading) GetShare(minimum Share) Share {
+// getShare returns 1 up to r.Limit. Beyond it, the share falls with the square of the latency.
+func (r Reading) getShare() Share {
 	if r.Latency <= r.Limit {
 		return 1
 	}
 	ratio := Share(r.Limit) / Share(r.Latency)
-	return max(ratio*ratio, minimum)
+	return ratio * ratio
 }
 
-// StretchInterval returns the time that a unit of work gets if it has interval at the full rate.
+// GetCopyShare returns the share of a seed, a backlog or a scan, whose cost ends with it. It is never 0.
+func (r Reading) GetCopyShare() Share { return max(r.getShare(), minCopyShare) }
+
+// GetMoveShare returns the share of a move. It can be 0, because a moved client costs more until the promote, and
+// slowing down later does not undo that. A pause ends at the latest when a latency below maxMoveLatency has become the baseline.
+func (r Reading) GetMoveShare() Share {
+	if share := r.getShare(); share >= minMoveShare && r.Latency < maxMoveLatency {
+		return share
+	}
+	return 0
+}
+
+// GetMoveRate returns the clients to move each second, of a site's clientCount. A share below 1 applies to the fraction of the
+// site that moves, if that is the stricter bound: the pace of a plan could move a small site before any reading reflects it.
+func (s Share) GetMoveRate(fullRate float64, clientCount int64) float64 {
+	if s == 0 {
+		return 0
+	}
+	stretched := max(1/fullRate, siteMoveDuration.Seconds()/float64(max(clientCount, 1)))
+	return 1 / (1/fullRate + (1/float64(s)-1)*stretched)
+}
+
+// StretchInterval returns the time that a unit of work gets if it has interval at the full rate. s must not be 0.
 func (s Share) StretchInterval(interval time.Duration) time.Duration {
 	return time.Duration(float64(interval) / float64(s))
 }
@@ -40,14 +64,10 @@ func GetMedian(readings []Reading) Reading {
 	if len(readings) == 0 {
 		return Reading{}
 	}
-	slices.SortFunc(readings, compareShares)
+	slices.SortFunc(readings, func(a, b Reading) int { return cmp.Compare(a.getShare(), b.getShare()) })
 	return readings[(len(readings)-1)/2]
 }
 
-// GetLowest returns the reading that allows the lowest share.
-func GetLowest(readings ...Reading) Reading { return slices.MinFunc(readings, compareShares) }
-
-func compareShares(a, b Reading) int { return cmp.Compare(a.GetShare(0), b.GetShare(0)) }
 
 // Backlog is the changes that a standby lacks.
 type Backlog struct {

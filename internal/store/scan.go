@@ -6,7 +6,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/zorvanne/cutover/internal/headroom"
 	"github.com/zorvanne/cutover/internal/mvcc"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wakeup"
@@ -47,7 +46,7 @@ func (n *Node) Scan(ctx context.Context, request *replication.ScanRequest) (*rep
 			return nil, err
 		}
 		if time.Since(sliceStart) >= scanSliceDuration {
-			interval := n.headroom.Load().GetShare(headroom.MinCopyShare).StretchInterval(2 * scanSliceDuration)
+			interval := n.headroom.Load().GetCopyShare().StretchInterval(2 * scanSliceDuration)
 			if !wakeup.Sleep(ctx, interval-scanSliceDuration) {
 				return nil, ctx.Err()
 			}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/zorvanne/cutover/internal/headroom"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -171,10 +170,13 @@ func (t *tick) computeAdmission(route replication.Route, origin *clusterFacts) u
 	backlog := origin.sumClients(route.Group).MisplacedCount
 	// A move back is foreground: it gives load back, and a rollback waits for it.
 	if origin == t.source {
-		reading := headroom.GetLowest(replication.GetHeadroom(t.source.fresh), replication.GetHeadroom(t.target.fresh))
-		if share := reading.GetShare(headroom.MinMoveShare); share < 1 {
-			clientsPerSecond *= float64(share)
-			t.output.Progress.Message += fmt.Sprintf("; slowed to %.0f%% because mean write latency %s exceeds %s", 100*share, roundDuration(reading.Latency), roundDuration(reading.Limit))
+		reading := replication.GetHeadroom(t.source.fresh)
+		if other := replication.GetHeadroom(t.target.fresh); other.GetMoveShare() < reading.GetMoveShare() {
+			reading = other
+		}
+		if share := reading.GetMoveShare(); share < 1 {
+			clientsPerSecond = share.GetMoveRate(clientsPerSecond, max(t.task.clientCount, t.source.countActiveClients()+t.target.countActiveClients()))
+			t.output.Progress.Message += fmt.Sprintf("; slowed to %.0f clients/s because the mean write latency is %s", clientsPerSecond, roundDuration(reading.Latency))
 		}
 	}
 	if float64(backlog) > float64(*pace.ClientsPerSecond)*maxAdmissionBacklog.Seconds() {

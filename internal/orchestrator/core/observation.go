@@ -252,6 +252,13 @@ func (c *clusterFacts) sumClients(group string) replication.GroupClients {
 	return total
 }
 
+func (c *clusterFacts) countActiveClients() (count int64) {
+	for _, group := range c.listActiveGroups() {
+		count += c.sumClients(group).ActiveCount
+	}
+	return count
+}
+
 func (c *clusterFacts) countIdleSessions() (count int64) {
 	for _, status := range c.fresh {
 		for _, clients := range status.Groups {

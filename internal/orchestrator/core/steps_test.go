@@ -139,7 +139,7 @@ func TestMovePace(t *testing.T) {
 		{"20 clients", "routing", false, 0, 0, 400 * time.Millisecond, 1000},
 		{"unpaced", "billing", true, 0, 0, 400 * time.Millisecond, 1000},
 		{"writes at the limit", "billing", false, 50 * time.Millisecond, 2400 * time.Millisecond, 2900 * time.Millisecond, 25},
-		{"slow writes", "billing", false, 100 * time.Millisecond, 9600 * time.Millisecond, 10500 * time.Millisecond, 25},
+		{"slow writes", "billing", false, 100 * time.Millisecond, 31 * time.Second, 34 * time.Second, 25},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			s := newSimulation(t, 1)
@@ -164,6 +164,20 @@ func TestMovePace(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestMovePausesOnASaturatedSiteAndARollbackDoesNot(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.runSteps("seed", "move routing")
+	s.source.writeLatency = 500 * time.Millisecond
+	s.runSteps("rollback routing")
+	id := s.submitStep("move billing")
+	s.runFor(time.Minute)
+	if admitted := s.getRoute("billing").Admitted; admitted > 1 {
+		t.Fatalf("%d of %d were admitted without headroom, expected at most 1", admitted, replication.FullAdmission)
+	}
+	s.source.writeLatency = 0
+	s.expectOutcome(id, OutcomeDone)
 }
 
 func TestFenceWaitsForClientsUntilItsTimeout(t *testing.T) {
