@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/cluster"
+	"github.com/zorvanne/cutover/internal/headroom"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wakeup"
 )
@@ -92,9 +93,9 @@ func (d *direction) fenceOutdatedPrimary(ctx context.Context, from, to *replicat
 	return d.execute(ctx, &replication.Command{Fence: to.Control.NewFence()})
 }
 
-// getPageInterval returns the time that a page gets with the primary's current headroom.
-func (d *direction) getPageInterval() time.Duration {
-	return replication.GetHeadroom(d.from.GetView().GetFresh()).GetCopyShare().StretchInterval(pageInterval)
+// getCopyShare returns the share that the primary's headroom allows.
+func (d *direction) getCopyShare() headroom.Share {
+	return replication.GetHeadroom(d.from.GetView().GetFresh()).GetCopyShare()
 }
 
 // getExtraPageCount sizes a call so that a link of any latency carries one page per pageInterval.

@@ -81,7 +81,7 @@ func (d *direction) getBatchInterval(batch *replication.ChangeBatch) time.Durati
 		return 0
 	}
 	backlog := headroom.Backlog{ChangeCount: uint64(from.Position.Sequence - from.Acknowledged.Sequence), Age: from.Lag}
-	return min(d.getPageInterval(), backlog.GetMaxInterval(len(batch.Changes)))
+	return min(d.getCopyShare().StretchInterval(pageInterval), backlog.GetMaxInterval(len(batch.Changes)))
 }
 
 type acknowledgement struct {

@@ -30,7 +30,7 @@ func TestCopiesShareReadsAndDoNotWaitForEachOther(t *testing.T) {
 				var readCount atomic.Int64
 				reader := &seedReader{
 					durations: pageDurations{}, listSources: func(int) []seedSource { return []seedSource{{}} },
-					getPageInterval: func() time.Duration { return pageInterval }, getExtraPageCount: func() uint8 { return 0 },
+					getPageInterval: func(seedSource) time.Duration { return pageInterval }, getExtraPageCount: func() uint8 { return 0 },
 					readSeed: func(ctx context.Context, _ int, request *replication.ReadSeedRequest) (*replication.SeedChunk, error) {
 						readCount.Add(1)
 						wakeup.Sleep(ctx, time.Millisecond)

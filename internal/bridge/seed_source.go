@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/zorvanne/cutover/internal/headroom"
 )
 
 const (
@@ -19,6 +21,8 @@ const (
 type seedSource struct {
 	index    int
 	isLeader bool
+	// share is what the node's own headroom allows.
+	share headroom.Share
 }
 
 // pageDurations holds, by node index, how long a bridge has recently waited for a page.

@@ -21,7 +21,7 @@ func TestCopyReadsMostPagesFromTheExpectedNode(t *testing.T) {
 		durations, readCounts := pageDurations{}, map[int]int{}
 		var total time.Duration
 		for range pageCount {
-			sources := []seedSource{{0, true}, {1, false}, {2, false}}
+			sources := []seedSource{{isLeader: true}, {index: 1}, {index: 2}}
 			durations.sortSources(sources)
 			index := sources[0].index
 			durations.recordRead(index, 1, test.durations[index])

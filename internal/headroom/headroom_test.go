@@ -29,7 +29,7 @@ func TestShareFollowsTheRatioToAnyBaseline(t *testing.T) {
 		}
 		expectShare(baseline, drawDuration(t, "duration", 2*time.Second, 2*time.Minute), 1, 1)
 		expectShare(2*baseline, time.Second, 1, 1)
-		overloaded := 4*baseline + 2*limitSlack
+		overloaded := 4*baseline + 2*(limitSlack+moveSlack)
 		expectShare(overloaded, 200*time.Millisecond, 0.25, 0.25)
 		expectShare(baseline, 400*time.Millisecond, 0.25, 0.5)
 		expectShare(overloaded, 50*time.Second, 0.25, 0.25)

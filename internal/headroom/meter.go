@@ -18,8 +18,8 @@ const (
 	baselineSecondCount = 60
 	// A queue's latency doubles when half of its spare capacity is used, so background work may take that half.
 	limitFactor = 2
-	// limitSlack keeps the jitter of a nearly idle site from counting as load.
-	limitSlack = 10 * time.Millisecond
+	// limitSlack keeps the jitter of timers from counting as load.
+	limitSlack = time.Millisecond
 )
 
 // Sample describes the writes that ended in one SampleInterval.

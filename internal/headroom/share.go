@@ -12,6 +12,8 @@ type Share float64
 const (
 	// minCopyShare lets a seed of the planned size and its backlog end within three minutes.
 	minCopyShare Share = 1.0 / 6
+	// moveSlack raises the limit for a move, whose reconnections delay even an idle site's writes by some milliseconds.
+	moveSlack = 10 * time.Millisecond
 	// Below minMoveShare, or from maxMoveLatency on, a move pauses. The latter is half of what a write may wait.
 	minMoveShare   Share = 1.0 / 64
 	maxMoveLatency       = time.Second
@@ -32,11 +34,13 @@ func (r Reading) getShare() Share {
 }
 
 // GetCopyShare returns the share of a seed, a backlog or a scan, whose cost ends with it. It is never 0.
-func (r Reading) GetCopyShare() Share { return max(r.getShare(), minCopyShare) }
+// It falls faster than a move's, because a copy seldom reaches its full rate, and only a share well below 1 slows it.
+func (r Reading) GetCopyShare() Share { return max(r.getShare()*r.getShare(), minCopyShare) }
 
 // GetMoveShare returns the share of a move. It can be 0, because a moved client costs more until the promote, and
 // slowing down later does not undo that. A pause ends at the latest when a latency below maxMoveLatency has become the baseline.
 func (r Reading) GetMoveShare() Share {
+	r.Limit += moveSlack
 	if share := r.getShare(); share >= minMoveShare && r.Latency < maxMoveLatency {
 		return share
 	}
@@ -67,7 +71,6 @@ func GetMedian(readings []Reading) Reading {
 	slices.SortFunc(readings, func(a, b Reading) int { return cmp.Compare(a.getShare(), b.getShare()) })
 	return readings[(len(readings)-1)/2]
 }
-
 
 // Backlog is the changes that a standby lacks.
 type Backlog struct {

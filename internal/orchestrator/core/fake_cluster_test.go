@@ -272,7 +272,7 @@ func (s *fakeSite) getStatus(c *fakeCluster, index int, now time.Time) *replicat
 		Control: c.control, Position: position, Released: position,
 		Acknowledged:   replication.Position{Sequence: replication.Sequence(c.acknowledgedCount), Revision: kv.Revision(c.acknowledgedCount + 1)},
 		PeerContactAge: now.Sub(c.lastContact), Lag: now.Sub(c.behindSince), WriteLatency: c.writeLatency,
-		Headroom: headroom.Reading{Latency: c.writeLatency, Limit: 50 * time.Millisecond},
+		Headroom: headroom.Reading{Latency: c.writeLatency, Limit: 40 * time.Millisecond},
 		KeyCount: 1, LeaseCount: 60, DataBytes: 1 << 20, FreeDiskBytes: c.freeDiskBytes, PinnedSeed: c.pinnedSeed,
 		ExpiredLeaseCount: c.expiredLeaseCount, FailedRequestCount: c.failedCount,
 	}
