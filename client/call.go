@@ -44,6 +44,9 @@ type call struct {
 	request kv.Request
 	isSent  bool
 	isWrite bool
+	// window indexes Client.windows, except in a renewal. stall is the last one in which the call got a turn, or nil.
+	window int
+	stall  *renewalStall
 	// isUnresolved is true once an attempt may have taken effect without a reply.
 	isUnresolved bool
 	lastErr      error
@@ -64,11 +67,13 @@ func (c *Client) Do(ctx context.Context, request *kv.Request) (*kv.Response, err
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if request.Renew == nil {
-		window := c.selectWindow(request, k.isWrite)
+		k.window = selectWindow(request, k.isWrite)
+		window := &c.windows[k.window]
 		if err := c.acquireCredit(ctx, window); err != nil {
 			return nil, k.explainTimeout(err)
 		}
 		defer c.releaseCredit(window)
+		defer k.releaseTurn()
 	}
 	if k.isWrite {
 		k.request.ID, k.request.OldestPending = c.writer.beginWrite()
@@ -86,6 +91,10 @@ func (k *call) retryUntilDone(ctx context.Context) (*kv.Response, error) {
 		}
 		if err := ctx.Err(); err != nil {
 			return nil, k.markUnresolved(k.explainTimeout(err))
+		}
+		if c.renewalStall != nil && c.renewalStall != k.stall && k.request.Renew == nil {
+			k.waitForTurn(ctx)
+			continue
 		}
 		now := time.Now()
 		s := c.findSession(c.router.AcquireSession(now, avoided))

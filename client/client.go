@@ -65,6 +65,8 @@ type Client struct {
 	renewTimer *time.Timer
 	// renewAt is when renewTimer fires, or zero.
 	renewAt time.Time
+	// renewalStall is nil while renewals are answered, and without leases.
+	renewalStall *renewalStall
 }
 
 // Status says where a client is connected.

@@ -25,14 +25,14 @@ const (
 	windowCount
 )
 
-func (c *Client) selectWindow(request *kv.Request, isWrite bool) *creditWindow {
+func selectWindow(request *kv.Request, isWrite bool) int {
 	switch {
 	case isWrite:
-		return &c.windows[writeWindow]
+		return writeWindow
 	case request.Monotonic:
-		return &c.windows[monotonicReadWindow]
+		return monotonicReadWindow
 	}
-	return &c.windows[readWindow]
+	return readWindow
 }
 
 // acquireCredit releases the mutex while it waits. Close ends the active calls, which admits the waiting ones.

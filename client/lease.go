@@ -197,7 +197,9 @@ func (l *Lease) end(err error) {
 		return
 	}
 	l.err = err
-	delete(l.client.leases, l.id)
+	if delete(l.client.leases, l.id); len(l.client.leases) == 0 {
+		l.client.setRenewalStall(false)
+	}
 	if l.validity != nil {
 		l.endValidity(err)
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/wakeup"
@@ -126,6 +127,9 @@ func (c *Client) renewLeases() {
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	// A node that is not Serving explains the timeout, and may still answer monotonic reads at their full rate.
+	active := c.router.GetActive()
+	c.setRenewalStall(errors.Is(err, context.DeadlineExceeded) && len(c.leases) > 0 && (active == nil || active.Notice.Serving))
 	now := time.Now()
 	for i, l := range due {
 		l.renewing = false
