@@ -28,14 +28,17 @@ type Sample struct {
 	Interval time.Duration
 	// SentCount and RetransmittedCount are the host's totals of TCP segments.
 	SentCount, RetransmittedCount uint64
+	// QueueDelay is the wait of a group that is within its share. It shows a lack of CPU, since admission keeps timers on time.
+	QueueDelay time.Duration
 	// MedianDelay is the median NodeLoad.Delay of the cluster.
 	MedianDelay time.Duration
 }
 
-// Meter derives a NodeLoad from the lateness of a timer and the host's TCP counters.
+// Meter derives a NodeLoad from the lateness of a timer, the host's TCP counters and the admission queue.
 type Meter struct {
-	estimate  peak.Estimate
-	sampledAt time.Time
+	// machineEstimate leaves out the queue.
+	estimate, machineEstimate peak.Estimate
+	sampledAt                 time.Time
 	// counted is the sample at which the current count of segments began.
 	counted      Sample
 	leavingShare float64
@@ -43,7 +46,8 @@ type Meter struct {
 
 // NewMeter returns a Meter for which one sample, such as a pause of the process, stays below delayStep.
 func NewMeter() *Meter {
-	return &Meter{estimate: peak.Estimate{HalfLife: 4 * time.Second, MaxGrowth: delayStep / 2}}
+	estimate := peak.Estimate{HalfLife: 4 * time.Second, MaxGrowth: delayStep / 2}
+	return &Meter{estimate: estimate, machineEstimate: estimate}
 }
 
 // RecordSample returns the load after sample, without ActiveSessionCount.
@@ -57,6 +61,9 @@ func (m *Meter) RecordSample(sample Sample) NodeLoad {
 		m.counted = sample
 	}
 	m.sampledAt = sample.At
+	m.machineEstimate.RecordSample(sample.At, current)
+	// Credits hold a queue near targetQueueDelay, which must count as slow.
+	current = max(current, 2*sample.QueueDelay)
 	m.estimate.RecordSample(sample.At, current)
 	delay := m.estimate.Get(sample.At)
 	// The estimate outlasts its cause, so clients leave only while the samples are high too.
@@ -65,7 +72,7 @@ func (m *Meter) RecordSample(sample Sample) NodeLoad {
 		rate = leavingRate
 	}
 	m.leavingShare = min(max(m.leavingShare+rate*sample.Interval.Seconds(), 0), 1)
-	return NodeLoad{Delay: delay, LeavingShare: m.leavingShare}
+	return NodeLoad{Delay: delay, MachineDelay: m.machineEstimate.Get(sample.At), LeavingShare: m.leavingShare}
 }
 
 // getLossDelay returns half the time of the retransmissions that a message may need beyond

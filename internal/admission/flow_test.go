@@ -92,3 +92,11 @@ func TestClientsLeaveOnlyANodeThatIsSlowerThanItsPeers(t *testing.T) {
 		t.Errorf("10 s after the loss ended, the load is %+v", later)
 	}
 }
+
+func TestClientsLeaveANodeWhoseQueueAloneIsLong(t *testing.T) {
+	f := newMeterFixture()
+	f.sample.QueueDelay = targetQueueDelay
+	if load := f.runSamples(30, 0, 0); load.LeavingShare < 0.9 || load.MachineDelay != 0 {
+		t.Errorf("the load is %+v after 3 s", load)
+	}
+}

@@ -13,9 +13,12 @@ const (
 	minTenureTicks = int(10 * time.Second / tickInterval)
 )
 
-// SetDelay reports how much this node's machine delays its work. The members compare their values, and a leader
-// that is far slower than most hands over. See State.MedianDelay.
-func (n *Node) SetDelay(delay time.Duration) { n.delay.Store(int64(delay)) }
+// SetDelay reports how much this node delays its clients' work, and how much its machine delays Raft's. The members share the first
+// value as State.MedianDelay. A leader hands over if the second is far above that median.
+func (n *Node) SetDelay(delay, machineDelay time.Duration) {
+	n.delay.Store(int64(delay))
+	n.machineDelay.Store(int64(machineDelay))
+}
 
 // delayTable is a leader's record of the members' delays. It does no I/O.
 type delayTable struct {
@@ -30,7 +33,7 @@ func newDelayTable(clusterSize int) delayTable {
 }
 
 // tick returns the lower median of the connected members' delays.
-func (t *delayTable) tick(self nodeID, ownDelay time.Duration, isConnected func(nodeID) bool) time.Duration {
+func (t *delayTable) tick(self nodeID, ownDelay, machineDelay time.Duration, isConnected func(nodeID) bool) time.Duration {
 	t.delays[self] = ownDelay
 	var connected []time.Duration
 	for id := nodeID(1); int(id) < len(t.delays); id++ {
@@ -41,7 +44,7 @@ func (t *delayTable) tick(self nodeID, ownDelay time.Duration, isConnected func(
 	slices.Sort(connected)
 	median := connected[(len(connected)-1)/2]
 	t.tenureTickCount++
-	if t.outlierTickCount++; ownDelay <= 2*median+outlierMargin {
+	if t.outlierTickCount++; machineDelay <= 2*median+outlierMargin {
 		t.outlierTickCount = 0
 	}
 	return median

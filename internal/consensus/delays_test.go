@@ -28,7 +28,7 @@ func TestOnlyLastingOutlierResigns(t *testing.T) {
 			if index < testCase.normalTicks {
 				ownDelay = low
 			}
-			table.tick(1, ownDelay, func(nodeID) bool { return true })
+			table.tick(1, high, ownDelay, func(nodeID) bool { return true })
 		}
 		if actual := table.mustResign(); actual != testCase.expected {
 			t.Errorf("%s: mustResign returned %t", testCase.name, actual)
@@ -42,7 +42,7 @@ func TestLateLeaderHandsOverToTheFollowerWithTheLowestDelay(t *testing.T) {
 	c.startAll()
 	leader := c.waitForLeader()
 	for offset, delay := range []time.Duration{time.Second, 20 * time.Millisecond, 10 * time.Millisecond} {
-		c.getProcess((leader + offset) % 3).SetDelay(delay)
+		c.getProcess((leader+offset)%3).SetDelay(delay, delay)
 	}
 	for index := range c.nodes {
 		testsupport.WaitUntil(t, testTimeout, "the median is known", func() bool { return c.getProcess(index).GetState().MedianDelay == 20*time.Millisecond })

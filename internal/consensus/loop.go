@@ -303,7 +303,7 @@ func (l *loop) tick(now time.Time) {
 			l.heartbeatTime = now
 			l.replica.stepLocal(raftpb.MsgBeat)
 		}
-		l.node.medianDelay.Store(int64(l.delays.tick(l.node.members.self, time.Duration(l.node.delay.Load()), l.node.transport.isConnected)))
+		l.node.medianDelay.Store(int64(l.delays.tick(l.node.members.self, time.Duration(l.node.delay.Load()), time.Duration(l.node.machineDelay.Load()), l.node.transport.isConnected)))
 		l.resignIfUnfit(now)
 		l.node.lagIndex.Store(0)
 		for _, peer := range l.replica.others {

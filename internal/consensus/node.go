@@ -49,8 +49,8 @@ type Node struct {
 	commitIndex   atomic.Uint64
 	recovery      *recoveryState
 	isDiskStalled atomic.Bool
-	// delay is the argument of SetDelay, and medianDelay is State.MedianDelay.
-	delay, medianDelay atomic.Int64
+	// delay and machineDelay are the arguments of SetDelay, and medianDelay is State.MedianDelay.
+	delay, machineDelay, medianDelay atomic.Int64
 	// lagIndex is the index that a lagging node must apply to stop being so.
 	lagIndex atomic.Uint64
 	// logWriteStart is when the log write in progress began, or nil.

@@ -18,10 +18,11 @@ func (n *Node) runLoadMeasurements(ctx context.Context) {
 	wakeup.RunEvery(ctx, loadInterval, func() {
 		sample := admission.Sample{At: time.Now(), Interval: loadInterval, MedianDelay: n.raft.GetState().MedianDelay}
 		sample.SentCount, sample.RetransmittedCount = hoststat.CountSentSegments()
+		_, sample.QueueDelay = n.admission.ListLoads()
 		load := meter.RecordSample(sample)
 		load.ActiveSessionCount = n.sessions.countActive()
 		n.load.Store(&load)
-		n.raft.SetDelay(load.Delay)
+		n.raft.SetDelay(load.Delay, load.MachineDelay)
 	})
 }
 
