@@ -55,6 +55,8 @@ type Client struct {
 type peer struct {
 	*hedge.Peer[replication.Endpoint]
 	index int
+	// pollNeeded makes the node's next poll start at once.
+	pollNeeded chan struct{}
 }
 
 // New returns a client. It connects on first use, and Run closes it.
@@ -65,7 +67,7 @@ func New(address Address, dial network.DialFunc) *Client {
 		c.nodes = append(c.nodes, wire.NewEndpointClient(address.Format, endpoint, c.recordDials(index, dial)))
 		c.views = append(c.views, NodeView{Address: endpoint, DialErr: errNotDialed})
 		c.receivedAt = append(c.receivedAt, time.Now())
-		order = append(order, peer{&hedge.Peer[replication.Endpoint]{Destination: c.nodes[index]}, index})
+		order = append(order, peer{&hedge.Peer[replication.Endpoint]{Destination: c.nodes[index]}, index, make(chan struct{}, 1)})
 	}
 	c.order.Store(&order)
 	return c
@@ -90,14 +92,15 @@ func (c *Client) recordDials(index int, dial network.DialFunc) network.DialFunc 
 // Run polls every node's status until ctx ends, and then closes the connections.
 func (c *Client) Run(ctx context.Context) {
 	var group sync.WaitGroup
-	for index, node := range c.nodes {
+	for _, node := range *c.order.Load() {
 		group.Go(func() {
-			defer node.Close()
+			defer c.nodes[node.index].Close()
 			ticker := time.NewTicker(c.PollInterval)
 			defer ticker.Stop()
 			for ctx.Err() == nil {
-				c.pollNode(ctx, index)
+				c.pollNode(ctx, node.index)
 				select {
+				case <-node.pollNeeded:
 				case <-ctx.Done():
 				case <-ticker.C:
 				}
@@ -178,7 +181,13 @@ type method[Q, R any] = func(replication.Endpoint, context.Context, *Q) (*R, err
 
 // callOnce makes one attempt at the preferred node. It is for relayed calls, which their sender repeats.
 func callOnce[Q, R any](ctx context.Context, c *Client, call method[Q, R], request *Q) (*R, error) {
-	return hedge.CallPeer(ctx, (*c.order.Load())[0].Peer, call, request)
+	node := (*c.order.Load())[0]
+	reply, err := hedge.CallPeer(ctx, node.Peer, call, request)
+	if errors.Is(err, kv.ErrUnavailable) {
+		// If the node has died, the next attempt goes to another.
+		wakeup.SendSignal(node.pollNeeded)
+	}
+	return reply, err
 }
 
 // callUntilAvailable repeats callOnce. Only one copy is ever in flight.
