@@ -22,6 +22,8 @@ type failover struct {
 	// supported is 0, this node, or a peer until supportEnd.
 	supported  nodeID
 	supportEnd int
+	// hasLongerLog means that a candidate's log was shorter than this node's.
+	hasLongerLog bool
 }
 
 // startFailover makes a follower forget its leader.
@@ -63,8 +65,10 @@ func (r *replica) getSuccessionRank(member nodeID) int {
 }
 
 // campaignIfDue lets each rank start two ticks after the previous one, which by then has repeated its request.
+// A node that has had to reject a candidate does not wait for its rank.
 func (r *replica) campaignIfDue() {
-	if r.failover.supported == 0 && r.failover.tickCount >= 2*r.getSuccessionRank(r.self) && r.canCampaign() {
+	isDue := r.failover.hasLongerLog || r.failover.tickCount >= 2*r.getSuccessionRank(r.self)
+	if isDue && r.failover.supported == 0 && r.canCampaign() {
 		r.failover.supported = r.self
 		_ = r.raft.Campaign() // fails only for proposals
 	}
@@ -84,6 +88,8 @@ func (r *replica) admitInFailover(message *raftpb.Message) bool {
 	candidate := nodeID(message.GetFrom())
 	switch supported := r.failover.supported; {
 	case theirs.isBefore(own) || message.GetTerm() <= r.failover.term:
+		r.failover.hasLongerLog = r.failover.hasLongerLog || theirs.isBefore(own)
+		r.campaignIfDue()
 		return true // Raft rejects it.
 	case supported == r.self && theirs == own && r.getSuccessionRank(r.self) < r.getSuccessionRank(candidate):
 		return false
