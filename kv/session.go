@@ -84,8 +84,8 @@ type Notice struct {
 	// Linked is true during a migration. The client then keeps an idle
 	// session on the other cluster to fall back to.
 	Linked bool `field:"4"`
-	// Disconnected is true if Serving is false because the node, which has a leader, has been out of contact
-	// with the other cluster for longer than an election takes. The client then need not wait for one.
+	// Disconnected is true if Serving is false because the node, which has a leader, has been out of contact with the
+	// other cluster, or behind it, for longer than an election takes. The client then need not wait for one, or try the node's peers.
 	Disconnected bool `field:"5"`
 	// Keyspace is zero if the cluster is empty, or the node is catching up after a restart.
 	// A client uses only nodes that show the keyspace that it started with.

@@ -16,6 +16,11 @@ const (
 	minSegmentCount = 1000
 	maxLossRate     = 0.5
 
+	// stealDelay is the slowness of a machine that waits for its host for as long as it runs.
+	stealDelay = 200 * time.Millisecond
+	// minCPUTime makes a sample of that ratio meaningful.
+	minCPUTime = 300 * time.Millisecond
+
 	// NodeLoad.LeavingShare rises and falls by these amounts a second. Leaving is urgent, and returning is not.
 	leavingRate   = 0.4
 	returningRate = 0.01
@@ -28,51 +33,60 @@ type Sample struct {
 	Interval time.Duration
 	// SentCount and RetransmittedCount are the host's totals of TCP segments.
 	SentCount, RetransmittedCount uint64
+	// BusyTime and StolenTime are the totals of the host's processors.
+	BusyTime, StolenTime time.Duration
 	// QueueDelay is the wait of a group that is within its share. It shows a lack of CPU, since admission keeps timers on time.
 	QueueDelay time.Duration
-	// MedianDelay is the median NodeLoad.Delay of the cluster.
+	// MedianDelay is the median NodeLoad.Slowness of the cluster.
 	MedianDelay time.Duration
 }
 
-// Meter derives a NodeLoad from the lateness of a timer, the host's TCP counters and the admission queue.
+// Meter derives a NodeLoad from the lateness of a timer, the host's counters and the admission queue.
 type Meter struct {
-	// machineEstimate leaves out the queue.
-	estimate, machineEstimate peak.Estimate
-	sampledAt                 time.Time
-	// counted is the sample at which the current count of segments began.
-	counted      Sample
-	leavingShare float64
+	delay, slowness, machineSlowness peak.Estimate
+	sampledAt                        time.Time
+	// The current counts of segments and of CPU time began at these samples.
+	segmentStart, cpuStart Sample
+	stealDelay             time.Duration
+	leavingShare           float64
 }
 
 // NewMeter returns a Meter for which one sample, such as a pause of the process, stays below delayStep.
 func NewMeter() *Meter {
 	estimate := peak.Estimate{HalfLife: 4 * time.Second, MaxGrowth: delayStep / 2}
-	return &Meter{estimate: estimate, machineEstimate: estimate}
+	return &Meter{delay: estimate, slowness: estimate, machineSlowness: estimate}
 }
 
 // RecordSample returns the load after sample, without ActiveSessionCount.
 func (m *Meter) RecordSample(sample Sample) NodeLoad {
-	if m.sampledAt.IsZero() || sample.SentCount < m.counted.SentCount || sample.RetransmittedCount < m.counted.RetransmittedCount {
-		m.sampledAt, m.counted = sample.At, sample
+	if m.sampledAt.IsZero() || sample.SentCount < m.segmentStart.SentCount || sample.RetransmittedCount < m.segmentStart.RetransmittedCount {
+		m.sampledAt, m.segmentStart, m.cpuStart = sample.At, sample, sample
 	}
-	current := sample.At.Sub(m.sampledAt) - sample.Interval
-	if count := sample.SentCount - m.counted.SentCount; count >= minSegmentCount {
-		current = max(current, getLossDelay(float64(sample.RetransmittedCount-m.counted.RetransmittedCount)/float64(count)))
-		m.counted = sample
-	}
+	lateness := sample.At.Sub(m.sampledAt) - sample.Interval
 	m.sampledAt = sample.At
-	m.machineEstimate.RecordSample(sample.At, current)
-	// Credits hold a queue near targetQueueDelay, which must count as slow.
-	current = max(current, 2*sample.QueueDelay)
-	m.estimate.RecordSample(sample.At, current)
-	delay := m.estimate.Get(sample.At)
+	if count := sample.SentCount - m.segmentStart.SentCount; count >= minSegmentCount {
+		lateness = max(lateness, getLossDelay(float64(sample.RetransmittedCount-m.segmentStart.RetransmittedCount)/float64(count)))
+		m.segmentStart = sample
+	}
+	if busyTime := sample.BusyTime - m.cpuStart.BusyTime; busyTime >= minCPUTime {
+		m.stealDelay, m.cpuStart = time.Duration(float64(stealDelay)*float64(sample.StolenTime-m.cpuStart.StolenTime)/float64(busyTime)), sample
+	}
+	// Credits hold a queue near targetQueueDelay, which must count as slow. Stolen time delays
+	// each of a request's steps a little, and no heartbeat by much, so clients are not told of it.
+	queueDelay := 2 * sample.QueueDelay
+	slowness := max(lateness, queueDelay, m.stealDelay)
+	m.delay.RecordSample(sample.At, max(lateness, queueDelay))
+	m.slowness.RecordSample(sample.At, slowness)
+	m.machineSlowness.RecordSample(sample.At, max(lateness, m.stealDelay))
+	load := NodeLoad{Delay: m.delay.Get(sample.At), Slowness: m.slowness.Get(sample.At), MachineSlowness: m.machineSlowness.Get(sample.At)}
 	// The estimate outlasts its cause, so clients leave only while the samples are high too.
 	rate := -returningRate
-	if min(current, delay) > 2*sample.MedianDelay+delayStep {
+	if min(slowness, load.Slowness) > 2*sample.MedianDelay+delayStep {
 		rate = leavingRate
 	}
 	m.leavingShare = min(max(m.leavingShare+rate*sample.Interval.Seconds(), 0), 1)
-	return NodeLoad{Delay: delay, MachineDelay: m.machineEstimate.Get(sample.At), LeavingShare: m.leavingShare}
+	load.LeavingShare = m.leavingShare
+	return load
 }
 
 // getLossDelay returns half the time of the retransmissions that a message may need beyond

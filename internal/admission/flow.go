@@ -27,8 +27,8 @@ type NodeLoad struct {
 	ActiveSessionCount int64
 	// Delay is how late its messages may be, for lack of CPU or through packet loss.
 	Delay time.Duration
-	// MachineDelay is the part of Delay that also delays Raft, which does not wait for admission.
-	MachineDelay time.Duration
+	// Slowness is what the nodes of a cluster compare. MachineSlowness is the part that also delays Raft, which does not wait for admission.
+	Slowness, MachineSlowness time.Duration
 	// LeavingShare, from 0 to 1, is the share of the clients that should use another node.
 	LeavingShare float64
 }

@@ -96,7 +96,20 @@ func TestClientsLeaveOnlyANodeThatIsSlowerThanItsPeers(t *testing.T) {
 func TestClientsLeaveANodeWhoseQueueAloneIsLong(t *testing.T) {
 	f := newMeterFixture()
 	f.sample.QueueDelay = targetQueueDelay
-	if load := f.runSamples(30, 0, 0); load.LeavingShare < 0.9 || load.MachineDelay != 0 {
+	if load := f.runSamples(30, 0, 0); load.LeavingShare < 0.9 || load.MachineSlowness != 0 {
+		t.Errorf("the load is %+v after 3 s", load)
+	}
+}
+
+func TestStolenTimeMakesANodeSlowButLengthensNoTimeout(t *testing.T) {
+	f := newMeterFixture()
+	var load NodeLoad
+	for range 30 {
+		f.sample.BusyTime += 200 * time.Millisecond
+		f.sample.StolenTime += 200 * time.Millisecond
+		load = f.runSamples(1, 0, 0)
+	}
+	if load.LeavingShare < 0.9 || load.MachineSlowness != stealDelay || load.Delay != 0 {
 		t.Errorf("the load is %+v after 3 s", load)
 	}
 }

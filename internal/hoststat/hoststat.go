@@ -13,6 +13,10 @@ type Counters struct {
 	Hostname string
 	// CPUSeconds is the time of all cores, idle and stolen time included.
 	CPUSeconds, StolenSeconds float64
+	// BusySeconds leaves those two out, and the waits for I/O.
+	BusySeconds float64
+	// SentCount and RetransmittedCount are parts of SegmentCount.
+	SentCount, RetransmittedCount uint64
 	// SegmentCount counts the TCP segments received, sent and retransmitted in this network namespace.
 	SegmentCount float64
 }
@@ -34,7 +38,11 @@ func ReadCounters() (Counters, error) {
 	cpu := statistics.CPUTotal
 	counters := Counters{
 		Hostname: hostname, StolenSeconds: cpu.Steal,
-		CPUSeconds: cpu.User + cpu.Nice + cpu.System + cpu.Idle + cpu.Iowait + cpu.IRQ + cpu.SoftIRQ + cpu.Steal,
+		BusySeconds: cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ,
+	}
+	counters.CPUSeconds = counters.BusySeconds + cpu.Idle + cpu.Iowait + cpu.Steal
+	if snmp.OutSegs != nil && snmp.RetransSegs != nil {
+		counters.SentCount, counters.RetransmittedCount = uint64(*snmp.OutSegs), uint64(*snmp.RetransSegs)
 	}
 	for _, count := range []*float64{snmp.InSegs, snmp.OutSegs, snmp.RetransSegs} {
 		if count != nil {
@@ -42,17 +50,4 @@ func ReadCounters() (Counters, error) {
 		}
 	}
 	return counters, errors.Join(hostnameErr, statisticsErr, snmpErr)
-}
-
-// CountSentSegments returns the TCP segments that this network namespace has sent and retransmitted, or zeros if the kernel does not say.
-func CountSentSegments() (sentCount, retransmittedCount uint64) {
-	self, err := procfs.Self()
-	if err != nil {
-		return 0, 0
-	}
-	snmp, err := self.Snmp()
-	if err != nil || snmp.OutSegs == nil || snmp.RetransSegs == nil {
-		return 0, 0
-	}
-	return uint64(*snmp.OutSegs), uint64(*snmp.RetransSegs)
 }

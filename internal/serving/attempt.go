@@ -15,7 +15,7 @@ import (
 const (
 	// maxStandbyReadWait is how long a read waits for the mirror before it is forwarded instead. A forwarded
 	// read costs about three local ones, so forwarding makes a lag worse if CPU is its cause; see journal/overload.md.
-	maxStandbyReadWait = 75 * time.Millisecond
+	maxStandbyReadWait = 300 * time.Millisecond
 	// refusalRetryDelay is the wait before a request that met no primary is routed again, unless the node's role changes sooner.
 	refusalRetryDelay = 10 * time.Millisecond
 )

@@ -12,11 +12,12 @@ const (
 	CheckInterval = 20 * time.Millisecond
 	// maxLeaderlessTime rides out most elections without telling clients to leave.
 	maxLeaderlessTime = 400 * time.Millisecond
-	// A node that depends on the other cluster stops serving past MaxLag,
-	// or after that long without contact, and resumes below resumeLag.
-	MaxLag    = 500 * time.Millisecond
-	resumeLag = 250 * time.Millisecond
-	// maxSyncLag replaces MaxLag in sync mode, where a stall makes no watch stale. It outlasts the
+	// A node that depends on the other cluster stops serving past MaxLag or maxContactAge, and resumes below resumeLag.
+	// A lag with contact means a busy primary, which the standby's clients would only make busier, so it is borne for longer.
+	MaxLag        = time.Second
+	maxContactAge = 500 * time.Millisecond
+	resumeLag     = 250 * time.Millisecond
+	// maxSyncLag replaces both limits in sync mode, where a stall makes no watch stale. It outlasts the
 	// orchestrator's recovery, which would otherwise compete with every client's search for another node.
 	maxSyncLag = 1200 * time.Millisecond
 	// disconnectedCheckCount checks without contact outlast an election on the other cluster.
@@ -80,20 +81,20 @@ func (h *Health) Check(now time.Time, v *state.View, node Condition) Verdict {
 	}
 	h.lag.recordSample(now, max(own, peer), min(own, peer))
 
-	stallLimit := MaxLag
+	stallLimit, contactLimit := MaxLag, maxContactAge
 	if v.Control.Configuration.Mode == replication.ModeSync {
-		stallLimit = maxSyncLag
+		stallLimit, contactLimit = maxSyncLag, maxSyncLag
 	}
 	lag, lagLimit := h.GetLag(now), resumeLag
 	stall, contactAge := lag, h.GetContactAge(now)
 	if h.isServing {
 		lagLimit, stall, contactAge = stallLimit, min(stall, node.BulkAge), min(contactAge, node.BulkAge)
 	}
-	isCurrent := v.IsAuthoritative() || v.SharesStream(&v.Peer.Confirmation) && stall < lagLimit && contactAge < stallLimit
+	isCurrent := v.IsAuthoritative() || v.SharesStream(&v.Peer.Confirmation) && stall < lagLimit && contactAge < contactLimit
 	h.isServing = v.IsReady() && isCurrent && !node.IsBehind && !node.IsDiskStalled && now.Sub(h.leaderSeenAt) < maxLeaderlessTime
 	return Verdict{
 		IsServing:      h.isServing,
-		IsDisconnected: !isCurrent && h.noContactCheckCount >= disconnectedCheckCount,
+		IsDisconnected: !isCurrent && (h.noContactCheckCount >= disconnectedCheckCount || node.HasLeader && !node.IsBehind && stall >= stallLimit),
 		CanStandbyRead: node.HasLeader && !node.IsBehind && lag < maxStandbyReadWait,
 	}
 }

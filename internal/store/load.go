@@ -16,13 +16,18 @@ const loadInterval = 100 * time.Millisecond
 func (n *Node) runLoadMeasurements(ctx context.Context) {
 	meter := admission.NewMeter()
 	wakeup.RunEvery(ctx, loadInterval, func() {
-		sample := admission.Sample{At: time.Now(), Interval: loadInterval, MedianDelay: n.raft.GetState().MedianDelay}
-		sample.SentCount, sample.RetransmittedCount = hoststat.CountSentSegments()
+		now := time.Now()
+		// A host without these counters is judged by its timers and its queue alone.
+		host, _ := hoststat.ReadCounters()
+		sample := admission.Sample{
+			At: now, Interval: loadInterval, MedianDelay: n.raft.GetState().MedianDelay, SentCount: host.SentCount, RetransmittedCount: host.RetransmittedCount,
+			BusyTime: time.Duration(host.BusySeconds * float64(time.Second)), StolenTime: time.Duration(host.StolenSeconds * float64(time.Second)),
+		}
 		_, sample.QueueDelay = n.admission.ListLoads()
 		load := meter.RecordSample(sample)
 		load.ActiveSessionCount = n.sessions.countActive()
 		n.load.Store(&load)
-		n.raft.SetDelay(load.Delay, load.MachineDelay)
+		n.raft.SetDelay(load.Slowness, load.MachineSlowness)
 	})
 }
 
