@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"testing"
 	"time"
@@ -78,6 +79,23 @@ func TestRenewalCarriesTheLastLeaseClockPlusTheTimeSince(t *testing.T) {
 	})
 	if first := log.getRequests()[0].Renew.GetRenewal(0).SendClock; first < grantClock+period || first >= renewalClock {
 		t.Errorf("first renewal has SendClock %v, expected at least %v and less than %v", first, grantClock+period, renewalClock)
+	}
+}
+
+func TestRenewalOfAShortTTLHasASendClockThatBackdatesNothing(t *testing.T) {
+	ctx, site, c := startSiteAndClient(t)
+	var log requestLog
+	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute executeFunc) (*kv.Response, error) {
+		if request.Renew != nil {
+			log.addRequest(request)
+		}
+		return execute()
+	})
+	_, err := c.Grant(ctx, time.Second)
+	testsupport.RequireNoError(t, err)
+	clienttest.WaitUntil(t, "a renewal has arrived", func() bool { return len(log.getRequests()) > 0 })
+	if sendClock := log.getRequests()[0].Renew.GetRenewal(0).SendClock; sendClock != math.MaxInt64 {
+		t.Errorf("the renewal has SendClock %v, expected the largest one", sendClock)
 	}
 }
 

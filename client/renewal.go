@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/wakeup"
@@ -17,6 +18,8 @@ const (
 	earlyRenewalDivisor = 4
 	// minRenewalTimeout leaves room for a failover, also with a short TTL.
 	minRenewalTimeout = 2 * time.Second
+	// unreachedSendClock backdates nothing, but like any send clock it tells the store that the holder renews every third of the TTL.
+	unreachedSendClock = time.Duration(math.MaxInt64)
 )
 
 // Renewal is the result of one renewal of one lease.
@@ -79,6 +82,8 @@ func (c *Client) newRenewalRequest(due []*Lease, ids []kv.LeaseID) *kv.Request {
 		// Backdating needs a new renewal in each period, also while none is answered.
 		if l.getRenewalPeriod() >= minRenewalTimeout {
 			request.Renew.SendClocks[i] = l.clockSample.GetSendClock(now)
+		} else {
+			request.Renew.SendClocks[i] = unreachedSendClock
 		}
 	}
 	return request

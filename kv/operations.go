@@ -165,6 +165,7 @@ type RenewRequest struct {
 	RenewalIDs []RequestID `field:"2"`
 	// SendClocks is empty, or has one element for each of IDs; see LeaseClockSample. A nonzero
 	// element backdates the start of the TTL to that reading of the lease clock, by at most half the TTL.
+	// It also states that the holder renews every third of the TTL, so that the store can tell when it is late.
 	SendClocks []time.Duration `field:"3"`
 }
 

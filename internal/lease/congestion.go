@@ -56,11 +56,10 @@ func (c *congestion) recordRenewal(isLate bool, clock replication.LeaseTime) {
 	if c.lateScore = min(c.lateScore+lateWeight, minLateCount*lateWeight); c.lateScore <= (minLateCount-1)*lateWeight {
 		return
 	}
+	// Time without a deferral counts against the duration, so occasional late renewals do not add up.
 	gap := clock - c.lastLate
-	if c.duration == 0 || gap > maxDeferralDuration {
-		c.duration, gap = minDeferralDuration, 0
-	}
-	c.lastLate, c.duration = clock, min(c.duration+min(gap, minDeferralDuration), maxDeferralDuration)
+	duration := c.duration + min(gap, minDeferralDuration) - max(gap-c.duration, 0)
+	c.lastLate, c.duration = clock, min(max(duration, minDeferralDuration), maxDeferralDuration)
 }
 
 func (c *congestion) isDeferred(clock replication.LeaseTime) bool {
@@ -73,8 +72,8 @@ func isLate(ttl, remaining, previousRemaining time.Duration, hasSendClock bool) 
 		// This holder renews every third of the TTL, so it is over deadlineMargin behind.
 		return remaining < ttl-ttl/3
 	}
-	// Any other has a schedule of its own, which may be slow or have jitter.
-	return remaining < max(min(ttl/2, previousRemaining-ttl/6), deadlineMargin)
+	// Any other has a schedule of its own, which may be slow or have jitter. A drain, for one, delays clientv3 by half a second.
+	return remaining < max(min(ttl/2, previousRemaining-ttl/6)-deadlineMargin, deadlineMargin)
 }
 
 // GetDeferral returns the Deferral for the next tick.

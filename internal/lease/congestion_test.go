@@ -95,9 +95,10 @@ func requireExpiries(t *testing.T, delays []time.Duration, expectedCount int, ma
 
 func TestCongestedGroupKeepsLiveLeasesAndDelaysNoOtherGroup(t *testing.T) {
 	for name, congested := range map[string]holders{
-		"library":            {ttl: 9 * time.Second, hasSendClock: true},
-		"without send clock": {ttl: 9 * time.Second},
-		"minimum TTL":        {ttl: MinTTLSeconds * time.Second},
+		"library":                        {ttl: 9 * time.Second, hasSendClock: true},
+		"without send clock":             {ttl: 9 * time.Second},
+		"minimum TTL":                    {ttl: MinTTLSeconds * time.Second, hasSendClock: true},
+		"minimum TTL without send clock": {ttl: MinTTLSeconds * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			congested.group, congested.count, congested.drawGap = 1, 1000, drawCongestedGap
@@ -123,11 +124,14 @@ func TestSiteWideCongestionKeepsTheLeaseOfAGroupThatShowsNone(t *testing.T) {
 }
 
 func TestHealthyGroupExpiresDeadLeasesOnTime(t *testing.T) {
-	const ttl = 9 * time.Second
+	const ttl = 3 * time.Second
 	for name, others := range map[string]holders{
-		"mass crash":                   {count: 900, drawGap: drawCrash},
+		"mass crash": {count: 900, drawGap: drawCrash},
+		"holders that a drain delays": {count: 900, drawGap: func(random *rand.Rand, ttl time.Duration) time.Duration {
+			return ttl/3 + time.Duration(random.Int64N(int64(time.Second)))
+		}},
 		"a few late holders":           {count: 3, hasSendClock: true, period: ttl - time.Second},
-		"holders with a slow schedule": {count: 900, period: ttl - time.Second},
+		"holders with a slow schedule": {count: 900, period: ttl * 4 / 5},
 	} {
 		t.Run(name, func(t *testing.T) {
 			others.ttl = ttl
@@ -144,7 +148,7 @@ func TestDeferralOutlastsCongestionByItsDurationWithinBounds(t *testing.T) {
 	for _, episode := range []struct{ duration, expected replication.LeaseTime }{
 		{60 * second, maxDeferralDuration}, {0, minDeferralDuration}, {3 * second, minDeferralDuration + 3*second},
 	} {
-		clock += maxDeferralDuration
+		clock += 2 * maxDeferralDuration
 		for range 1 + episode.duration/second {
 			clock += second
 			for range minLateCount {
@@ -154,5 +158,15 @@ func TestDeferralOutlastsCongestionByItsDurationWithinBounds(t *testing.T) {
 		if end := clock + episode.expected; !c.isDeferred(end-1) || c.isDeferred(end) {
 			t.Errorf("the deferral outlasts %v of congestion by %v, expected %v", time.Duration(episode.duration), time.Duration(c.duration), time.Duration(episode.expected))
 		}
+	}
+}
+
+func TestOccasionalLateRenewalsDoNotLengthenTheDeferral(t *testing.T) {
+	var c congestion
+	for index := range replication.LeaseTime(100) {
+		c.recordRenewal(true, index*3*minDeferralDuration)
+	}
+	if c.duration != minDeferralDuration {
+		t.Errorf("the deferral lasts %v, expected %v", time.Duration(c.duration), time.Duration(minDeferralDuration))
 	}
 }
