@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/cluster"
-	"github.com/zorvanne/cutover/internal/headroom"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wakeup"
 )
@@ -91,11 +90,6 @@ func (d *direction) fenceOutdatedPrimary(ctx context.Context, from, to *replicat
 		return nil
 	}
 	return d.execute(ctx, &replication.Command{Fence: to.Control.NewFence()})
-}
-
-// getCopyShare returns the share that the primary's headroom allows.
-func (d *direction) getCopyShare() headroom.Share {
-	return replication.GetHeadroom(d.from.GetView().GetFresh()).GetCopyShare()
 }
 
 // getExtraPageCount sizes a call so that a link of any latency carries one page per pageInterval.

@@ -76,12 +76,13 @@ func (d *direction) getBatchInterval(batch *replication.ChangeBatch) time.Durati
 	if batch.Gated {
 		return 0
 	}
-	from, found := d.from.GetView().GetLeader()
+	view := d.from.GetView()
+	from, found := view.GetLeader()
 	if !found || from.Lag < minBacklogLag || from.Position.Sequence <= from.Acknowledged.Sequence {
 		return 0
 	}
 	backlog := headroom.Backlog{ChangeCount: uint64(from.Position.Sequence - from.Acknowledged.Sequence), Age: from.Lag}
-	return min(d.getCopyShare().StretchInterval(pageInterval), backlog.GetMaxInterval(len(batch.Changes)))
+	return min(replication.GetHeadroom(view.GetFresh()).GetCopyShare(from.DataBytes).StretchInterval(pageInterval), backlog.GetMaxInterval(len(batch.Changes)))
 }
 
 type acknowledgement struct {

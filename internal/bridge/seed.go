@@ -136,9 +136,6 @@ func (d *direction) copySeed(ctx context.Context, reader *seedReader, index int)
 func (d *direction) newSeedReader(seedID replication.SeedID) *seedReader {
 	return &seedReader{
 		seedID: seedID, durations: pageDurations{}, getExtraPageCount: d.getExtraPageCount,
-		getPageInterval: func(source seedSource) time.Duration {
-			return min(d.getCopyShare(), source.share).StretchInterval(pageInterval)
-		},
 		listSources: func(rotation int) []seedSource { return d.getSeedSources(seedID, rotation) },
 		readSeed: func(ctx context.Context, index int, request *replication.ReadSeedRequest) (*replication.SeedChunk, error) {
 			return d.from.GetNode(index).ReadSeed(ctx, request)
@@ -149,10 +146,12 @@ func (d *direction) newSeedReader(seedID replication.SeedID) *seedReader {
 // getSeedSources returns the primary's nodes that hold the image, from index rotation on.
 func (d *direction) getSeedSources(seedID replication.SeedID, rotation int) (sources []seedSource) {
 	view := d.from.GetView()
+	median := replication.GetHeadroom(view.GetFresh())
 	for offset := range view.Nodes {
 		index := (rotation + offset) % len(view.Nodes)
 		if node := view.Nodes[index]; node.IsFresh() && node.Status.PinnedSeed == seedID {
-			sources = append(sources, seedSource{index, node.Status.IsLeader, replication.GetHeadroom([]*replication.Status{node.Status}).GetCopyShare()})
+			own, dataBytes := replication.GetHeadroom([]*replication.Status{node.Status}), node.Status.DataBytes
+			sources = append(sources, seedSource{index, node.Status.IsLeader, min(own.GetCopyShare(dataBytes), median.GetCopyShare(dataBytes))})
 		}
 	}
 	return sources

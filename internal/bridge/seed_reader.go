@@ -26,7 +26,6 @@ type seedReader struct {
 	// listSources returns the nodes to read from, rotated by its argument.
 	listSources       func(rotation int) []seedSource
 	readSeed          func(ctx context.Context, index int, request *replication.ReadSeedRequest) (*replication.SeedChunk, error)
-	getPageInterval   func(seedSource) time.Duration
 	getExtraPageCount func() uint8
 
 	mutex sync.Mutex
@@ -111,5 +110,5 @@ func (r *seedReader) executeRead(ctx context.Context, read *seedRead, rotation i
 	pageCount := 1 + len(read.chunk.Following)
 	// If a hedge won, the first node was at least this slow.
 	r.durations.recordRead(sources[0].index, pageCount, time.Since(startedAt))
-	read.nextAt = startedAt.Add(time.Duration(pageCount) * r.getPageInterval(sources[0]))
+	read.nextAt = startedAt.Add(time.Duration(pageCount) * sources[0].share.StretchInterval(pageInterval))
 }

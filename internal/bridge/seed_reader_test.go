@@ -29,8 +29,8 @@ func TestCopiesShareReadsAndDoNotWaitForEachOther(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var readCount atomic.Int64
 				reader := &seedReader{
-					durations: pageDurations{}, listSources: func(int) []seedSource { return []seedSource{{}} },
-					getPageInterval: func(seedSource) time.Duration { return pageInterval }, getExtraPageCount: func() uint8 { return 0 },
+					durations: pageDurations{}, listSources: func(int) []seedSource { return []seedSource{{share: 1}} },
+					getExtraPageCount: func() uint8 { return 0 },
 					readSeed: func(ctx context.Context, _ int, request *replication.ReadSeedRequest) (*replication.SeedChunk, error) {
 						readCount.Add(1)
 						wakeup.Sleep(ctx, time.Millisecond)

@@ -21,7 +21,7 @@ const (
 type seedSource struct {
 	index    int
 	isLeader bool
-	// share is what the node's own headroom allows.
+	// share is what the headroom of both the node and its cluster allows.
 	share headroom.Share
 }
 

@@ -46,10 +46,10 @@ func TestStalledNodeHasNoHeadroomAndIdleNodeHasAll(t *testing.T) {
 	recordWrites(&meter, 5*time.Millisecond, 2*time.Second)
 	var stalled, idle Share
 	for range recentSampleCount {
-		stalled = meter.RecordSample(Sample{}, time.Second).GetCopyShare()
+		stalled = meter.RecordSample(Sample{}, time.Second).GetCopyShare(1 << 30)
 	}
 	for range 10 * samplesPerSecond {
-		idle = meter.RecordSample(Sample{}, 0).GetCopyShare()
+		idle = meter.RecordSample(Sample{}, 0).GetCopyShare(1 << 30)
 	}
 	if stalled != minCopyShare || idle != 1 {
 		t.Fatalf("shares are %v when stalled and %v when idle, expected %v and 1", stalled, idle, minCopyShare)

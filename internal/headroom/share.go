@@ -10,8 +10,11 @@ import (
 type Share float64
 
 const (
-	// minCopyShare lets a seed of the planned size and its backlog end within three minutes.
-	minCopyShare Share = 1.0 / 6
+	// minCopyShare lets a seed of plannedDataBytes and its backlog end within three minutes. A smaller site
+	// is assumed to have less to spare, and gets a smaller minimum, down to that of minDataBytes.
+	minCopyShare     Share = 1.0 / 6
+	plannedDataBytes       = 1 << 30
+	minDataBytes           = plannedDataBytes / 4
 	// moveSlack raises the limit for a move, whose reconnections delay even an idle site's writes by some milliseconds.
 	moveSlack = 10 * time.Millisecond
 	// Below minMoveShare, or from maxMoveLatency on, a move pauses. The latter is half of what a write may wait.
@@ -33,9 +36,11 @@ func (r Reading) getShare() Share {
 	return ratio * ratio
 }
 
-// GetCopyShare returns the share of a seed, a backlog or a scan, whose cost ends with it. It is never 0.
+// GetCopyShare returns the share of a seed, a backlog or a scan of a site with dataBytes, whose cost ends with it. It is never 0.
 // It falls faster than a move's, because a copy seldom reaches its full rate, and only a share well below 1 slows it.
-func (r Reading) GetCopyShare() Share { return max(r.getShare()*r.getShare(), minCopyShare) }
+func (r Reading) GetCopyShare(dataBytes int64) Share {
+	return max(r.getShare()*r.getShare(), minCopyShare*Share(min(max(dataBytes, minDataBytes), plannedDataBytes))/plannedDataBytes)
+}
 
 // GetMoveShare returns the share of a move. It can be 0, because a moved client costs more until the promote, and
 // slowing down later does not undo that. A pause ends at the latest when a latency below maxMoveLatency has become the baseline.

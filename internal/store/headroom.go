@@ -26,3 +26,9 @@ func (n *Node) runHeadroomMeter(ctx context.Context) {
 		n.headroom.Store(new(meter.RecordSample(n.writes.takeSample(), oldestWait)))
 	})
 }
+
+// getCopyShare returns the share of this node's own background work.
+func (n *Node) getCopyShare() headroom.Share {
+	stats := n.current.Load().Keys.GetStats()
+	return n.headroom.Load().GetCopyShare(stats.LiveBytes + stats.HistoryBytes)
+}

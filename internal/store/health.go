@@ -49,7 +49,7 @@ func (n *Node) runHealthChecks(ctx context.Context) {
 			n.sessions.wakeAffected(previous, inputs)
 			previous = inputs
 		}
-		n.sessions.wakeQueued()
+		n.sessions.wakeQueued(n.getCopyShare())
 	})
 }
 

@@ -46,7 +46,7 @@ func (n *Node) Scan(ctx context.Context, request *replication.ScanRequest) (*rep
 			return nil, err
 		}
 		if time.Since(sliceStart) >= scanSliceDuration {
-			interval := n.headroom.Load().GetCopyShare().StretchInterval(2 * scanSliceDuration)
+			interval := n.getCopyShare().StretchInterval(2 * scanSliceDuration)
 			if !wakeup.Sleep(ctx, interval-scanSliceDuration) {
 				return nil, ctx.Err()
 			}

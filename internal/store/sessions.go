@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/headroom"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
@@ -165,14 +166,23 @@ func (t *sessionTable) wakeAffected(previous, inputs noticeInputs) {
 	})
 }
 
-// wakeQueued sends the next queued notices.
-func (t *sessionTable) wakeQueued() {
+// wakeQueued sends the next queued notices. Those to active sessions make clients dial, and are background work.
+func (t *sessionTable) wakeQueued(share headroom.Share) {
 	count := min(len(t.queuedWakes), wakesPerCheck)
+	if count > 0 && t.queuedWakes[0].isActive() {
+		count = min(count, int(wakesPerCheck*share))
+	}
 	for _, s := range t.queuedWakes[:count] {
 		s.isWakeQueued = false
 		s.wake()
 	}
 	t.queuedWakes = slices.Delete(t.queuedWakes, 0, count)
+}
+
+func (s *session) isActive() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.active
 }
 
 // runSweeps notices the clients that have stopped answering.

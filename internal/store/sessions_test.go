@@ -39,7 +39,7 @@ func TestNoticeChangeWakesOnlyAffectedSessions(t *testing.T) {
 			actual := heartbeat
 			if table.wakeAffected(test.previous, test.next); len(s.ready.GetChannel()) > 0 {
 				actual = immediate
-			} else if table.wakeQueued(); len(s.ready.GetChannel()) > 0 {
+			} else if table.wakeQueued(1); len(s.ready.GetChannel()) > 0 {
 				actual = queued
 			}
 			if actual != expected {
