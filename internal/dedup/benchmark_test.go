@@ -48,3 +48,22 @@ func BenchmarkCapture(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkConcurrentWrites looks up and records puts of 200 writers, each with 20 writes in flight.
+func BenchmarkConcurrentWrites(b *testing.B) {
+	const writerCount, pendingCount = 200, 20
+	table := NewTable(replication.Position{})
+	var sequences [writerCount]kv.RequestSequence
+	var position replication.Position
+	for b.Loop() {
+		position = replication.Position{Sequence: position.Sequence + 1, Revision: position.Revision + 1}
+		index := rand.IntN(writerCount)
+		sequences[index]++
+		request := &kv.Request{ID: kv.RequestID{Writer: kv.WriterID(index + 1), Sequence: pendingCount + sequences[index]}, OldestPending: sequences[index]}
+		if reply, err := table.Lookup(request); reply != nil || err != nil {
+			b.Fatalf("a new write got %v and %v", reply, err)
+		}
+		response := &kv.Response{Revision: position.Revision, Result: kv.OpResult{Put: &kv.PutResponse{}, Revision: position.Revision}}
+		table.Record(&replication.Reply{ID: request.ID, OldestPending: request.OldestPending, Response: response, Sequence: position.Sequence}, position)
+	}
+}

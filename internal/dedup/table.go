@@ -31,6 +31,8 @@ type Table struct {
 	byActivity *btree.Map[replication.Sequence, kv.WriterID]
 	// earlierReplies holds the replies that are not their writer's latest. A writer with one write at a time has none.
 	earlierReplies *btree.BTreeG[storedReply]
+	// hint holds the path of the last access to earlierReplies. One write makes several, all among its writer's replies.
+	hint btree.PathHint
 	// replyBytes sums GetReplySize.
 	replyBytes   int
 	small, large replyBudget
@@ -42,11 +44,15 @@ type writerRecord struct {
 	replication.Writer
 	latestReply       storedReply
 	earlierReplyCount int
+	// highestSequence is at least that of every stored reply, so a higher one needs no search.
+	highestSequence kv.RequestSequence
 }
 
 // NewTable returns an empty table with the given eviction horizon.
 func NewTable(horizon replication.Position) *Table {
-	precedes := func(a, b storedReply) bool { return compareReplies(a, b) < 0 }
+	precedes := func(a, b storedReply) bool {
+		return a.id.Writer < b.id.Writer || a.id.Writer == b.id.Writer && a.id.Sequence < b.id.Sequence
+	}
 	return &Table{
 		byActivity:     new(btree.Map[replication.Sequence, kv.WriterID]),
 		earlierReplies: btree.NewBTreeGOptions(precedes, btree.Options{NoLocks: true}),
@@ -65,7 +71,7 @@ func (t *Table) Lookup(request *kv.Request) (*replication.Reply, *kv.Error) {
 	id := request.ID
 	writer := t.getWriter(id.Writer)
 	stored := writer.latestReply
-	if stored.id != id && writer.earlierReplyCount > 0 {
+	if stored.id != id && writer.earlierReplyCount > 0 && id.Sequence <= writer.highestSequence {
 		stored, _ = t.earlierReplies.Get(storedReply{id: id})
 	}
 	if stored.id == id && stored.encoded != nil {
@@ -136,10 +142,10 @@ func (t *Table) PutReply(reply *replication.Reply) { t.addReply(t.getWriter(repl
 // addReply stores writer with reply as its latest.
 func (t *Table) addReply(writer writerRecord, reply *replication.Reply) {
 	if writer.latestReply.encoded != nil {
-		t.earlierReplies.Set(writer.latestReply)
+		t.earlierReplies.SetHint(writer.latestReply, &t.hint)
 		writer.earlierReplyCount++
 	}
-	writer.latestReply = encodeReply(reply)
+	writer.latestReply, writer.highestSequence = encodeReply(reply), max(writer.highestSequence, reply.ID.Sequence)
 	t.chargeReply(writer.latestReply)
 	t.writers.Set(writer.ID, writer)
 }
@@ -151,14 +157,14 @@ func (t *Table) deleteReplies(writer *writerRecord, through kv.RequestSequence) 
 	}
 	for ; writer.earlierReplyCount > 0; writer.earlierReplyCount-- {
 		var first storedReply
-		t.earlierReplies.Ascend(storedReply{id: kv.RequestID{Writer: writer.ID}}, func(stored storedReply) bool {
+		t.earlierReplies.AscendHint(storedReply{id: kv.RequestID{Writer: writer.ID}}, func(stored storedReply) bool {
 			first = stored
 			return false
-		})
+		}, &t.hint)
 		if first.id.Sequence > through {
 			return
 		}
-		t.earlierReplies.Delete(first)
+		t.earlierReplies.DeleteHint(first, &t.hint)
 		t.refundReply(first)
 	}
 }
