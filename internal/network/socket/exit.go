@@ -28,15 +28,13 @@ func CloseFirstAtExit(conn net.Conn) (release func()) {
 }
 
 func isClient(conn net.Conn) bool {
-	switch c := conn.(type) {
-	case interface{ NetConn() net.Conn }:
-		return isClient(c.NetConn())
-	case *rawConnection:
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		return c.isClient
+	c := findRawConnection(conn)
+	if c == nil {
+		return false
 	}
-	return false
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.isClient
 }
 
 // CloseListenerFirstAtExit is CloseFirstAtExit for a listener.

@@ -20,9 +20,12 @@ type Statistics struct {
 const peerRetransmissionTimeout = 20 * time.Millisecond
 
 // MarkPeer says that conn is one of the few between servers, for which every write waits: those of Raft, the mirror
-// and the relays. Both ends must call it. conn may be wrapped as for MarkClient.
+// and the relays. A process with many clients reads it before them. Both ends must call it. conn may be wrapped as for MarkClient.
 func MarkPeer(conn net.Conn) {
 	setMinRetransmissionTimeout(conn, peerRetransmissionTimeout)
+	if c := findRawConnection(conn); c != nil {
+		c.isPeer.Store(true)
+	}
 }
 
 // DisableKeepAlive stops the TCP keepalives of a connection that has heartbeats of its own. Go sends them from

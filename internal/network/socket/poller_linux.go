@@ -15,7 +15,7 @@ import (
 const (
 	// pollInterval separates two polls while sockets keep becoming ready.
 	pollInterval = time.Millisecond
-	// maxPollEvents bounds the goroutines that one poll makes runnable, and so the wait of a Raft step behind them.
+	// maxPollEvents bounds the readers that one poll resumes, and so the wait of a Raft step behind them.
 	maxPollEvents = 256
 	// maxEmptyPollCount is the number of polls without an event after which the poller blocks.
 	maxEmptyPollCount = 4
@@ -30,6 +30,9 @@ type poller struct {
 	// wakeSet is an epoll instance that the runtime watches. It holds socketSet, armed only while
 	// the poller blocks, so that a message wakes no thread at other times.
 	wakeSet *os.File
+	// peerSet is the epoll instance of the sockets of MarkPeer. The runtime watches it, so their messages wait for no interval.
+	// But it does so only on an idle processor, or every 10 ms, so each poll of socketSet includes peerSet.
+	peerSet int
 
 	mutex sync.Mutex
 	// sockets is indexed by descriptor.
@@ -40,19 +43,21 @@ type poller struct {
 var getPoller = sync.OnceValues(func() (*poller, error) {
 	socketSet, socketErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	wakeSet, wakeErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	err := errors.Join(socketErr, wakeErr, unix.SetNonblock(wakeSet, true),
+	peerSet, peerErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	err := errors.Join(socketErr, wakeErr, peerErr, unix.SetNonblock(wakeSet, true), unix.SetNonblock(peerSet, true),
 		unix.EpollCtl(wakeSet, unix.EPOLL_CTL_ADD, socketSet, &unix.EpollEvent{Events: unix.EPOLLONESHOT}))
 	if err != nil {
-		_, _ = unix.Close(socketSet), unix.Close(wakeSet)
+		_, _, _ = unix.Close(socketSet), unix.Close(wakeSet), unix.Close(peerSet)
 		return nil, err
 	}
-	p := &poller{socketSet: socketSet, wakeSet: os.NewFile(uintptr(wakeSet), "epoll")}
+	p := &poller{socketSet: socketSet, peerSet: peerSet, wakeSet: os.NewFile(uintptr(wakeSet), "epoll")}
 	go p.run()
+	go p.watchPeers()
 	return p, nil
 })
 
 // open makes s a polled duplicate of descriptor.
-func (s *polledSocket) open(descriptor uintptr) error {
+func (s *polledSocket) open(descriptor uintptr, isPeer bool) error {
 	p, err := getPoller()
 	if err != nil {
 		return err
@@ -61,7 +66,11 @@ func (s *polledSocket) open(descriptor uintptr) error {
 	if err != nil {
 		return err
 	}
-	s.descriptor, s.release = duplicate, p.removeSocket
+	set := p.socketSet
+	if isPeer {
+		set = p.peerSet
+	}
+	s.descriptor, s.release = duplicate, func(descriptor int) { p.removeSocket(set, descriptor) }
 	s.reads.ready.Initialize()
 	s.reads.ready.SetPool(&Readers)
 	s.writes.ready.Initialize()
@@ -70,8 +79,8 @@ func (s *polledSocket) open(descriptor uintptr) error {
 	p.sockets[duplicate] = s
 	p.mutex.Unlock()
 	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(duplicate)}
-	if err := unix.EpollCtl(p.socketSet, unix.EPOLL_CTL_ADD, duplicate, &event); err != nil {
-		p.removeSocket(duplicate)
+	if err := unix.EpollCtl(set, unix.EPOLL_CTL_ADD, duplicate, &event); err != nil {
+		s.release(duplicate)
 		return err
 	}
 	return nil
@@ -79,20 +88,21 @@ func (s *polledSocket) open(descriptor uintptr) error {
 
 // removeSocket closes descriptor. An event that is still in flight may reach the
 // next socket with that number, which then makes one system call in vain.
-func (p *poller) removeSocket(descriptor int) {
+func (p *poller) removeSocket(set, descriptor int) {
 	p.mutex.Lock()
 	p.sockets[descriptor] = nil
 	p.mutex.Unlock()
 	// A child process holds the socket open between its fork and its exec.
-	_ = unix.EpollCtl(p.socketSet, unix.EPOLL_CTL_DEL, descriptor, nil)
+	_ = unix.EpollCtl(set, unix.EPOLL_CTL_DEL, descriptor, nil)
 	_ = unix.Close(descriptor)
 }
 
 func (p *poller) run() {
 	events := make([]unix.EpollEvent, maxPollEvents)
 	for emptyCount := 0; ; {
-		count := pollEvents(uintptr(p.socketSet), events)
-		p.dispatchEvents(events[:count])
+		count := p.dispatchEvents(p.socketSet, events)
+		// The goroutine that became runnable last runs first.
+		p.dispatchEvents(p.peerSet, events)
 		if emptyCount++; count > 0 {
 			emptyCount = 0
 		}
@@ -107,6 +117,17 @@ func (p *poller) run() {
 	}
 }
 
+func (p *poller) watchPeers() {
+	events := make([]unix.EpollEvent, maxPollEvents)
+	raw, _ := os.NewFile(uintptr(p.peerSet), "epoll").SyscallConn()
+	_ = raw.Read(func(uintptr) bool {
+		for count := len(events); count == len(events); {
+			count = p.dispatchEvents(p.peerSet, events)
+		}
+		return false
+	})
+}
+
 // pollEvents fills events without blocking, and returns their number.
 func pollEvents(set uintptr, events []unix.EpollEvent) int {
 	count, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, set, uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
@@ -116,7 +137,9 @@ func pollEvents(set uintptr, events []unix.EpollEvent) int {
 	return int(count)
 }
 
-func (p *poller) dispatchEvents(events []unix.EpollEvent) {
+// dispatchEvents wakes the callers of the ready sockets of set, and returns the number of those. events is a buffer.
+func (p *poller) dispatchEvents(set int, events []unix.EpollEvent) int {
+	events = events[:pollEvents(uintptr(set), events)]
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, event := range events {
@@ -124,9 +147,10 @@ func (p *poller) dispatchEvents(events []unix.EpollEvent) {
 			s.handleEvent(event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0, event.Events&unix.EPOLLIN != 0)
 		}
 	}
+	return len(events)
 }
 
-// waitForEvent blocks until socketSet has an event. Its calls cannot fail, because neither set is ever closed.
+// waitForEvent blocks until socketSet has an event. Its calls cannot fail, because no set is ever closed.
 func (p *poller) waitForEvent(events []unix.EpollEvent) {
 	raw, _ := p.wakeSet.SyscallConn()
 	_ = raw.Control(func(wakeSet uintptr) {

@@ -327,3 +327,27 @@ func TestGRPCOverPolledConnections(t *testing.T) {
 		t.Error("the server's connection is not polled")
 	}
 }
+
+func TestPeerIsPolledOnlyBesideManyClients(t *testing.T) {
+	dialed, accepted := openPair(t)
+	ends := []net.Conn{WrapRaw(dialed), WrapRaw(accepted)}
+	for _, end := range ends {
+		MarkPeer(end)
+		testsupport.RequireNoError(t, end.SetDeadline(time.Now().Add(hangTimeout)))
+		defer end.Close()
+	}
+	reachUnpolledLimit(t)
+	for _, expected := range []bool{false, true} {
+		// One byte is written at once, so a write in progress cannot defer the change of poller.
+		drainConnection(t, ends[0].(*rawConnection), ends[1])
+		drainConnection(t, ends[1].(*rawConnection), ends[0])
+		testsupport.RequireNoError(t, exchangeData(generateBytes(8<<20), ends...))
+		for _, end := range ends {
+			if actual := isPolled(end.(*rawConnection)); actual != expected {
+				t.Fatalf("polled=%t with %d clients; expected %t", actual, clientConnectionCount.Load(), expected)
+			}
+		}
+		client, _ := openPair(t)
+		markClient(t, client)
+	}
+}

@@ -4,4 +4,4 @@ package socket
 
 import "errors"
 
-func (*polledSocket) open(uintptr) error { return errors.ErrUnsupported }
+func (*polledSocket) open(uintptr, bool) error { return errors.ErrUnsupported }

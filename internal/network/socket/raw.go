@@ -38,6 +38,7 @@ type rawConnection struct {
 	polledStorage polledSocket
 	// shouldPoll tells the next Read to hand the socket to the poller.
 	shouldPoll atomic.Bool
+	isPeer     atomic.Bool
 	// isDrained is true if the last read did not fill its buffer. reader.mutex guards it.
 	isDrained bool
 
@@ -77,10 +78,7 @@ func WrapRaw(conn net.Conn) net.Conn {
 // MarkClient says that conn is one of possibly thousands between clients and a server. Its reads may then be batched
 // with theirs, behind the process's other connections. A wrapper of a WrapRaw result needs a NetConn method, as tls.Conn has.
 func MarkClient(conn net.Conn) {
-	switch c := conn.(type) {
-	case interface{ NetConn() net.Conn }:
-		MarkClient(c.NetConn())
-	case *rawConnection:
+	if c := findRawConnection(conn); c != nil {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if !c.isClient && !c.isClosed {
@@ -88,6 +86,20 @@ func MarkClient(conn net.Conn) {
 			c.shouldPoll.Store(clientConnectionCount.Add(1) > maxUnpolledCount)
 		}
 	}
+}
+
+// findRawConnection returns nil if conn is no WrapRaw result, and wraps none.
+func findRawConnection(conn net.Conn) *rawConnection {
+	if wrapper, isWrapper := conn.(interface{ NetConn() net.Conn }); isWrapper {
+		return findRawConnection(wrapper.NetConn())
+	}
+	c, _ := conn.(*rawConnection)
+	return c
+}
+
+// needsPolling is true for a peer too once there are many clients. The caller holds reader.mutex.
+func (c *rawConnection) needsPolling() bool {
+	return c.shouldPoll.Load() || c.polled == nil && c.isPeer.Load() && clientConnectionCount.Load() > maxUnpolledCount
 }
 
 // startPolling replaces Conn with a polled socket, unless a write is in progress.
@@ -101,7 +113,7 @@ func (c *rawConnection) startPolling() {
 	defer c.mutex.Unlock()
 	c.shouldPoll.Store(false)
 	_ = c.raw.Control(func(descriptor uintptr) {
-		if c.polledStorage.open(descriptor) == nil {
+		if c.polledStorage.open(descriptor, c.isPeer.Load()) == nil {
 			c.polled = &c.polledStorage
 		}
 	})
@@ -146,7 +158,7 @@ func (c *rawConnection) Read(buffer []byte) (int, error) {
 	}
 	c.reader.mutex.Lock()
 	defer c.reader.mutex.Unlock()
-	if c.shouldPoll.Load() {
+	if c.needsPolling() {
 		c.startPolling()
 	}
 	c.reader.begin(buffer, true)
