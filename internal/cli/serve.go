@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,6 +27,10 @@ const (
 
 // exporter describes the one server that this process runs.
 var exporter metrics.Exporter
+
+// minServerProcessorCount leaves the Go scheduler a processor while the log's fsync holds one.
+// The runtime can take 10 ms to reclaim that, and syncs follow each other without a gap.
+const minServerProcessorCount = 2
 
 func newServeCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -51,6 +56,9 @@ func newServeCommand() *cobra.Command {
 	} {
 		serve := subcommand.RunE
 		subcommand.RunE = func(subcommand *cobra.Command, arguments []string) error {
+			if runtime.GOMAXPROCS(0) < minServerProcessorCount {
+				runtime.GOMAXPROCS(minServerProcessorCount)
+			}
 			tasks := []func(context.Context) error{func(ctx context.Context) error {
 				subcommand.SetContext(ctx)
 				return serve(subcommand, arguments)
