@@ -3,6 +3,7 @@ package state_test
 import (
 	"testing"
 
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state"
 )
 
@@ -47,5 +48,32 @@ func TestNodeThatStaysBehindTheAcknowledgementsStillReleases(t *testing.T) {
 		if view := follower.getView(); view.Position.Sequence-view.GetReleased().Sequence > lagCount {
 			t.Fatalf("the follower is at %+v and has released %+v, expected at most %d unreleased changes", view.Position, view.GetReleased(), lagCount)
 		}
+	}
+}
+
+func TestAcknowledgementOfALostSeedDoesNotBlockTheFirst(t *testing.T) {
+	for name, arrivesBeforeTheSeed := range map[string]bool{"before the seed": true, "during the seed": false} {
+		t.Run(name, func(t *testing.T) {
+			s := &testSite{
+				t: t, epoch: 1,
+				source: &testCluster{Machine: state.NewPrimary("source"), t: t, name: "source"}, target: &testCluster{t: t, name: "target"},
+			}
+			s.transition(s.source, replication.Attach, s.source, replication.ModeAsync)
+			hearLostTarget := func() {
+				s.source.peer.RecordAcknowledgement(replication.Acknowledgement{SeedID: 3, Position: replication.Position{Sequence: 50, Revision: 40}})
+				s.source.getView()
+			}
+			if arrivesBeforeTheSeed {
+				hearLostTarget()
+			}
+			s.source.requireApply(state.Command{Control: &replication.Command{OpenLink: s.newSeedCommand(1)}})
+			if s.target.loadImage(s.source.getView().PinnedSeed); !arrivesBeforeTheSeed {
+				hearLostTarget()
+			}
+			s.source.mirrorTo(s.target)
+			if pending := s.source.getView().GetPendingAcknowledgement(); pending == nil || pending.SeedID != 1 {
+				t.Fatalf("the pending acknowledgement is %+v, expected one of seed 1", pending)
+			}
+		})
 	}
 }

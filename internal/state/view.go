@@ -73,11 +73,14 @@ func holdsStream(confirmation *replication.Confirmation) bool {
 
 // matchAcknowledgements advances peer.matched.
 func (m *Machine) matchAcknowledgements(peer *PeerState) {
-	if seedID := m.control.Link.SeedID; seedID != peer.seedID && peer.seedID != 0 {
-		// After restores, a lost life of the other cluster may have used this seed's number, or a higher one.
+	// After restores, a lost life of the other cluster may have used this seed's number, or a higher one.
+	seedID := m.control.Link.SeedID
+	if seedID != peer.seedID && peer.seedID != 0 {
 		*peer = PeerState{Confirmation: peer.Confirmation}
 	}
-	peer.seedID = m.control.Link.SeedID
+	if peer.seedID = seedID; peer.Acknowledgement.SeedID != seedID {
+		peer.Acknowledgement = replication.Acknowledgement{}
+	}
 	for _, next := range [...]replication.Acknowledgement{peer.deferred, peer.Acknowledgement} {
 		if followsSeed(&m.control, next.SeedID) && m.retained.holdsChange(next.Position, next.Digest) {
 			peer.matched = next
