@@ -79,6 +79,10 @@ The default 2,000 seeds pass. Of seeds 300,000 to 351,890, five failed, none by 
 | 305,876 | The simulated operator. A restore undid a group's move during a `run`; `retire` rightly refuses and names `move all`, which that operator does not repeat. |
 | 351,890 | **The product, a stall.** The source is restored to before its first seed, the target wiped and the orchestrator's log lost, so seed 1 returns, and the link stays `seeding`. Probably the nodes still remember an acknowledgement of the lost target with a higher seed, which is forgotten only when their own seed changes from another nonzero one. Writes continue. The fix for the kind is a seed id that is unique, not counted. |
 
+The other four were fixed later, and each passes on the code in which it failed. The checker forgets an epoch that only destroyed disks had entered, and allows the
+rewind again when an override takes effect. The operator repeats `move all` after any loss. The guess about the stall was right: a node now drops an acknowledgement of any seed but its own
+(`TestAcknowledgementOfALostSeedDoesNotBlockTheFirst`). Seed numbers are still counted, so a delayed acknowledgement of a lost life of the *same* number could still stall a seed until the primary passes it.
+
 ## Each rule by itself
 
 `internal/mutation` removes one at a time. The first report is:

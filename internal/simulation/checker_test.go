@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,6 +23,8 @@ type checker struct {
 	decided     map[replication.Configuration]bool
 	entered     map[replication.Epoch]replication.Configuration
 	newestEpoch replication.Epoch
+	// overrides holds the configurations that an operator's override has decided.
+	overrides map[replication.Configuration]bool
 	// revisions holds each released revision, and head the latest. They form one chain until something is lost.
 	revisions          map[kv.Revision]revisionRecord
 	head               kv.Revision
@@ -50,6 +53,7 @@ type groupEpoch struct {
 func newChecker(s *scheduler, source kv.ClusterName) *checker {
 	return &checker{
 		scheduler: s, decided: map[replication.Configuration]bool{{Epoch: 1, Primary: source}: true, {}: true},
+		overrides: map[replication.Configuration]bool{},
 		entered:   map[replication.Epoch]replication.Configuration{},
 		revisions: map[kv.Revision]revisionRecord{1: {}}, head: 1, valueRevisions: map[string]kv.Revision{},
 		assignments: map[groupEpoch]kv.ClusterName{}, leasesByKey: map[string]*leaseRecord{},
@@ -70,6 +74,11 @@ func (c *checker) checkDecision(next replication.Configuration, isLogReplaced bo
 func (c *checker) allowRewind() {
 	c.hasLoss, c.mayRewind = true, true
 	c.forgetClients()
+}
+
+// forgetEpochsAfter drops the epochs that only destroyed disks had entered. An orchestrator that has lost its log may decide them again.
+func (c *checker) forgetEpochsAfter(survivingEpoch replication.Epoch) {
+	maps.DeleteFunc(c.entered, func(epoch replication.Epoch, _ replication.Configuration) bool { return epoch > survivingEpoch })
 }
 
 // forgetClients ends the promises to the running clients, whose writes and leases may be lost.
@@ -101,6 +110,11 @@ func (c *checker) checkCommit(command *state.Command, before, after *state.View)
 		failf("cluster %s entered %+v, which is undecided or differs from %+v", after.Name, configuration, earlier)
 	}
 	c.entered[configuration.Epoch] = configuration
+	if c.overrides[configuration] && configuration.Primary == after.Name && configuration != before.Control.Configuration {
+		// The previous primary may have jumped since the decision.
+		delete(c.overrides, configuration)
+		c.allowRewind()
+	}
 	madeChange := after.Position != before.Position && (command.Request != nil || command.Tick != nil)
 	if madeChange && configuration.Primary != after.Name {
 		failf("two primaries: cluster %s made change %d in %+v", after.Name, after.Position.Sequence, configuration)

@@ -55,6 +55,7 @@ func (s *site) replaceDisks(c *cluster, restored backup) {
 		action, c.reference = "restored", restored.image.load(c)
 	}
 	c.refreshCommitted()
+	s.checker.forgetEpochsAfter(max(c.committed.Control.Configuration.Epoch, c.peer.committed.Control.Configuration.Epoch))
 	for index, n := range c.nodes {
 		n.checkpoint, n.staged = restored.image, restored.staged[index]
 	}

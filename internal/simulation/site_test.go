@@ -125,8 +125,8 @@ func (s *site) requireProgress() {
 	s.requireWrites()
 	s.requireStep(core.Step{Action: core.ActionResume})
 	s.requireStep(core.Step{Action: core.ActionRun})
-	if s.orchestrator.logSerial > 0 {
-		// A restored orchestrator may have continued a run whose moves were undone since.
+	if s.orchestrator.logSerial > 0 || s.checker.hasLoss {
+		// A restore may have undone moves of a run that then continued.
 		s.requireStep(core.Step{Action: core.ActionMove, Group: "all"})
 	}
 	survivor, last := s.target, core.Step{Action: core.ActionRetire}
