@@ -79,3 +79,20 @@ All 14 mutations are caught within the default 2,000 seeds; building and running
 Seeds 1 to 80,000 passed after the fixes, in about 15 minutes on the same shared cores: 909 million events, 157,503 promotes,
 52,850 rollbacks, 41,857 forced rollbacks, 21,490 detaches, 9,936 reattaches and 46,445 replaced clusters. The aim was 200,000
 seeds or more; the machine was too busy to finish them.
+
+## Sharing the drivers' decisions
+
+The second copy of the drivers drifted: it waited 25 ms for the mirror where the store waited 75, retried after 50 ms instead of 10, kept serving for 1 s of lag instead
+of 0.5, and lacked the rule for a lagging standby's reads. No mutation could touch those decisions.
+
+| Option | Verdict |
+|---|---|
+| A pure function for each branch | Not built. The order of barrier, confirmation and release is the part that can be wrong, and would have stayed in two copies. |
+| The store's blocking code behind an interface, run as coroutines | Not built. It shares the most, but each simulated request needs a coroutine and its cleanup. |
+| A state machine for one request, which returns the next step | Chosen: `serving.Attempt`. It lives on the caller's stack, and each driver is one switch over nine actions. |
+
+`serving.Health`, `serving.Intake` and the bridge's choice of mirror start and seed step moved too. What the simulation still has of its own is transport, Raft's log, the staging of a
+seed and its timers. It checks health every 100 ms instead of 20, does not run the arbiter between bridges, and bypasses the intake for 30% of the batches so that the state machine still meets gaps.
+
+Two mutations survived 2,000 seeds and were not kept. Without forwarding, the simulated clients find the primary themselves. Without the read barrier that follows a confirmation
+from a cluster that is not the sole authority, we found no stale read on paper either: the confirmed position includes an epoch change, which restarts the read. The barrier stays.

@@ -48,6 +48,16 @@ var mutations = []mutation{
 	{"branch check in the mirror", "state/mirror.go", "change.Branch != branch", "false", "diverged"},
 	{"restart of the orchestrator", "orchestrator/core/state.go", "site.Record.IsUnproven = true", "", discarded + "|stale reply|undecided or differs"},
 	{"ballot", "state/control.go", "command.Ballot != 0 && command.Ballot < m.control.Ballot", "false", discarded + "|stale reply|undecided or differs"},
+	{"serving: barrier of a primary's read", "serving/attempt.go", "return a.enterStage(stagePrimaryBarrier, PassBarrier)", "return Step{Action: Read}", "stale reply"},
+	{"serving: authority after the barrier", "serving/attempt.go", "a.stage == stagePrimaryBarrier && latest.IsAuthoritative()", "a.stage == stagePrimaryBarrier", "stale reply|failed"},
+	{"serving: barrier in sync mode", "serving/attempt.go", "stageBothClusters, ConfirmAndPassBarrier", "stageBothClusters, Confirm", "stale reply"},
+	{"serving: wait for the mirror", "serving/attempt.go", "released.Sequence < a.sequence ||", "", "stale reply"},
+	{"serving: floor of a monotonic read", "serving/attempt.go", "v.GetReleased().Revision >= a.Request.Floor &&", "", "stale reply"},
+	{"serving: end of a batch", "serving/mirror.go", "batch.Changes[len(batch.Changes)-1].Position.Sequence <= v.Position.Sequence", "true", "no progress"},
+	{"serving: logged acknowledgement", "serving/mirror.go", "if !v.Local.Gated && !isLeader {", "if !v.Local.Gated {", "no progress"},
+	{"serving: start of a mirror", "replication/bridging.go", "min(from.Position.Sequence, to.Position.Sequence)", "from.Position.Sequence", "no progress"},
+	{"serving: start of a seed", "replication/bridging.go", "link.SeedID < seed.Link.SeedID ||", "", "no progress"},
+	{"serving: resumption", "serving/health.go", "h.contactAt, h.confirmStartedAt, h.noContactCheckCount = now, startedAt, 0", "", "no progress"},
 }
 
 // writeOverlay returns the path of a file for go build's -overlay flag.
@@ -68,12 +78,15 @@ func writeOverlay(t *testing.T, m mutation) string {
 	return overlayPath
 }
 
-func TestSimulationCatchesEveryMutation(t *testing.T) {
+func TestSimulationCatchesEveryMutation(t *testing.T) { requireCaught(t, "../simulation", mutations) }
+
+// requireCaught runs the tests of the package in directory with each mutation in turn.
+func requireCaught(t *testing.T, directory string, mutations []mutation) {
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", writeOverlay(t, m), "-vet=off", "-count=1",
-				"-skip", "TestSeedIsDeterministic", "../simulation").CombinedOutput()
+				"-skip", "TestSeedIsDeterministic", directory).CombinedOutput()
 			if err == nil {
 				t.Fatalf("the simulation passed with %q replaced by %q in %s", m.original, m.replacement, m.file)
 			}
@@ -81,7 +94,7 @@ func TestSimulationCatchesEveryMutation(t *testing.T) {
 			if reported == nil {
 				t.Fatalf("the run failed without reporting %q: %v\n%s", m.violation, err, output)
 			}
-			t.Logf("caught%.200s", reported)
+			t.Logf("caught%.300s", reported)
 		})
 	}
 }
