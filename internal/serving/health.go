@@ -12,7 +12,7 @@ const (
 	CheckInterval = 20 * time.Millisecond
 	// maxLeaderlessTime rides out most elections without telling clients to leave.
 	maxLeaderlessTime = 400 * time.Millisecond
-	// A node that depends on the other cluster stops serving past MaxLag or maxContactAge, and resumes below resumeLag.
+	// MaxLag and maxContactAge stop a node that depends on the other cluster from serving. It resumes below resumeLag.
 	// A lag with contact means a busy primary, which the standby's clients would only make busier, so it is borne for longer.
 	MaxLag        = time.Second
 	maxContactAge = 500 * time.Millisecond
