@@ -24,6 +24,8 @@ const (
 	// NodeLoad.LeavingShare rises and falls by these amounts a second. Leaving is urgent, and returning is not.
 	leavingRate   = 0.4
 	returningRate = 0.01
+	// Above maxMedianDelay the other nodes have no room either, and moving clients would only add to an overload.
+	maxMedianDelay = 2 * delayStep
 )
 
 // Sample is what a node observes at one time.
@@ -80,11 +82,14 @@ func (m *Meter) RecordSample(sample Sample) NodeLoad {
 	m.machineSlowness.RecordSample(sample.At, max(lateness, m.stealDelay))
 	load := NodeLoad{Delay: m.delay.Get(sample.At), Slowness: m.slowness.Get(sample.At), MachineSlowness: m.machineSlowness.Get(sample.At)}
 	// The estimate outlasts its cause, so clients leave only while the samples are high too.
-	rate := -returningRate
-	if min(slowness, load.Slowness) > 2*sample.MedianDelay+delayStep {
-		rate = leavingRate
+	switch threshold := 2*sample.MedianDelay + delayStep; {
+	case sample.MedianDelay > maxMedianDelay:
+		m.leavingShare = 0
+	case min(slowness, load.Slowness) > threshold:
+		m.leavingShare = min(m.leavingShare+leavingRate*sample.Interval.Seconds(), 1)
+	default:
+		m.leavingShare = max(m.leavingShare-returningRate*sample.Interval.Seconds(), 0)
 	}
-	m.leavingShare = min(max(m.leavingShare+rate*sample.Interval.Seconds(), 0), 1)
 	load.LeavingShare = m.leavingShare
 	return load
 }

@@ -60,8 +60,6 @@ type cluster struct {
 	// rebalanceAt is when to dial the preferred node, or zero. rebalanceID is the session of that dial until it is adopted.
 	rebalanceAt time.Time
 	rebalanceID SessionID
-	// leaveAt is the earliest next dial for a node that has asked the client to leave.
-	leaveAt time.Time
 }
 
 func (c *cluster) resetBackoff() {
@@ -167,6 +165,13 @@ func (r *Router) maintainCluster(index int) {
 	if !found {
 		return
 	}
+	r.recordDial(index, level)
+	r.dialEndpoint(index, endpoint)
+}
+
+// recordDial starts the backoff that follows a dial.
+func (r *Router) recordDial(index int, level demand) {
+	c := &r.clusters[index]
 	if r.now.Sub(c.changedAt) > backoffMemory {
 		c.dialCount = 0
 	}
@@ -177,7 +182,6 @@ func (r *Router) maintainCluster(index int) {
 	c.dialCount++
 	r.recordChange(c, false)
 	r.hasPassed(r.getNextDialTime(index, level))
-	r.dialEndpoint(index, endpoint)
 }
 
 func (r *Router) dialEndpoint(index, endpoint int) SessionID {

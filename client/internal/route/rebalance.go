@@ -12,8 +12,6 @@ const (
 	rebalanceDelayJitter = 20 * time.Second
 )
 
-// leaveRetryDelay, plus as much jitter, separates the dials of a client that its node has asked to leave.
-const leaveRetryDelay = time.Second
 
 // rebalanceCluster dials the preferred node, which is the first of the client's permutation, or any other if the active one
 // asks the client to leave. findBest and findDestination adopt that session if it opens as Serving; otherwise it is surplus.
@@ -30,12 +28,11 @@ func (r *Router) rebalanceCluster(index int) {
 		c.rebalanceID = 0
 	}
 	if bestHealth == healthServing && best == r.active && best.flow.ShouldLeave {
-		if r.candidate == nil && r.hasPassed(c.leaveAt) && r.reserveSlot(index) {
+		if r.candidate == nil && r.hasPassed(r.getNextDialTime(index, demandBackground)) && r.reserveSlot(index) {
 			if endpoint, found := r.chooseEndpoint(index); found {
 				c.rebalanceID = r.dialEndpoint(index, endpoint)
 			}
-			c.leaveAt = r.now.Add(leaveRetryDelay + r.drawJitter(leaveRetryDelay))
-			r.hasPassed(c.leaveAt)
+			r.recordDial(index, demandBackground)
 		}
 		return
 	}
