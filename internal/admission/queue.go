@@ -150,6 +150,7 @@ func (q *Queue) sweep() {
 	for _, permit := range shed {
 		permit.Value <- false
 	}
+	q.startWaiting()
 }
 
 // GetLoad returns the load of one group.

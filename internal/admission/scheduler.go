@@ -27,6 +27,13 @@ const (
 // slotCounts bounds the total Cost of the running requests of each class.
 var slotCounts = [classCount]Cost{Write: 2048, Read: 4096, MonotonicRead: 4096, ForwardedWrite: 2048, ForwardedRead: 4096, reply: math.MaxInt64}
 
+// What a flow has running waits in queues that all groups share: Raft's, the mirror's and the relay's. So a flow may hold
+// only an equal part of half of its class's slots, or 1/minSlotDivisor of them, unless it finishes more in windowSweepCount sweeps.
+const (
+	minSlotDivisor   = 16
+	windowSweepCount = 2
+)
+
 // replyWeight gives a group's replies as many turns as all its other flows together.
 const replyWeight = Cost(reply)
 
@@ -62,7 +69,12 @@ type flow[T any] struct {
 	waiting list.List
 	// virtualTime is the total cost that the flow has been served, without the time that it was idle.
 	virtualTime Cost
-	heapIndex   int
+	// runningCost is that of the started tickets. finishedCost is that of the tickets that
+	// have finished since the last Sweep, and previousCost that of the interval before.
+	runningCost, finishedCost, previousCost Cost
+	// isBacklogged is true while the flow is in its class's heap, at heapIndex.
+	isBacklogged bool
+	heapIndex    int
 }
 
 type group[T any] struct {
@@ -86,11 +98,13 @@ type GroupLoad struct {
 // one unit of cost, and stands for CPU time; a slot is held until the request finishes. The zero value is ready to use.
 type Scheduler[T any] struct {
 	groups map[string]*group[T]
-	// backlogs holds the flows that have a waiting ticket.
+	// backlogs holds the flows that have a waiting ticket and may hold another slot.
 	backlogs    [classCount]flowHeap[T]
 	usedSlots   [classCount]Cost
 	virtualTime Cost
 	turnCount   Cost
+	// usedGroupCount counts the groups that the last Sweep found in use.
+	usedGroupCount Cost
 }
 
 // AddTurns lets requests of that total cost start.
@@ -100,7 +114,7 @@ func (s *Scheduler[T]) AddTurns(count Cost) { s.turnCount += count }
 func (s *Scheduler[T]) GetTurnCount() Cost { return s.turnCount }
 
 // Add starts ticket if it can, and otherwise queues it. The caller calls TakeNext until
-// it returns nil after each AddTurns and Finish, so no waiting ticket can start instead.
+// it returns nil after each AddTurns, Finish and Sweep, so no waiting ticket can start instead.
 func (s *Scheduler[T]) Add(ticket *Ticket[T], groupName string, class Class, cost Cost, getTime func() time.Time) (isStarted bool) {
 	return s.addTicket(ticket, s.getGroup(groupName), class, cost, getTime)
 }
@@ -115,19 +129,14 @@ func (s *Scheduler[T]) addTicket(ticket *Ticket[T], g *group[T], class Class, co
 	ticket.flow, ticket.cost = f, cost
 	g.RequestCount++
 	g.isUsed = true
-	if f.waiting.Len() == 0 {
-		f.virtualTime = max(f.virtualTime, s.virtualTime)
-	}
-	if s.canStart(class) {
-		// Without a backlog nobody has waited for the flow's earlier requests, so they do not count.
+	if s.canStart(class) && f.waiting.Len() == 0 && s.hasRoom(f) {
+		// Nobody has waited for the flow's earlier requests, so they do not count.
 		f.virtualTime = s.virtualTime
 		s.startTicket(ticket)
 		return true
 	}
 	ticket.queuedAt, ticket.element = getTime(), f.waiting.PushBack(ticket)
-	if f.waiting.Len() == 1 {
-		heap.Push(&s.backlogs[class], f)
-	}
+	s.updateBacklog(f)
 	return false
 }
 
@@ -150,8 +159,28 @@ func (s *Scheduler[T]) canStart(class Class) bool {
 	return s.turnCount > 0 && s.usedSlots[class] < slotCounts[class]
 }
 
+func (s *Scheduler[T]) hasRoom(f *flow[T]) bool {
+	share := slotCounts[f.class] / min(2*max(s.usedGroupCount, 1), minSlotDivisor)
+	return f.runningCost < max(share, windowSweepCount*max(f.previousCost, f.finishedCost))
+}
+
+// updateBacklog follows each change of a flow.
+func (s *Scheduler[T]) updateBacklog(f *flow[T]) {
+	backlog, wasBacklogged := &s.backlogs[f.class], f.isBacklogged
+	switch f.isBacklogged = f.waiting.Len() > 0 && s.hasRoom(f); {
+	case f.isBacklogged && wasBacklogged:
+		heap.Fix(backlog, f.heapIndex)
+	case f.isBacklogged:
+		f.virtualTime = max(f.virtualTime, s.virtualTime)
+		heap.Push(backlog, f)
+	case wasBacklogged:
+		heap.Remove(backlog, f.heapIndex)
+	}
+}
+
 func (s *Scheduler[T]) startTicket(ticket *Ticket[T]) {
 	s.usedSlots[ticket.flow.class] += ticket.cost
+	ticket.flow.runningCost += ticket.cost
 	s.chargeFlow(ticket.flow, ticket.cost)
 }
 
@@ -160,9 +189,8 @@ func (s *Scheduler[T]) chargeFlow(f *flow[T], cost Cost) {
 	if f.class != reply {
 		cost *= replyWeight
 	}
-	if f.virtualTime += cost; f.waiting.Len() > 0 {
-		heap.Fix(&s.backlogs[f.class], f.heapIndex)
-	}
+	f.virtualTime += cost
+	s.updateBacklog(f)
 }
 
 // TakeNext starts and returns the oldest ticket of the flow that has been served least, or nil if none can start.
@@ -191,18 +219,17 @@ func (f *flow[T]) getOldest() *Ticket[T] { return f.waiting.Front().Value.(*Tick
 func (s *Scheduler[T]) unlinkTicket(ticket *Ticket[T]) {
 	f := ticket.flow
 	f.waiting.Remove(ticket.element)
-	if ticket.element = nil; f.waiting.Len() == 0 {
-		heap.Remove(&s.backlogs[f.class], f.heapIndex)
-	}
+	ticket.element = nil
+	s.updateBacklog(f)
 }
 
 // Finish frees the slots of a started ticket, and charges its flow for the work that was not known at the start.
 func (s *Scheduler[T]) Finish(ticket *Ticket[T], extraCost Cost) {
 	ticket.flow.group.RequestCount--
 	s.usedSlots[ticket.flow.class] -= ticket.cost
-	if extraCost > 0 {
-		s.chargeFlow(ticket.flow, extraCost)
-	}
+	ticket.flow.runningCost -= ticket.cost
+	ticket.flow.finishedCost += ticket.cost
+	s.chargeFlow(ticket.flow, extraCost)
 }
 
 // Remove drops a waiting ticket.
@@ -220,7 +247,7 @@ func (s *Scheduler[T]) Shed(ticket *Ticket[T]) {
 // Sweep removes and returns the tickets to shed, and measures each group's QueueDelay.
 // fairDelay is the shortest of those among the groups in use: what a group within its share waits.
 func (s *Scheduler[T]) Sweep(now time.Time) (shed []*Ticket[T], fairDelay time.Duration) {
-	isMeasured := false
+	s.usedGroupCount = 0
 	for name, g := range s.groups {
 		g.QueueDelay = g.admittedDelay
 		for class := range g.flows {
@@ -236,13 +263,20 @@ func (s *Scheduler[T]) Sweep(now time.Time) (shed []*Ticket[T], fairDelay time.D
 		}
 		switch {
 		case g.isUsed || g.RequestCount > 0:
-			if !isMeasured || g.QueueDelay < fairDelay {
-				fairDelay, isMeasured = g.QueueDelay, true
+			if s.usedGroupCount++; s.usedGroupCount == 1 || g.QueueDelay < fairDelay {
+				fairDelay = g.QueueDelay
 			}
 		case g.ShedCount == 0:
 			delete(s.groups, name)
 		}
 		g.admittedDelay, g.isUsed = 0, false
+	}
+	for _, g := range s.groups {
+		for class := range g.flows {
+			f := &g.flows[class]
+			f.previousCost, f.finishedCost = f.finishedCost, 0
+			s.updateBacklog(f)
+		}
 	}
 	return shed, fairDelay
 }

@@ -66,7 +66,8 @@ func TestLightFlowWaitsForOneTurnOfEachOther(t *testing.T) {
 func TestStalledClassHoldsUpNoOther(t *testing.T) {
 	var f fixture
 	f.AddTurns(1 << 20)
-	writes := f.addTickets(int(slotCounts[Write])+1, "group", Write, 1)
+	f.addTickets(int(slotCounts[Write])/2, "other", Write, 1)
+	writes := f.addTickets(int(slotCounts[Write])/2+1, "group", Write, 1)
 	if !writes[len(writes)-1].IsWaiting() || writes[len(writes)-2].IsWaiting() {
 		t.Fatal("the running writes are not limited to their slots")
 	}
@@ -104,6 +105,8 @@ func TestRandomOperationsConserveWorkAndSlots(t *testing.T) {
 			switch operation := random.IntN(4); {
 			case operation < 2 && step < 2000:
 				open = append(open, f.addTickets(1, fmt.Sprint(random.IntN(4)), Class(random.IntN(int(reply))), 1+Cost(random.IntN(300)))...)
+			case operation == 2 && step%16 == 0:
+				f.Sweep(f.now)
 			case operation == 2:
 				f.AddTurns(Cost(random.IntN(1000)))
 			case len(open) > 0:
@@ -122,7 +125,7 @@ func TestRandomOperationsConserveWorkAndSlots(t *testing.T) {
 				}
 			}
 			for _, ticket := range open {
-				if ticket.IsWaiting() && f.canStart(ticket.flow.class) {
+				if ticket.IsWaiting() && f.canStart(ticket.flow.class) && f.hasRoom(ticket.flow) {
 					t.Fatalf("seed %d: ticket %+v waits although it could start", seed, ticket)
 				}
 			}
@@ -131,5 +134,31 @@ func TestRandomOperationsConserveWorkAndSlots(t *testing.T) {
 		if f.Sweep(f.now); f.usedSlots != [classCount]Cost{} || len(f.groups) != 0 {
 			t.Fatalf("seed %d: slots %v and %d groups are left without a request", seed, f.usedSlots, len(f.groups))
 		}
+	}
+}
+
+// The store behind the scheduler finishes 100 writes in each sweep interval, in order.
+func TestGreedyGroupKeepsTheSharedQueueShort(t *testing.T) {
+	var f fixture
+	f.AddTurns(1 << 30)
+	running := slices.DeleteFunc(f.addTickets(20000, "greedy", Write, 1), (*Ticket[string]).IsWaiting)
+	for range 50 {
+		for _, group := range []string{"a", "b", "c"} {
+			light := f.addTickets(1, group, Write, 1)[0]
+			if running = append(running, light); light.IsWaiting() {
+				t.Fatalf("group %s waits for a slot", group)
+			}
+		}
+		for _, ticket := range running[:100] {
+			f.Finish(ticket, 0)
+		}
+		running = running[100:]
+		f.Sweep(f.now)
+		for ticket := f.TakeNext(f.getTime); ticket != nil; ticket = f.TakeNext(f.getTime) {
+			running = append(running, ticket)
+		}
+	}
+	if count := len(running); count < 200 || count > 300 {
+		t.Errorf("%d writes are running, expected a little over 256", count)
 	}
 }
