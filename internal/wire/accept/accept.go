@@ -8,6 +8,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -50,11 +51,12 @@ func (r Router) Serve(ctx context.Context, listener net.Listener) error {
 		_ = listener.Close()
 		r.GRPC.Stop()
 	})
+	var grpcCallCount atomic.Int64
 	for {
 		conn, err := listener.Accept()
 		switch {
 		case err == nil:
-			goroutines.Go(func() { r.routeConnection(ctx, conn, handoff.connections, &goroutines) })
+			goroutines.Go(func() { r.routeConnection(ctx, conn, handoff.connections, &goroutines, &grpcCallCount) })
 		case ctx.Err() != nil:
 			return nil
 		case isResourceShortage(err):
@@ -71,7 +73,7 @@ func isResourceShortage(err error) bool {
 }
 
 // routeConnection adds a connection of the multiplexer to served until it ends.
-func (r Router) routeConnection(ctx context.Context, conn net.Conn, handoff chan<- net.Conn, served *sync.WaitGroup) {
+func (r Router) routeConnection(ctx context.Context, conn net.Conn, handoff chan<- net.Conn, served *sync.WaitGroup, grpcCallCount *atomic.Int64) {
 	stopTracking := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	closeConnection := func() error {
 		stopTracking()
@@ -104,7 +106,7 @@ func (r Router) routeConnection(ctx context.Context, conn net.Conn, handoff chan
 			account.Close()
 			return closeUncounted()
 		})
-		metered := grpcbudget.NewConnection(conn, account)
+		metered := grpcbudget.NewConnection(conn, account, grpcCallCount)
 		select {
 		case handoff <- &grpcConnection{Connection: metered, peer: peer, replayed: bytes.Clone(reader.GetBuffered()), close: closeConnection}:
 			return

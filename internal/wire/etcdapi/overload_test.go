@@ -4,12 +4,15 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvanne/cutover/internal/admission"
 	"github.com/zorvanne/cutover/internal/testsupport"
@@ -59,4 +62,62 @@ func TestShedCopyDoesNotSettleAnUnresolvedOne(t *testing.T) {
 		_, err := connectInMemory(t, service).Put(t.Context(), "k", "v")
 		requireError(t, err, rpctypes.ErrTimeout)
 	})
+}
+
+// holdingService answers renewals at once, and other requests once release is closed.
+type holdingService struct {
+	kv.Service
+	release   chan struct{}
+	heldCount atomic.Int64
+}
+
+func (s *holdingService) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
+	if request.Renew != nil {
+		return &kv.Response{Leases: []kv.Lease{{ID: request.Renew.IDs[0], TTLSeconds: 10}}}, nil
+	}
+	s.heldCount.Add(1)
+	select {
+	case <-s.release:
+		return &kv.Response{Result: kv.OpResult{Put: &kv.PutResponse{}}}, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func TestGreedyClientKeepsItsBacklogAndItsKeepalivesFlow(t *testing.T) {
+	t.Parallel()
+	const batchSize, maxHeldCount = 100, 1500
+	service := &holdingService{release: make(chan struct{})}
+	greedy := serveService(t, service, newMember())
+	keepalives, err := pb.NewLeaseClient(greedy.ActiveConnection()).LeaseKeepAlive(greedy.ctx)
+	testsupport.RequireNoError(t, err)
+	renewLease := func() {
+		testsupport.RequireNoError(t, keepalives.Send(&pb.LeaseKeepAliveRequest{ID: 1}))
+		_, err := keepalives.Recv()
+		testsupport.RequireNoError(t, err)
+	}
+	var calls errgroup.Group
+	for callCount := batchSize; callCount <= 2*maxHeldCount; callCount += batchSize {
+		for range batchSize {
+			calls.Go(func() error { _, err := greedy.Put(greedy.ctx, "k", "v"); return err })
+		}
+		testsupport.WaitUntil(t, testTimeout, "the calls have arrived", func() bool { return service.heldCount.Load() >= int64(min(callCount, 1025)) })
+		renewLease()
+	}
+	if heldCount := service.heldCount.Load(); heldCount > maxHeldCount {
+		t.Errorf("the server holds %d calls, expected at most %d", heldCount, maxHeldCount)
+	}
+
+	// Another client's streams do not count against its credit.
+	light := connectClient(t, greedy.Endpoints()[0])
+	shortContext, cancel := context.WithTimeout(light.ctx, 100*time.Millisecond)
+	defer cancel()
+	_, _ = light.Put(shortContext, "k", "v")
+	for range 20 {
+		stream, err := pb.NewLeaseClient(light.ActiveConnection()).LeaseKeepAlive(light.ctx)
+		testsupport.RequireNoError(t, err)
+		testsupport.RequireNoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: 1}))
+	}
+	close(service.release)
+	testsupport.RequireNoError(t, calls.Wait())
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/peer"
@@ -23,8 +24,11 @@ const (
 // Connection is a client's connection and its account.
 type Connection struct {
 	net.Conn
-	account  *budget.Account
-	inFlight *semaphore.Weighted
+	account         *budget.Account
+	inFlight        *semaphore.Weighted
+	calls           callCounts
+	serverCallCount *atomic.Int64
+	writer          settingsWriter
 
 	mutex sync.Mutex
 	// undecodedCount counts the unary calls whose request is not decoded yet. undecodedBytes is charged for
@@ -32,9 +36,9 @@ type Connection struct {
 	undecodedCount, undecodedBytes int64
 }
 
-// NewConnection returns conn with its account. The caller closes both.
-func NewConnection(conn net.Conn, account *budget.Account) *Connection {
-	return &Connection{Conn: conn, account: account, inFlight: semaphore.NewWeighted(maxInFlightBytes)}
+// NewConnection returns conn with its account. The caller closes both. A server's connections count their unary calls in one serverCallCount.
+func NewConnection(conn net.Conn, account *budget.Account, serverCallCount *atomic.Int64) *Connection {
+	return &Connection{Conn: conn, account: account, inFlight: semaphore.NewWeighted(maxInFlightBytes), serverCallCount: serverCallCount, writer: settingsWriter{output: conn}}
 }
 
 // Address is a peer.Peer.Addr that leads to a Connection.
@@ -59,7 +63,7 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 }
 
 func (c *Connection) Write(data []byte) (int, error) {
-	count, err := c.Conn.Write(data)
+	count, err := c.writer.Write(data)
 	c.account.RecordProgress(count)
 	return count, err
 }

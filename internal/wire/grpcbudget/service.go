@@ -69,6 +69,8 @@ func wrapUnaryHandler(handler grpc.MethodHandler) grpc.MethodHandler {
 		if c == nil {
 			return handler(service, ctx, decode, interceptor)
 		}
+		c.beginCall()
+		defer c.endCall()
 		if !c.account.TryReserve(budget.Requests, callOverheadBytes) {
 			return nil, rpctypes.ErrGRPCRequestTooManyRequests
 		}
@@ -124,6 +126,8 @@ func wrapStreamHandler(handler grpc.StreamHandler, isRenewal bool) grpc.StreamHa
 			return errNoRoomForStream
 		}
 		defer c.account.Release(budget.Requests, streamOverheadBytes)
+		c.addStreams(1)
+		defer c.addStreams(-1)
 		return handler(service, chargedStream{stream, c.account})
 	}
 }

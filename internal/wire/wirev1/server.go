@@ -22,8 +22,6 @@ const (
 	// maxReceiveBytes and minKeepaliveInterval are etcd's, and apply to every service.
 	maxReceiveBytes      = grpcbudget.MaxMessageBytes
 	minKeepaliveInterval = 5 * time.Second
-	// maxStreamCount bounds the calls and streams of one connection. A client queues further ones.
-	maxStreamCount = 1 << 16
 	// grpcWindowBytes is static, because a dynamic window costs a ping and its answer for each message.
 	grpcWindowBytes = 4 << 20
 	// grpcStreamWindowBytes is what a client can send to a handler that is not reading.
@@ -51,7 +49,7 @@ func newGRPCServer(server *mux.Server, register func(*grpc.Server), options []gr
 		grpc.StaticStreamWindowSize(grpcStreamWindowBytes),
 		grpc.StaticConnWindowSize(grpcWindowBytes),
 		grpc.ReadBufferSize(grpcReadBufferBytes),
-		grpc.MaxConcurrentStreams(maxStreamCount),
+		grpc.MaxConcurrentStreams(grpcbudget.MaxStreamCount),
 		grpc.WaitForHandlers(true),
 	)...)
 	grpcServer.RegisterService(&grpc.ServiceDesc{

@@ -1,0 +1,60 @@
+package grpcbudget
+
+import "sync"
+
+// grpc-go starts a goroutine for every call that arrives, before any admission queue sees it, so a greedy client could
+// take all of a server's CPU and memory. A busy server therefore gives each connection a credit of unary calls, as
+// HTTP/2's limit on concurrent streams. Further calls wait in the client, and open streams keep flowing. See journal/stock-overload.md.
+const (
+	// callCapacity is the number of unary calls that a server should have in progress.
+	callCapacity = 1024
+	minCredit    = 4
+	// unlimitedCredit is that of a connection that has never met a busy server.
+	unlimitedCredit = 0
+)
+
+// getCredit returns the credit of a connection that had previous, and has callCount of a server's totalCount calls in progress.
+// It grows only with its use, so that no backlog arrives at once. A change of under a quarter is not worth a frame.
+func getCredit(previous, callCount, totalCount int64) int64 {
+	credit := max(min(callCount*callCapacity/totalCount, 2*callCount), minCredit)
+	switch {
+	case totalCount > callCapacity && (previous == unlimitedCredit || 4*credit <= 3*previous):
+	case previous != unlimitedCredit && 4*credit >= 5*previous:
+	default:
+		return previous
+	}
+	return credit
+}
+
+// callCounts holds what a connection has in progress.
+type callCounts struct {
+	mutex                          sync.Mutex
+	callCount, streamCount, credit int64
+}
+
+// beginCall counts a unary call until endCall.
+func (c *Connection) beginCall() {
+	c.calls.mutex.Lock()
+	defer c.calls.mutex.Unlock()
+	c.calls.callCount++
+	if credit := getCredit(c.calls.credit, c.calls.callCount, c.serverCallCount.Add(1)); credit != c.calls.credit {
+		c.calls.credit = credit
+		c.writer.setStreamLimit(c.calls.streamCount + credit)
+	}
+}
+
+func (c *Connection) endCall() {
+	c.calls.mutex.Lock()
+	defer c.calls.mutex.Unlock()
+	c.calls.callCount--
+	c.serverCallCount.Add(-1)
+}
+
+// addStreams keeps watch and keepalive streams from using up the credit.
+func (c *Connection) addStreams(count int64) {
+	c.calls.mutex.Lock()
+	defer c.calls.mutex.Unlock()
+	if c.calls.streamCount += count; c.calls.credit != unlimitedCredit {
+		c.writer.setStreamLimit(c.calls.streamCount + c.calls.credit)
+	}
+}

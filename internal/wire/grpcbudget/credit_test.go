@@ -1,0 +1,72 @@
+package grpcbudget
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"testing"
+
+	"golang.org/x/net/http2"
+	"pgregory.net/rapid"
+)
+
+// Each round, every connection has as many calls in progress as its backlog and its credit allow.
+func TestCreditsBringAServerNearItsCapacity(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		backlogs := rapid.SliceOfN(rapid.Int64Range(1, 20_000), 1, 50).Draw(t, "backlogs")
+		credits, counts := make([]int64, len(backlogs)), make([]int64, len(backlogs))
+		var total, demand int64
+		for range 50 {
+			demand = 0
+			for index, backlog := range backlogs {
+				total, demand, counts[index] = total-counts[index], demand+backlog, backlog
+				if credits[index] != unlimitedCredit {
+					counts[index] = min(backlog, credits[index])
+				}
+				total += counts[index]
+				credits[index] = getCredit(credits[index], counts[index], total)
+			}
+		}
+		if lowest, highest := min(demand, callCapacity/2), int64(2*callCapacity); total < lowest || total > highest {
+			t.Fatalf("%d calls are in progress with the credits %v, expected %d to %d", total, credits, lowest, highest)
+		}
+	})
+}
+
+func TestSettingsAreInsertedOnlyBetweenFramesAndHeaderBlocks(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var original, output bytes.Buffer
+		framer := http2.NewFramer(&original, nil)
+		for _, size := range rapid.SliceOf(rapid.IntRange(0, 300)).Draw(t, "sizes") {
+			payload := bytes.Repeat([]byte{1}, size+1)
+			_ = framer.WriteData(1, false, payload[1:])
+			_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: payload})
+			_ = framer.WriteContinuation(1, true, payload)
+		}
+		expected, writer, limit := bytes.Clone(original.Bytes()), settingsWriter{output: &output}, uint32(0)
+		for original.Len() > 0 {
+			limit++
+			writer.setStreamLimit(int64(limit))
+			_, _ = writer.Write(original.Next(rapid.IntRange(1, 400).Draw(t, "length")))
+		}
+		var others []byte
+		var lastLimit uint32
+		for reader := http2.NewFramer(nil, &output); ; {
+			unread := output.Bytes()
+			frame, err := reader.ReadFrame()
+			if errors.Is(err, io.EOF) {
+				break
+			} else if err != nil {
+				t.Fatal(err)
+			}
+			if settings, isSettings := frame.(*http2.SettingsFrame); isSettings {
+				lastLimit, _ = settings.Value(http2.SettingMaxConcurrentStreams)
+			} else {
+				others = append(others, unread[:len(unread)-output.Len()]...)
+			}
+		}
+		if lastLimit != limit || !bytes.Equal(others, expected) {
+			t.Fatalf("the last limit is %d and the other frames are %x, expected %d and %x", lastLimit, others, limit, expected)
+		}
+	})
+}
