@@ -23,8 +23,9 @@ const (
 	// Reads share one Confirm per confirmInterval.
 	confirmInterval  = 3 * time.Millisecond
 	maxConfirmRounds = 4
-	confirmTimeout   = time.Second
-	probeInterval    = 100 * time.Millisecond
+	// confirmTimeout leaves room for the two round trips that replace a relay.
+	confirmTimeout = 2 * time.Second
+	probeInterval  = 100 * time.Millisecond
 )
 
 type relay = hedge.Peer[RelayClient]

@@ -141,6 +141,9 @@ func (t *tick) advanceRoute(group string, origin, destination *clusterFacts) {
 		update.Fence = true // Its clients are falling back by themselves.
 	case route.Admitted < replication.FullAdmission:
 		update.Admitted, interval = t.computeAdmission(route, origin), admissionInterval
+		if update.Admitted <= route.Admitted && route.MovingTo != "" {
+			return
+		}
 	case hasDrained(origin, route) || t.measureCondition("fence", t.task.serial) >= *t.settings.Pace.FenceTimeout:
 		update.Fence = true
 	default:
