@@ -41,6 +41,19 @@ func TestShareFollowsTheRatioToAnyBaseline(t *testing.T) {
 	})
 }
 
+func TestNearlyIdleSecondsAreNoBaseline(t *testing.T) {
+	var meter Meter
+	for range 30 {
+		meter.RecordSample(Sample{Total: time.Millisecond, Count: 1}, 0)
+		for range samplesPerSecond - 1 {
+			meter.RecordSample(Sample{}, 0)
+		}
+	}
+	if share := recordWrites(&meter, 20*time.Millisecond, 2*time.Second).GetCopyShare(plannedDataBytes); share != 1 {
+		t.Fatalf("share is %v at the first latency under load, expected 1", share)
+	}
+}
+
 func TestStalledNodeHasNoHeadroomAndIdleNodeHasAll(t *testing.T) {
 	var meter Meter
 	recordWrites(&meter, 5*time.Millisecond, 2*time.Second)

@@ -76,10 +76,15 @@ func (m *Meter) RecordSample(sample Sample, oldestWait time.Duration) Reading {
 
 func (m *Meter) getSecondIndex() int { return m.sampleCount / samplesPerSecond % baselineSecondCount }
 
-// getBaseline returns 0 if no write has ended within baselineSecondCount.
+// getBaseline returns 0 if no write has ended within baselineSecondCount. It ignores
+// the seconds with under half of the usual writes, whose latency the usual load would not have.
 func (m *Meter) getBaseline() (baseline time.Duration) {
+	writeCount, busySecondCount := 0, 0
 	for _, second := range m.seconds {
-		if mean := second.getMean(); mean > 0 && (baseline == 0 || mean < baseline) {
+		writeCount, busySecondCount = writeCount+second.Count, busySecondCount+min(second.Count, 1)
+	}
+	for _, second := range m.seconds {
+		if mean := second.getMean(); mean > 0 && 2*second.Count*busySecondCount >= writeCount && (baseline == 0 || mean < baseline) {
 			baseline = mean
 		}
 	}
