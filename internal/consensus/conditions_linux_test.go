@@ -35,7 +35,14 @@ func (s *socketSet) visitSockets(visit func(descriptor int)) {
 		return isInet && slices.Contains(s.ports, inet.Port)
 	}
 	entries, _ := os.ReadDir("/proc/self/fd") // the count of packets shows a failure
+	// A socket may have several descriptors.
+	isVisited := map[string]bool{}
 	for _, entry := range entries {
+		name, _ := os.Readlink("/proc/self/fd/" + entry.Name())
+		if isVisited[name] {
+			continue
+		}
+		isVisited[name] = true
 		descriptor, _ := strconv.Atoi(entry.Name())
 		if remote, err := unix.Getpeername(descriptor); err == nil && (hasPort(remote, nil) || hasPort(unix.Getsockname(descriptor))) {
 			visit(descriptor)

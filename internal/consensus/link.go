@@ -231,7 +231,7 @@ func (l *link) receiveEnvelopes(c *connection) error {
 		case len(received.Commands) > 0:
 			node.proposals.addForwarded(received.Commands)
 		case node.inbox.getLength() < maxInboxEvents:
-			node.inbox.add(event{from: l.key.peer, envelope: received})
+			node.inbox.add(event{from: l.key.peer, envelope: received, isControl: l.key.purpose == purposeControl})
 			needsWake = true
 		}
 		if needsWake && !c.hasBufferedFrame() {

@@ -26,6 +26,8 @@ const (
 type event struct {
 	from     nodeID
 	envelope *envelope
+	// isControl means that envelope came on the control link.
+	isControl bool
 	// responses are Raft's messages that waited for the appender or the applier.
 	responses []*raftpb.Message
 	// fetched is the result of a request on loop.fetchRequests.
@@ -78,7 +80,7 @@ type loop struct {
 	isLeaderBusy  bool
 	resignTime    time.Time
 	heartbeatTime time.Time
-	// sent describes the messages to each peer since the last tick.
+	// sent is indexed by nodeID.
 	sent []sentMessages
 }
 
@@ -171,6 +173,9 @@ func (l *loop) handleEvent(event event) {
 	}
 	switch {
 	case event.envelope != nil:
+		if message := event.envelope.Message; event.isControl && message != nil && message.Type == raftpb.MsgHeartbeat {
+			l.sent[event.from].isControlDue = true
+		}
 		l.handleEnvelope(event.from, event.envelope)
 	case event.fetched != nil:
 		l.handleFetchResult(event.fetched)
@@ -283,7 +288,9 @@ func (l *loop) tick(now time.Time) {
 	l.node.isDiskStalled.Store(l.stall.isOutpaced)
 	l.throttle.tick(lastIndex, l.node.commitIndex.Load())
 	l.isRefusing = false
-	clear(l.sent)
+	for peer := range l.sent {
+		l.sent[peer].acknowledgement = acknowledgementPosition{}
+	}
 	for _, link := range l.node.transport.links {
 		link.tick()
 	}
@@ -301,6 +308,9 @@ func (l *loop) tick(now time.Time) {
 		// Time decides, because a late loop misses ticks.
 		if now.Sub(l.heartbeatTime) > (heartbeatTicks-1)*tickInterval+tickInterval/2 {
 			l.heartbeatTime = now
+			for peer := range l.sent {
+				l.sent[peer] = sentMessages{isControlDue: true}
+			}
 			l.replica.stepLocal(raftpb.MsgBeat)
 		}
 		l.node.medianDelay.Store(int64(l.delays.tick(l.node.members.self, time.Duration(l.node.delay.Load()), time.Duration(l.node.machineDelay.Load()), l.node.transport.isConnected)))

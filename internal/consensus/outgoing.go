@@ -7,9 +7,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// sentMessages is what the loop has sent to one peer since the last tick.
+// sentMessages is what the loop has sent to one peer lately: an append since the last periodic heartbeat, and an acknowledgement since the last tick.
 type sentMessages struct {
-	hasHeartbeat    bool
+	// isControlDue sends the next heartbeat or response on the control link.
+	isControlDue    bool
 	append          appendPosition
 	acknowledgement acknowledgementPosition
 }
@@ -47,9 +48,9 @@ func (l *loop) sendMessage(message *raftpb.Message) {
 		}
 		sent.acknowledgement, l.answer.isReady = position, true
 	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
-		// The first keeps the leader in office. The others confirm reads, and share a write with entries.
-		if !sent.hasHeartbeat {
-			sent.hasHeartbeat, lane = true, purposeControl
+		// The periodic ones keep the leader in office. The others confirm reads, and share a write with entries.
+		if sent.isControlDue {
+			sent.isControlDue, lane = false, purposeControl
 		}
 	case raftpb.MsgSnap:
 		// The peer will fetch a checkpoint at or past the offer.
