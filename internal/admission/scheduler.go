@@ -34,8 +34,8 @@ const (
 	windowSweepCount = 2
 )
 
-// replyWeight gives a group's replies as many turns as all its other flows together.
-const replyWeight = Cost(reply)
+// classWeights multiplies the cost that a group is charged. Every node of both clusters applies a write.
+var classWeights = [classCount]Cost{Write: 4, Read: 1, MonotonicRead: 1, ForwardedWrite: 4, ForwardedRead: 1}
 
 // MaxQueueDelay is the wait after which a request is shed. A forwarded one never is: its sender's slots bound their number.
 const MaxQueueDelay = 15 * time.Second
@@ -67,8 +67,7 @@ type flow[T any] struct {
 	group   *group[T]
 	class   Class
 	waiting list.List
-	// virtualTime is the total cost that the flow has been served, without the time that it was idle.
-	virtualTime Cost
+	service service
 	// runningCost is that of the started tickets. finishedCost is that of the tickets that
 	// have finished since the last Sweep, and previousCost that of the interval before.
 	runningCost, finishedCost, previousCost Cost
@@ -79,6 +78,9 @@ type flow[T any] struct {
 
 type group[T any] struct {
 	flows [classCount]flow[T]
+	// service is the group's own among the groups, and flowClock that of its flows.
+	service   service
+	flowClock fairClock
 	GroupLoad
 	// admittedDelay is the longest wait of the requests that were admitted since the last Sweep, if isUsed.
 	admittedDelay time.Duration
@@ -94,15 +96,15 @@ type GroupLoad struct {
 	ShedCount  int64
 }
 
-// Scheduler shares turns and slots among flows by start-time fair queueing. A turn is the permission to start
+// Scheduler shares turns and slots equally among groups, and a group's turns among its classes. A turn is the permission to start
 // one unit of cost, and stands for CPU time; a slot is held until the request finishes. The zero value is ready to use.
 type Scheduler[T any] struct {
 	groups map[string]*group[T]
 	// backlogs holds the flows that have a waiting ticket and may hold another slot.
-	backlogs    [classCount]flowHeap[T]
-	usedSlots   [classCount]Cost
-	virtualTime Cost
-	turnCount   Cost
+	backlogs  [classCount]flowHeap[T]
+	usedSlots [classCount]Cost
+	clock     fairClock
+	turnCount Cost
 	// usedGroupCount counts the groups that the last Sweep found in use.
 	usedGroupCount Cost
 }
@@ -130,8 +132,10 @@ func (s *Scheduler[T]) addTicket(ticket *Ticket[T], g *group[T], class Class, co
 	g.RequestCount++
 	g.isUsed = true
 	if s.canStart(class) && f.waiting.Len() == 0 && s.hasRoom(f) {
-		// Nobody has waited for the flow's earlier requests, so they do not count.
-		f.virtualTime = s.virtualTime
+		// Nobody has waited for the group's earlier requests, so they do not count.
+		if !g.hasWaiters() {
+			g.service, f.service = 0, 0
+		}
 		s.startTicket(ticket)
 		return true
 	}
@@ -155,6 +159,15 @@ func (s *Scheduler[T]) getGroup(name string) *group[T] {
 	return g
 }
 
+func (g *group[T]) hasWaiters() bool {
+	for class := range g.flows {
+		if g.flows[class].waiting.Len() > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *Scheduler[T]) canStart(class Class) bool {
 	return s.turnCount > 0 && s.usedSlots[class] < slotCounts[class]
 }
@@ -171,7 +184,6 @@ func (s *Scheduler[T]) updateBacklog(f *flow[T]) {
 	case f.isBacklogged && wasBacklogged:
 		heap.Fix(backlog, f.heapIndex)
 	case f.isBacklogged:
-		f.virtualTime = max(f.virtualTime, s.virtualTime)
 		heap.Push(backlog, f)
 	case wasBacklogged:
 		heap.Remove(backlog, f.heapIndex)
@@ -186,32 +198,47 @@ func (s *Scheduler[T]) startTicket(ticket *Ticket[T]) {
 
 func (s *Scheduler[T]) chargeFlow(f *flow[T], cost Cost) {
 	s.turnCount -= cost
-	if f.class != reply {
-		cost *= replyWeight
+	g := f.group
+	s.clock.chargeService(&g.service, cost*classWeights[f.class])
+	g.flowClock.chargeService(&f.service, cost)
+	for class := range g.flows {
+		if other := &g.flows[class]; other == f || other.isBacklogged {
+			s.updateBacklog(other)
+		}
 	}
-	f.virtualTime += cost
-	s.updateBacklog(f)
 }
 
-// TakeNext starts and returns the oldest ticket of the flow that has been served least, or nil if none can start.
+// TakeNext starts and returns the oldest ticket of the flow that is next, or nil if none can start.
 func (s *Scheduler[T]) TakeNext(getTime func() time.Time) *Ticket[T] {
 	var next *flow[T]
 	for class, backlog := range s.backlogs {
-		if len(backlog) > 0 && s.canStart(Class(class)) && (next == nil || backlog[0].virtualTime < next.virtualTime) {
+		if len(backlog) > 0 && s.canStart(Class(class)) && (next == nil || backlog[0].isBefore(next)) {
 			next = backlog[0]
 		}
 	}
 	if next == nil {
 		return nil
 	}
-	// A flow whose class had no slot must not make up for that time at the expense of the other classes.
-	s.virtualTime = max(s.virtualTime, next.virtualTime)
-	next.virtualTime = s.virtualTime
+	s.clock.advance(next.group.service)
+	if next.class != reply {
+		next.group.flowClock.advance(next.service)
+	}
 	ticket := next.getOldest()
 	next.group.admittedDelay = max(next.group.admittedDelay, getTime().Sub(ticket.queuedAt))
 	s.unlinkTicket(ticket)
 	s.startTicket(ticket)
 	return ticket
+}
+
+// isBefore prefers the group that has been served least. Within one, replies come first, because their work is begun.
+func (f *flow[T]) isBefore(other *flow[T]) bool {
+	switch {
+	case f.group != other.group:
+		return f.group.service < other.group.service
+	case f.class == reply || other.class == reply:
+		return f.class == reply
+	}
+	return f.service < other.service
 }
 
 func (f *flow[T]) getOldest() *Ticket[T] { return f.waiting.Front().Value.(*Ticket[T]) }
@@ -296,27 +323,4 @@ func (s *Scheduler[T]) ListLoads() map[string]GroupLoad {
 		loads[name] = g.GroupLoad
 	}
 	return loads
-}
-
-// flowHeap orders flows by virtualTime.
-type flowHeap[T any] []*flow[T]
-
-func (h flowHeap[T]) Len() int           { return len(h) }
-func (h flowHeap[T]) Less(i, j int) bool { return h[i].virtualTime < h[j].virtualTime }
-
-func (h flowHeap[T]) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].heapIndex, h[j].heapIndex = i, j
-}
-
-func (h *flowHeap[T]) Push(element any) {
-	f := element.(*flow[T])
-	f.heapIndex, *h = len(*h), append(*h, f)
-}
-
-func (h *flowHeap[T]) Pop() any {
-	last := len(*h) - 1
-	f := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
-	return f
 }

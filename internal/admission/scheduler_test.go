@@ -49,17 +49,21 @@ func TestBackloggedGroupsGetEqualCost(t *testing.T) {
 	}
 }
 
-func TestLightFlowWaitsForOneTurnOfEachOther(t *testing.T) {
+func TestQuietFlowGoesFirstForABoundedBurst(t *testing.T) {
 	var f fixture
-	f.addTickets(10000, "greedy", Read, 1)
-	f.serveTurns(500, nil)
-	// An idle flow saves no turns, and a group's writes do not wait behind its reads.
-	light, write := f.addTickets(100, "light", Read, 1), f.addTickets(1, "greedy", Write, 1)
-	if f.serveTurns(3, nil); light[0].IsWaiting() || write[0].IsWaiting() {
-		t.Error("a new flow waited for over one turn of the others")
+	f.addTickets(20000, "greedy", Read, 1)
+	f.serveTurns(5000, nil)
+	f.addTickets(5000, "light", Read, 1)
+	if counts := f.serveTurns(maxSavedCost, nil); counts["greedy"] > 0 {
+		t.Errorf("the counts are %v, expected the quiet group alone", counts)
 	}
 	if counts := f.serveTurns(100, nil); counts["greedy"] < 49 {
 		t.Errorf("the counts are %v, expected equal shares", counts)
+	}
+	// A group's writes do not wait behind its reads, and give it no second share.
+	writes := f.addTickets(5000, "greedy", Write, 1)
+	if counts := f.serveTurns(500, nil); writes[99].IsWaiting() || counts["light"] < 399 {
+		t.Errorf("the counts are %v, expected 100 writes and 400 reads", counts)
 	}
 }
 
