@@ -55,6 +55,9 @@ func getCredit(previous, requestCount int64, group GroupLoad, activeSessionCount
 	// Credit that is not in use is a burst that the node must take, so it grows only with use, as in TCP's slow start.
 	limit := min(max(2*requestCount, groupCapacity/max(activeSessionCount, 1), minIdleCredit), kv.MaxCredit)
 	credit := min(1+max(requestCount, 1)*capacity/max(group.RequestCount, 1), limit)
+	if group.RequestCount <= groupCapacity {
+		credit = max(credit, minIdleCredit)
+	}
 	// A small change is not worth a message, unless the group is over its capacity.
 	if credit < previous && group.RequestCount > capacity || credit <= previous/4 || credit >= min(2*previous, kv.MaxCredit) {
 		return credit

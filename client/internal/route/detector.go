@@ -58,7 +58,8 @@ func (r *Router) HandleMessage(now time.Time, id SessionID) {
 	r.now = now
 	switch {
 	case !s.open:
-		s.delay.RecordSample(now, now.Sub(s.dialedAt))
+		// A dial takes at least two round trips.
+		s.delay.RecordSample(now, now.Sub(s.dialedAt)/2)
 	case s.silent && now.Sub(s.silentAt) >= silentRetention:
 	case s.isProbed:
 		s.delay.RecordSample(now, now.Sub(s.probedAt))
@@ -99,7 +100,7 @@ func (r *Router) detectFailures() {
 		margin := r.getMargin(s)
 		if len(s.sendTimes) > 0 && !s.isProbed {
 			// After an answered probe, heartbeats are nearly as frequent as further probes would be.
-			if s.probedAt.Before(s.sendTimes[0]) && r.hasPassed(getLater(s.sendTimes[0], s.receivedAt).Add(probeDelay+margin)) ||
+			if s.probedAt.Before(s.sendTimes[0]) && r.hasPassed(getLater(s.sendTimes[0], s.receivedAt).Add(probeDelay+2*s.flow.Delay)) ||
 				!r.isAttached(s) && r.hasPassed(getLater(s.sendTimes[0], s.receivedAt).Add(s.flow.HeartbeatInterval+margin)) {
 				r.probeSession(s)
 			}
