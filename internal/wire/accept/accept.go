@@ -8,7 +8,6 @@ import (
 	"errors"
 	"net"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -51,12 +50,12 @@ func (r Router) Serve(ctx context.Context, listener net.Listener) error {
 		_ = listener.Close()
 		r.GRPC.Stop()
 	})
-	var grpcCallCount atomic.Int64
+	var grpcLoad grpcbudget.ServerLoad
 	for {
 		conn, err := listener.Accept()
 		switch {
 		case err == nil:
-			goroutines.Go(func() { r.routeConnection(ctx, conn, handoff.connections, &goroutines, &grpcCallCount) })
+			goroutines.Go(func() { r.routeConnection(ctx, conn, handoff.connections, &goroutines, &grpcLoad) })
 		case ctx.Err() != nil:
 			return nil
 		case isResourceShortage(err):
@@ -73,7 +72,7 @@ func isResourceShortage(err error) bool {
 }
 
 // routeConnection adds a connection of the multiplexer to served until it ends.
-func (r Router) routeConnection(ctx context.Context, conn net.Conn, handoff chan<- net.Conn, served *sync.WaitGroup, grpcCallCount *atomic.Int64) {
+func (r Router) routeConnection(ctx context.Context, conn net.Conn, handoff chan<- net.Conn, served *sync.WaitGroup, grpcLoad *grpcbudget.ServerLoad) {
 	stopTracking := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	closeConnection := func() error {
 		stopTracking()
@@ -106,7 +105,7 @@ func (r Router) routeConnection(ctx context.Context, conn net.Conn, handoff chan
 			account.Close()
 			return closeUncounted()
 		})
-		metered := grpcbudget.NewConnection(conn, account, grpcCallCount)
+		metered := grpcbudget.NewConnection(conn, account, grpcLoad)
 		select {
 		case handoff <- &grpcConnection{Connection: metered, peer: peer, replayed: bytes.Clone(reader.GetBuffered()), close: closeConnection}:
 			return

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/zorvanne/cutover/internal/wire/drain"
+	"github.com/zorvanne/cutover/internal/wire/grpcbudget"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -86,11 +87,14 @@ func (s *server) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 			}
 			inFlight = inFlight[1:]
 		case <-moveSignal:
-			// The client repeats the keepalives that get no answer on its next stream.
-			moveSignal, queue, endErr = nil, nil, errDraining
+			// The client repeats the keepalives that get no answer on its next stream, which must not wait behind its calls.
+			if moveSignal = nil; !grpcbudget.IsBusy(ctx) {
+				queue, endErr = nil, errDraining
+			}
 		case <-closeSignal:
 			closeSignal, queue, endErr = nil, nil, errDraining
 		case now := <-ticker.C:
+			moveSignal = drained.GetMoveSignal()
 			if leaderless.observeCondition(s.isMissingRequiredLeader(ctx), now) >= leaderlessTimeout {
 				return rpctypes.ErrGRPCNoLeader
 			}

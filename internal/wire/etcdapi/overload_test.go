@@ -121,3 +121,32 @@ func TestGreedyClientKeepsItsBacklogAndItsKeepalivesFlow(t *testing.T) {
 	close(service.release)
 	testsupport.RequireNoError(t, calls.Wait())
 }
+
+func TestDrainEndsAKeepaliveStreamOnlyOnceTheServerIsNotBusy(t *testing.T) {
+	t.Parallel()
+	const callCount = 600
+	service := &holdingService{release: make(chan struct{})}
+	address, table := serveDrainable(t, service)
+	client := connectClient(t, address)
+	keepalives, err := pb.NewLeaseClient(client.ActiveConnection()).LeaseKeepAlive(client.ctx)
+	testsupport.RequireNoError(t, err)
+	renewLease := func() error {
+		_ = keepalives.Send(&pb.LeaseKeepAliveRequest{ID: 1}) // Recv reports the error.
+		_, err := keepalives.Recv()
+		return err
+	}
+	var calls errgroup.Group
+	for range callCount {
+		calls.Go(func() error { _, err := client.Put(client.ctx, "k", "v"); return err })
+	}
+	testsupport.WaitUntil(t, testTimeout, "the calls have arrived", func() bool { return service.heldCount.Load() == callCount })
+	testsupport.RequireNoError(t, renewLease())
+
+	table.SetState(fullDrain)
+	for start := time.Now(); time.Since(start) < 500*time.Millisecond; {
+		testsupport.RequireNoError(t, renewLease())
+	}
+	close(service.release)
+	testsupport.RequireNoError(t, calls.Wait())
+	testsupport.WaitUntil(t, testTimeout, "the stream ends", func() bool { return renewLease() != nil })
+}

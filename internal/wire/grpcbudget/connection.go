@@ -6,7 +6,6 @@ import (
 	"context"
 	"net"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/peer"
@@ -24,11 +23,11 @@ const (
 // Connection is a client's connection and its account.
 type Connection struct {
 	net.Conn
-	account         *budget.Account
-	inFlight        *semaphore.Weighted
-	calls           callCounts
-	serverCallCount *atomic.Int64
-	writer          settingsWriter
+	account  *budget.Account
+	inFlight *semaphore.Weighted
+	calls    callCounts
+	server   *ServerLoad
+	writer   settingsWriter
 
 	mutex sync.Mutex
 	// undecodedCount counts the unary calls whose request is not decoded yet. undecodedBytes is charged for
@@ -36,9 +35,9 @@ type Connection struct {
 	undecodedCount, undecodedBytes int64
 }
 
-// NewConnection returns conn with its account. The caller closes both. A server's connections count their unary calls in one serverCallCount.
-func NewConnection(conn net.Conn, account *budget.Account, serverCallCount *atomic.Int64) *Connection {
-	return &Connection{Conn: conn, account: account, inFlight: semaphore.NewWeighted(maxInFlightBytes), serverCallCount: serverCallCount, writer: settingsWriter{output: conn}}
+// NewConnection returns conn with its account. The caller closes both. The connections of one listener share server.
+func NewConnection(conn net.Conn, account *budget.Account, server *ServerLoad) *Connection {
+	return &Connection{Conn: conn, account: account, inFlight: semaphore.NewWeighted(maxInFlightBytes), server: server, writer: settingsWriter{output: conn}}
 }
 
 // Address is a peer.Peer.Addr that leads to a Connection.

@@ -1,6 +1,11 @@
 package grpcbudget
 
-import "sync"
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
 
 // grpc-go starts a goroutine for every call that arrives, before any admission queue sees it, so a greedy client could
 // take all of a server's CPU and memory. A busy server therefore gives each connection a credit of unary calls, as
@@ -11,6 +16,8 @@ const (
 	minCredit    = 4
 	// unlimitedCredit is that of a connection that has never met a busy server.
 	unlimitedCredit = 0
+	// A server is busy for busyDuration after it has had half of callCapacity.
+	busyDuration = 2 * time.Second
 )
 
 // getCredit returns the credit of a connection that had previous, and has callCount of a server's totalCount calls in progress.
@@ -26,6 +33,29 @@ func getCredit(previous, callCount, totalCount int64) int64 {
 	return credit
 }
 
+// ServerLoad counts the unary calls in progress on a server. The zero value is ready to use.
+type ServerLoad struct {
+	callCount atomic.Int64
+	busyAt    atomic.Pointer[time.Time]
+}
+
+func (l *ServerLoad) addCall() (callCount int64) {
+	if callCount = l.callCount.Add(1); callCount > callCapacity/2 {
+		l.busyAt.Store(new(time.Now()))
+	}
+	return callCount
+}
+
+// IsBusy reports whether the clients of the server of ctx's call may have backlogs, behind which a new stream would wait.
+func IsBusy(ctx context.Context) bool {
+	c := findConnection(ctx)
+	if c == nil {
+		return false
+	}
+	busyAt := c.server.busyAt.Load()
+	return c.server.callCount.Load() > callCapacity/2 || busyAt != nil && time.Since(*busyAt) < busyDuration
+}
+
 // callCounts holds what a connection has in progress.
 type callCounts struct {
 	mutex                          sync.Mutex
@@ -37,7 +67,7 @@ func (c *Connection) beginCall() {
 	c.calls.mutex.Lock()
 	defer c.calls.mutex.Unlock()
 	c.calls.callCount++
-	if credit := getCredit(c.calls.credit, c.calls.callCount, c.serverCallCount.Add(1)); credit != c.calls.credit {
+	if credit := getCredit(c.calls.credit, c.calls.callCount, c.server.addCall()); credit != c.calls.credit {
 		c.calls.credit = credit
 		c.writer.setStreamLimit(c.calls.streamCount + credit)
 	}
@@ -47,7 +77,7 @@ func (c *Connection) endCall() {
 	c.calls.mutex.Lock()
 	defer c.calls.mutex.Unlock()
 	c.calls.callCount--
-	c.serverCallCount.Add(-1)
+	c.server.callCount.Add(-1)
 }
 
 // addStreams keeps watch and keepalive streams from using up the credit.
