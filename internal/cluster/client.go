@@ -49,7 +49,8 @@ type Client struct {
 	mutex      sync.Mutex
 	views      []NodeView
 	receivedAt []time.Time
-	roundTrips []time.Duration
+	// roundTrips holds each node's latest poll, and minRoundTrips its shortest.
+	roundTrips, minRoundTrips []time.Duration
 }
 
 type peer struct {
@@ -61,7 +62,7 @@ type peer struct {
 
 // New returns a client. It connects on first use, and Run closes it.
 func New(address Address, dial network.DialFunc) *Client {
-	c := &Client{PollInterval: pollInterval, roundTrips: make([]time.Duration, len(address.Endpoints))}
+	c := &Client{PollInterval: pollInterval, roundTrips: make([]time.Duration, len(address.Endpoints)), minRoundTrips: make([]time.Duration, len(address.Endpoints))}
 	var order []peer
 	for index, endpoint := range address.Endpoints {
 		c.nodes = append(c.nodes, wire.NewEndpointClient(address.Format, endpoint, c.recordDials(index, dial)))
@@ -118,13 +119,14 @@ func (c *Client) pollNode(ctx context.Context, index int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if node, now := &c.views[index], time.Now(); err == nil {
-		// The time for which a node was down says nothing about its load.
-		if node.Status != nil && node.Err == nil {
-			node.Delay = updateDelay(node.Delay, now.Sub(c.receivedAt[index]), c.PollInterval)
-		} else {
-			node.Delay = 0
+		c.roundTrips[index] = now.Sub(sentAt)
+		c.minRoundTrips[index] = min(cmp.Or(c.minRoundTrips[index], c.roundTrips[index]), c.roundTrips[index])
+		// Neither a node's distance nor the time for which it was down is load.
+		gap, expectedGap := now.Sub(c.receivedAt[index]), max(c.PollInterval, c.minRoundTrips[index])
+		if node.Status == nil || node.Err != nil {
+			expectedGap = gap
 		}
-		node.Status, c.receivedAt[index], c.roundTrips[index] = status, now, now.Sub(sentAt)
+		node.Status, node.Delay, c.receivedAt[index] = status, updateDelay(node.Delay, gap, expectedGap), now
 	}
 	c.views[index].Err = err
 	c.updateOrder()

@@ -26,8 +26,8 @@ const maxDelaySample = time.Second
 const delayHalfLife = time.Second
 
 // updateDelay returns NodeView.Delay after a reply that came gap after the previous one.
-func updateDelay(delay, gap, pollInterval time.Duration) time.Duration {
-	return max(time.Duration(float64(delay)*math.Exp2(-float64(gap)/float64(delayHalfLife))), min(gap-pollInterval, maxDelaySample))
+func updateDelay(delay, gap, expectedGap time.Duration) time.Duration {
+	return max(time.Duration(float64(delay)*math.Exp2(-float64(gap)/float64(delayHalfLife))), min(gap-expectedGap, maxDelaySample))
 }
 
 // rankNodes is the failure detector of a cluster's nodes. Silence counts only beyond

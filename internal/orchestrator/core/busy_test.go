@@ -16,8 +16,18 @@ func TestBusyTargetCausesNoRecovery(t *testing.T) {
 		inject   func(*simulation)
 		duration time.Duration
 	}{
-		"confirmations are late": {func(s *simulation) { s.target.pollDelay, s.mirrorStalled = retransmissionDelay, true }, 1600 * time.Millisecond},
-		"probes are lost":        {func(s *simulation) { s.target.pollDelay, s.linkDown = retransmissionDelay, true }, 1300 * time.Millisecond},
+		"confirmations are late": {func(s *simulation) { s.target.pollDelay, s.mirrorStalled = retransmissionDelay, true }, 20 * time.Second},
+		"probes are lost":        {func(s *simulation) { s.target.pollDelay, s.linkDown = retransmissionDelay, true }, 20 * time.Second},
+		"both are slightly late": {func(s *simulation) { s.target.pollDelay, s.linkDown = overloadDelay-1, true }, 1100 * time.Millisecond},
+		"statuses are stale": {func(s *simulation) {
+			s.target.pollDelay, s.linkDown = time.Second, true
+			for range 4 {
+				s.target.hidden = true
+				s.runFor(2 * time.Second)
+				s.target.hidden = false
+				s.runFor(200 * time.Millisecond)
+			}
+		}, 0},
 		"the leader misses acknowledgements": {func(s *simulation) {
 			s.target.modifyStatus = func(status *replication.Status) {
 				if status.IsLeader {
@@ -42,13 +52,13 @@ func TestFailureOfABusySiteIsStillRecoveredInTime(t *testing.T) {
 		inject   func(*simulation)
 		expected string
 	}{
-		"target destroyed": {func(s *simulation) { s.target.pollDelay, s.target.down = time.Second, true }, "forced_rollback"},
-		"source lost":      {func(s *simulation) { s.target.pollDelay, s.source.down = time.Second, true }, "detach"},
+		"target destroyed": {func(s *simulation) { s.target.pollDelay, s.target.down = retransmissionDelay, true }, "forced_rollback"},
+		"source lost":      {func(s *simulation) { s.target.pollDelay, s.source.down = retransmissionDelay, true }, "detach"},
 		"source too slow":  {func(s *simulation) { s.mirrorStalled = true }, "detach"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startSyncModeWithSourceClients(t)
-			s.source.pollDelay = time.Second
+			s.source.pollDelay = retransmissionDelay
 			test.inject(s)
 			s.expectWritesResume(writeGapLimit)
 			if transitions := strings.Join(s.listTransitions(), " "); !strings.HasPrefix(transitions, "attach promote "+test.expected) {
@@ -56,4 +66,11 @@ func TestFailureOfABusySiteIsStillRecoveredInTime(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOverloadHidesALostLinkOnlyForALimitedTime(t *testing.T) {
+	s := startSyncModeWithSourceClients(t)
+	s.target.pollDelay, s.linkDown = retransmissionDelay, true
+	s.expectWritesResume(overloadStallTimeout + time.Second)
+	s.expectTransitions("attach promote forced_rollback")
 }

@@ -212,6 +212,11 @@ func (c *clusterFacts) getDelay() (leaderDelay time.Duration) {
 	return max(leaderDelay, getMedian(delays))
 }
 
+// hasAnsweredWithin reports whether a quorum has a status of at most maxAge.
+func (c *clusterFacts) hasAnsweredWithin(maxAge time.Duration) bool {
+	return len(slices.DeleteFunc(slices.Clone(c.views), func(view NodeView) bool { return view.Status == nil || view.Age > maxAge })) >= c.getQuorumSize()
+}
+
 // getMedian sorts durations, and returns 0 if there are none.
 func getMedian(durations []time.Duration) time.Duration {
 	if len(durations) == 0 {

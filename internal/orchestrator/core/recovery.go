@@ -16,6 +16,10 @@ const (
 	silenceTimeout = 700 * time.Millisecond
 	// maxRecoveryDelay leaves time to recover and serve the backlog within the 2 s that a write may wait.
 	maxRecoveryDelay = 1300 * time.Millisecond
+	// From a delay of overloadDelay on, the target is overloaded, and its stalls have no useful bound.
+	// overloadStallTimeout then only keeps a failure that the overload hides from blocking writes for good.
+	overloadDelay        = 150 * time.Millisecond
+	overloadStallTimeout = 30 * time.Second
 	// extendedStallTimeout replaces StallTimeout during an election, and where no write is blocked.
 	extendedStallTimeout = 3 * time.Second
 	// confirmationPeriod is how long a stall must be seen in every tick. It is the last part
@@ -55,15 +59,19 @@ func (f *siteFacts) getStallTimeout(stall time.Duration) time.Duration {
 	switch {
 	case isOneLost && (f.source.isRefusing() || f.target.isRefusing()):
 		return silenceTimeout / 2 // The nodes have exited, and are not merely slow.
+	case f.isTargetOverloaded():
+		return overloadStallTimeout
 	case isOneLost || isLinkSilent:
 		timeout = silenceTimeout
 	}
-	sourceTimeout, targetTimeout := timeout+replication.DelayFactor*f.source.getDelay(), timeout+replication.DelayFactor*f.target.getDelay()
-	if isOneLost {
-		return min(max(sourceTimeout, targetTimeout), maxRecoveryDelay)
-	}
-	// A target that is busy would be no faster without the source, and the source would be as busy with its load.
-	return max(min(sourceTimeout, maxRecoveryDelay), targetTimeout)
+	return min(timeout+replication.DelayFactor*max(f.source.getDelay(), f.target.getDelay()), maxRecoveryDelay)
+}
+
+// isTargetOverloaded reports whether the target answers late, and both clusters still answer. No recovery would help:
+// the target would be no faster without the source, and the source would be as busy with its load.
+func (f *siteFacts) isTargetOverloaded() bool {
+	maxAge := max(maxRecoveryDelay-confirmationPeriod, replication.DelayFactor*max(f.source.getDelay(), f.target.getDelay()))
+	return f.target.getDelay() >= overloadDelay && f.source.hasAnsweredWithin(maxAge) && f.target.hasAnsweredWithin(maxAge)
 }
 
 // isOverdue reports whether stall, the time without progress, calls for recovery.
@@ -160,7 +168,8 @@ func (t *tick) recoverSyncMode() {
 
 	// A leader that misses acknowledgements does not make the source slow.
 	stall := max(t.target.getContactAge(), min(t.target.getLag(), t.target.getMedianLag()))
-	if writeStall := t.measureWriteStall(t.target); writeStall > stall && stall < StallTimeout && canForce {
+	if writeStall := t.measureWriteStall(t.target); writeStall > stall && stall < StallTimeout && canForce &&
+		(!t.isTargetOverloaded() || writeStall >= overloadStallTimeout) {
 		t.forceRollback(epoch, fmt.Sprintf("cluster %s has completed no write for %s", t.target.Name, roundDuration(writeStall)))
 		return
 	}
