@@ -73,6 +73,7 @@ func (p *Pool) unlockWithSpare() {
 }
 
 func (p *Pool) runWorker() {
+	GrowStack()
 	wake := make(chan struct{}, 1)
 	for isWoken := true; isWoken; _, isWoken = <-wake {
 		p.mutex.Lock()
