@@ -96,3 +96,6 @@ seed and its timers. It checks health every 100 ms instead of 20, does not run t
 
 Two mutations survived 2,000 seeds and were not kept. Without forwarding, the simulated clients find the primary themselves. Without the read barrier that follows a confirmation
 from a cluster that is not the sole authority, we found no stale read on paper either: the confirmed position includes an epoch change, which restarts the read. The barrier stays.
+
+This did not make the code smaller. The two commits added 650 product lines and removed 354, because an explicit state machine is longer than blocking code; no tuning constant was added.
+The simulation's three driver files went from 738 lines to 692. The decisions of a primary's read take 26 ns and no allocation. Seeds 500,000 to 519,999 pass.

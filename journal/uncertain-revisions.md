@@ -55,3 +55,8 @@ Both checkers accepted any jump to a recent time, so a spurious restart command 
 had rejected requiring a fault, because an overload could cause a rollback. That is now itself a failure. The harness's checker requires a fault event before the
 jump's time, which the revision itself states, and the audit's checker requires that faults have begun. Asking the orchestrator for its decisions would let the system
 excuse itself. On a topology that the harness did not start it knows no faults, and still accepts any jump.
+
+## Cost
+
+The fix for uncertain revisions added 174 product lines and one timeout, and the checker's rule 25 lines and one limit. Ten cases of the audit's restarts and restores pass, and a run of
+`all-processes-killed` had no compacted watch.
