@@ -1,0 +1,51 @@
+# The client's failure detector, and slow nodes
+
+## Problem
+
+On separate machines, a source follower was cut off for 40 s at the planned load, with no migration. The other four should have gone from 63,000 to about 80,000 packets/s each.
+They went to 110,000 to 140,000, where the network drops packets, and stayed there: the longest write was **32.7 s**. The extra half was the clients' reaction to slow replies: probes, copies of
+requests and 200 to 600 dials a second on each node. Six mechanisms tried to tell slow from dead by the latency of requests.
+
+## Design
+
+A request's latency says nothing of a node's health, so it is no longer used. A node that sends heartbeats is alive, and it has what no client has: the aggregate. It announces its own delay.
+
+| Deleted | Replaced by |
+|---|---|
+| Hedges, a timer for each request, the hedge debt, the recovery hedge | One attempt at a time. The router moves all requests of a session when another is healthier. |
+| Latency allowance; two timeouts with increments after false detections | One estimate of message lateness for each session, and the node's `Delay`. |
+| AIMD window, call slots, the process's pacer | The node's credit. |
+| Dial limiter | Nothing. It was the cause of the lost leases: an urgent dial waited 7 to 14 s behind background ones. 567 to 760 lost in three runs, then none. |
+
+An idle session takes requests only after it has answered since the fault began. That one rule covers what the recovery hedge did: its node may be the paused one that caused the fault.
+
+The estimate's half-life was chosen with the existing test of a growing overload, in which nodes announce nothing: 875 dials for 200 clients at 4 s, 588 at 8 s and 390 at 16 s, where 400 are allowed.
+At first the margin applied both before and after a probe, and a dial counted as one round trip. One slow dial then made a failover take 2.0 s.
+
+Tests that pinned the deleted mechanisms were replaced. One bound changed: 200 stalled requests may now all move once, where 5 could be copied. A move leaves no second copy in flight.
+
+## Heartbeats
+
+`packets.md` found that 260,000 packets/s needs an interval of about 1 s, and that a fixed 900 ms took staleness to 1,999 ms. Its unexplained 555 ms equals one of the deleted increments, but I did not confirm that.
+The interval now follows the node's sessions, so a small site keeps 600 ms. The serving cluster has **266,000** packets/s, against 320,000.
+
+A reply that takes over 40 ms costs an ACK of its own, and no socket option changes that. With a leader on a machine that had 25% stolen, every node sent 37,000 packets/s instead of 21,000.
+Latency is therefore capacity, which is one reason for a slow leader to hand over.
+
+## A slow node
+
+With the new detector alone, one node whose host withheld 55% of its CPU time gave a longest write of **9.5 s** and a longest read of 19.9 s. It was alive, so its clients stayed.
+
+| Option | Outcome |
+|---|---|
+| Clients try another node when theirs announces a delay | Not built. In an even overload that is 10,000 futile dials a second. |
+| Nodes compare delays through Raft's heartbeats, and an outlier asks clients to leave | Kept. With that node at 55 to 60% stolen **and** another cut off in the seed: 1.5 s. |
+| The wait for admission counts too | Needed for a node that is short of CPU, whose timers admission keeps on time. But in an even overload the median lags at the start, every node asked its clients to leave, and each client dialed every 1 to 2 s: **throughput fell to 20 requests/s** and 2 leases were lost. |
+| No leaving while the median is high; the dial backoff applies | Kept. Under 15 dials a second in the same overload. |
+| Stolen time counts too | Kept. A primary's leader at 40 to 55% stolen had punctual timers, never handed over, and made relayed writes take 400 to 860 ms. At 22% stolen, timers were about 1 ms late each. |
+
+## A standby behind a busy primary
+
+In that run the mirror fell 500 ms behind, so the whole standby stopped serving. Its 40,000 clients dialed its other nodes at 6,000 a second each, up to the connection limit, and then fell back to the
+slow primary: **11.7 s**. A standby that has contact now serves until it is 1 s behind, and then says that its peers are no better, which saves the 700 to 900 ms that clients used to wait. Its reads wait 300 ms for the mirror,
+not 75, before they are forwarded at three times the cost. These two were not measured apart from the leader's handover.
