@@ -26,6 +26,10 @@ and the gap records it. It took four more pieces than we expected:
 - The check applies only to the cursor that a client names. Applied to every scan, it would end a watch whose page happened to stop in the tail.
 - A replaying node advanced its watches through the tail before the restart command marked it. A recovering node now delivers nothing.
 
+A wrong guess: we thought that a late poll could only prove too much, and let the lowest result count. In a run of `all-processes-killed`, two nodes polled 60 ms after the other three had moved
+to the clock's term. Their reports proved nothing, so everything after the checkpoint became uncertain, and 11,980 watches were compacted after a plain restart. A node now takes the result of
+a peer that polled earlier and is still unproven (`TestLatePollTakesTheProofOfAnEarlierOne`).
+
 The leader applies its whole log before it proposes the restart command, because only the state machine knows which revisions the tail took.
 
 **What remains.** The write keeps its revision, so a version or a fencing token can equal one of the lost history. If the quorum stops again between its first
@@ -58,5 +62,4 @@ excuse itself. On a topology that the harness did not start it knows no faults, 
 
 ## Cost
 
-The fix for uncertain revisions added 174 product lines and one timeout, and the checker's rule 25 lines and one limit. Ten cases of the audit's restarts and restores pass, and a run of
-`all-processes-killed` had no compacted watch.
+The fix for uncertain revisions added about 195 product lines and one timeout, and the checker's rule 25 lines and one limit. Ten cases of the audit's restarts and restores pass.

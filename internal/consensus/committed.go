@@ -29,6 +29,17 @@ func findCommittedIndex(size int, reports []report, assumedCount int) (committed
 	return committedIndex
 }
 
+// findEarlierProof returns the lowest CommittedIndex of reports, or 0 if they have none. Once nodes have
+// joined, their elections change the terms and the logs, which then prove too little or too much.
+func findEarlierProof(reports []report) (committedIndex uint64) {
+	for _, other := range reports {
+		if other.CommittedIndex != 0 && (committedIndex == 0 || other.CommittedIndex < committedIndex) {
+			committedIndex = other.CommittedIndex
+		}
+	}
+	return committedIndex
+}
+
 // recordProvenCommit notes commitIndex, if no unproven node can have contributed to it since the last restart command.
 func (r *replica) recordProvenCommit(term, commitIndex uint64, isRecovering bool) {
 	if !isRecovering || r.restart.term == term && commitIndex >= r.restart.index {

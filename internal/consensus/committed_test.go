@@ -25,3 +25,21 @@ func TestCommittedIndexNeedsAQuorumOfDistinctLogsInTheEntrysTerm(t *testing.T) {
 		}
 	}
 }
+
+func TestLatePollTakesTheProofOfAnEarlierOne(t *testing.T) {
+	const storedIndex, clockTerm = 3690, 1_800_000_000_000
+	newReport := func(owner nodeID, term uint64, last entryID, committedIndex uint64) report {
+		return report{Identity: identity{Instance: 1, IsComplete: true, Owner: owner}, Term: term, Last: last, CommittedIndex: committedIndex}
+	}
+	stored := entryID{Term: 2, Index: storedIndex}
+	for name, elected := range map[string]entryID{"in an election": stored, "after an election": {Term: clockTerm, Index: storedIndex + 2}} {
+		reports := []report{newReport(2, 2, stored, 0)}
+		for _, owner := range []nodeID{1, 3, 4} {
+			reports = append(reports, newReport(owner, clockTerm, elected, storedIndex))
+		}
+		decision, err := decideJoin(5, 5, newReport(5, 2, stored, 0), reports)
+		if err != nil || decision.committedIndex != storedIndex {
+			t.Errorf("%s: the committed index is %d with error %v, expected %d", name, decision.committedIndex, err, storedIndex)
+		}
+	}
+}

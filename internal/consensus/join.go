@@ -54,6 +54,9 @@ func (n *Node) joinCluster(ctx context.Context) (joinDecision, error) {
 	}
 	decision.isUnproven = decision.isUnproven && n.newRestartCommand != nil
 	n.reporter.canVouch.Store(decision.isCreation)
+	if decision.isUnproven {
+		n.reporter.committedIndex.Store(decision.committedIndex)
+	}
 	if err := n.updateIdentity(decision.identity); err != nil {
 		return joinDecision{}, err
 	}
@@ -202,6 +205,7 @@ func (n *Node) runRecovery(ctx context.Context, decision joinDecision, floorReac
 			return cmp.Or(ctx.Err(), err)
 		}
 		n.inbox.push(event{isProven: true})
+		n.reporter.committedIndex.Store(0)
 		n.reporter.canVouch.Store(true)
 		n.recovery.finishedCount.Store(begunCount)
 		if n.onRecovered != nil {

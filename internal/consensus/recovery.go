@@ -36,6 +36,8 @@ type report struct {
 	// CanVouch means that this process is proven, and that its log has reached the floor.
 	// The disk then holds everything that the node has ever acknowledged.
 	CanVouch bool `field:"6"`
+	// CommittedIndex is the joinDecision.committedIndex of a node that has joined and is still unproven, or 0.
+	CommittedIndex uint64 `field:"7"`
 }
 
 // joinDecision is how a restarted node may take part.
@@ -116,8 +118,10 @@ func decideJoin(self nodeID, size int, own report, reports []report) (joinDecisi
 	requiredCount := size - quorumSize + 1
 	decision.isCreation = isUnused && len(reports) == size-1
 	decision.isUnproven = voucherCount < requiredCount && !decision.isCreation
-	decision.committedIndex = findCommittedIndex(size, logs, 0)
-	decision.isProofIncomplete = decision.isUnproven && findCommittedIndex(size, logs, size-1-len(reports)) > decision.committedIndex
+	if decision.committedIndex = findEarlierProof(logs); decision.committedIndex == 0 {
+		decision.committedIndex = findCommittedIndex(size, logs, 0)
+		decision.isProofIncomplete = decision.isUnproven && findCommittedIndex(size, logs, size-1-len(reports)) > decision.committedIndex
+	}
 	if completeCount >= requiredCount {
 		return decision, nil
 	}
@@ -161,6 +165,8 @@ type reporter struct {
 	pollCount atomic.Uint64
 	// canVouch is report.CanVouch.
 	canVouch atomic.Bool
+	// committedIndex is report.CommittedIndex.
+	committedIndex atomic.Uint64
 
 	mutex    sync.Mutex
 	identity identity
@@ -189,7 +195,7 @@ func (r *reporter) getReport() report {
 	defer r.mutex.Unlock()
 	canVouch := r.canVouch.Load() // before the log is read, so that the log has reached the floor
 	term, last := r.storage.getPosition()
-	return report{Identity: r.identity, Term: term, Last: last, Boot: r.boot, CanVouch: canVouch}
+	return report{Identity: r.identity, Term: term, Last: last, Boot: r.boot, CanVouch: canVouch, CommittedIndex: r.committedIndex.Load()}
 }
 
 // listPollers returns the process of each peer that polled last.
