@@ -49,3 +49,15 @@ With the new detector alone, one node whose host withheld 55% of its CPU time ga
 In that run the mirror fell 500 ms behind, so the whole standby stopped serving. Its 40,000 clients dialed its other nodes at 6,000 a second each, up to the connection limit, and then fell back to the
 slow primary: **11.7 s**. A standby that has contact now serves until it is 1 s behind, and then says that its peers are no better, which saves the 700 to 900 ms that clients used to wait. Its reads wait 300 ms for the mirror,
 not 75, before they are forwarded at three times the cost. These two were not measured apart from the leader's handover.
+
+## A failover overloads the weakest node
+
+With the source's leader cut off in the seed, the others got 110,000 packets in the next second. Three absorbed that. The fourth, with 25% stolen, dropped packets for 4 s, and its clients waited **5.9 s**.
+Three of my own rules had kept them there, and a fourth had cost a node in the run before:
+
+| Rule | Fault | Change |
+|---|---|---|
+| The median decayed with a half-life of 4 s | The election had raised it on every node, so nobody was asked to leave. | 0.5 s. |
+| A node announced its whole delay | Its clients waited for it although its peers were idle. | It announces what most nodes share. |
+| A client's own estimate lasted 16 s | After any burst, the next failover took 1.5 to 1.8 s in the fault matrix. | A punctual message halves it. |
+| Stolen time made clients leave | A node that could have carried them stood empty, and the other four had a write p50 of 40 ms. | It only makes a leader hand over. |

@@ -45,8 +45,8 @@ type Sample struct {
 
 // Meter derives a NodeLoad from the lateness of a timer, the host's counters and the admission queue.
 type Meter struct {
-	delay, slowness, machineSlowness peak.Estimate
-	sampledAt                        time.Time
+	delay, medianDelay, slowness, machineSlowness peak.Estimate
+	sampledAt                                     time.Time
 	// The current counts of segments and of CPU time began at these samples.
 	segmentStart, cpuStart Sample
 	stealDelay             time.Duration
@@ -56,7 +56,10 @@ type Meter struct {
 // NewMeter returns a Meter for which one sample, such as a pause of the process, stays below delayStep.
 func NewMeter() *Meter {
 	estimate := peak.Estimate{HalfLife: 4 * time.Second, MaxGrowth: delayStep / 2}
-	return &Meter{delay: estimate, slowness: estimate, machineSlowness: estimate}
+	// After an election the median must fall in time to relieve a node that the failover has overloaded.
+	shortEstimate := estimate
+	shortEstimate.HalfLife = 500 * time.Millisecond
+	return &Meter{delay: estimate, medianDelay: estimate, slowness: shortEstimate, machineSlowness: shortEstimate}
 }
 
 // RecordSample returns the load after sample, without ActiveSessionCount.
@@ -73,19 +76,20 @@ func (m *Meter) RecordSample(sample Sample) NodeLoad {
 	if busyTime := sample.BusyTime - m.cpuStart.BusyTime; busyTime >= minCPUTime {
 		m.stealDelay, m.cpuStart = time.Duration(float64(stealDelay)*float64(sample.StolenTime-m.cpuStart.StolenTime)/float64(busyTime)), sample
 	}
-	// Credits hold a queue near targetQueueDelay, which must count as slow. Stolen time delays
-	// each of a request's steps a little, and no heartbeat by much, so clients are not told of it.
-	queueDelay := 2 * sample.QueueDelay
-	slowness := max(lateness, queueDelay, m.stealDelay)
-	m.delay.RecordSample(sample.At, max(lateness, queueDelay))
-	m.slowness.RecordSample(sample.At, slowness)
+	// Credits hold a queue near targetQueueDelay, which must count as slow. Stolen time delays each of a request's
+	// steps a little. That matters on a leader, which all requests pass, but it is no reason to load the other nodes.
+	delay := max(lateness, 2*sample.QueueDelay)
+	m.delay.RecordSample(sample.At, delay)
+	m.slowness.RecordSample(sample.At, max(delay, m.stealDelay))
 	m.machineSlowness.RecordSample(sample.At, max(lateness, m.stealDelay))
+	m.medianDelay.RecordSample(sample.At, sample.MedianDelay)
 	load := NodeLoad{Delay: m.delay.Get(sample.At), Slowness: m.slowness.Get(sample.At), MachineSlowness: m.machineSlowness.Get(sample.At)}
+	load.SharedDelay = min(load.Delay, 2*max(m.medianDelay.Get(sample.At), sample.MedianDelay))
 	// The estimate outlasts its cause, so clients leave only while the samples are high too.
 	switch threshold := 2*sample.MedianDelay + delayStep; {
 	case sample.MedianDelay > maxMedianDelay:
 		m.leavingShare = 0
-	case min(slowness, load.Slowness) > threshold:
+	case min(delay, load.Delay) > threshold:
 		m.leavingShare = min(m.leavingShare+leavingRate*sample.Interval.Seconds(), 1)
 	default:
 		m.leavingShare = max(m.leavingShare-returningRate*sample.Interval.Seconds(), 0)

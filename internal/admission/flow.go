@@ -27,6 +27,8 @@ type NodeLoad struct {
 	ActiveSessionCount int64
 	// Delay is how late its messages may be, for lack of CPU or through packet loss.
 	Delay time.Duration
+	// SharedDelay is the part of Delay that most nodes have. Only that is a reason for a client to wait instead of trying another.
+	SharedDelay time.Duration
 	// Slowness is what the nodes of a cluster compare. MachineSlowness is the part that also delays Raft, which does not wait for admission.
 	Slowness, MachineSlowness time.Duration
 	// LeavingShare, from 0 to 1, is the share of the clients that should use another node.
@@ -39,7 +41,7 @@ func GetFlow(client kv.ClientID, previous kv.Flow, requestCount int64, group Gro
 	return kv.Flow{
 		Credit:            getCredit(previous.Credit, requestCount, group, node.ActiveSessionCount),
 		HeartbeatInterval: min(min(max(interval, kv.ActiveHeartbeatInterval), maxBaseInterval)+2*roundDelay(node.Delay), kv.MaxHeartbeatInterval),
-		Delay:             roundDelay(max(group.QueueDelay, node.Delay)),
+		Delay:             roundDelay(max(group.QueueDelay, node.SharedDelay)),
 		// The high bits of an ID order a move, so the low ones select the clients of all its steps alike.
 		ShouldLeave: float64(uint16(client)) < node.LeavingShare*(1<<16),
 	}

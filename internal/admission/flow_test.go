@@ -101,7 +101,7 @@ func TestClientsLeaveANodeWhoseQueueAloneIsLong(t *testing.T) {
 	}
 }
 
-func TestStolenTimeMakesANodeSlowButLengthensNoTimeout(t *testing.T) {
+func TestStolenTimeMakesANodeSlowButMovesNoClient(t *testing.T) {
 	f := newMeterFixture()
 	var load NodeLoad
 	for range 30 {
@@ -109,7 +109,17 @@ func TestStolenTimeMakesANodeSlowButLengthensNoTimeout(t *testing.T) {
 		f.sample.StolenTime += 200 * time.Millisecond
 		load = f.runSamples(1, 0, 0)
 	}
-	if load.LeavingShare < 0.9 || load.MachineSlowness != stealDelay || load.Delay != 0 {
+	if load.LeavingShare != 0 || load.MachineSlowness != stealDelay || load.Delay != 0 {
 		t.Errorf("the load is %+v after 3 s", load)
+	}
+}
+
+func TestOnlyADelayThatMostNodesShareLengthensTimeouts(t *testing.T) {
+	for medianDelay, expected := range map[time.Duration]time.Duration{0: 0, 400 * time.Millisecond: 400 * time.Millisecond} {
+		f := newMeterFixture()
+		f.sample.MedianDelay = medianDelay
+		if flow := GetFlow(1, kv.Flow{}, 0, GroupLoad{}, f.runSamples(10, 0, 300)); flow.Delay != expected || flow.HeartbeatInterval <= kv.ActiveHeartbeatInterval {
+			t.Errorf("with 15%% loss and a median of %v, the flow is %+v", medianDelay, flow)
+		}
 	}
 }

@@ -31,3 +31,6 @@ func (e *Estimate) RecordSample(now time.Time, sample time.Duration) {
 		e.value, e.sampledAt = min(sample, 2*current+e.MaxGrowth), now
 	}
 }
+
+// Halve takes evidence that the delay has ended.
+func (e *Estimate) Halve() { e.value /= 2 }

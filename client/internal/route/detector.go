@@ -62,9 +62,12 @@ func (r *Router) HandleMessage(now time.Time, id SessionID) {
 		s.delay.RecordSample(now, now.Sub(s.dialedAt)/2)
 	case s.silent && now.Sub(s.silentAt) >= silentRetention:
 	case s.isProbed:
-		s.delay.RecordSample(now, now.Sub(s.probedAt))
+		s.recordDelay(now, now.Sub(s.probedAt))
 	case r.isAttached(s):
-		s.delay.RecordSample(now, now.Sub(s.receivedAt)-s.flow.HeartbeatInterval)
+		// A message before the heartbeat is due says nothing of its own delay.
+		if lateness := now.Sub(s.receivedAt) - s.flow.HeartbeatInterval; lateness > -normalDelay/2 {
+			s.recordDelay(now, lateness)
+		}
 	}
 	// The margin is constant between two messages, so a deadline does not move.
 	s.observedDelay = max(s.delay.Get(now)-normalDelay, 0)
@@ -72,6 +75,14 @@ func (r *Router) HandleMessage(now time.Time, id SessionID) {
 	if now.Sub(s.dialedAt) > stableSessionAge {
 		r.clusters[s.Cluster].failureCount = 0
 	}
+}
+
+// recordDelay lets a punctual message shorten the timeouts, so that a past burst does not slow the next failover.
+func (s *Session) recordDelay(now time.Time, delay time.Duration) {
+	if delay < normalDelay/2 {
+		s.delay.Halve()
+	}
+	s.delay.RecordSample(now, delay)
 }
 
 // probeSession asks for a message, unless one is awaited already.

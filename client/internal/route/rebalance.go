@@ -12,7 +12,6 @@ const (
 	rebalanceDelayJitter = 20 * time.Second
 )
 
-
 // rebalanceCluster dials the preferred node, which is the first of the client's permutation, or any other if the active one
 // asks the client to leave. findBest and findDestination adopt that session if it opens as Serving; otherwise it is surplus.
 func (r *Router) rebalanceCluster(index int) {

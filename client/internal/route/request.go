@@ -38,8 +38,11 @@ func (r *Router) ReleaseSession(now time.Time, id SessionID, acquiredAt time.Tim
 
 // HandleReply records that a session answered a request that was sent at sentAt.
 func (r *Router) HandleReply(now time.Time, id SessionID, sentAt time.Time) {
-	r.HandleMessage(now, id)
 	if s := r.findSession(id); s != nil {
+		if now.Sub(sentAt) < normalDelay {
+			s.delay.Halve()
+		}
+		r.HandleMessage(now, id)
 		s.stalledUntil = time.Time{}
 		// The node takes a request as it does a periodic report.
 		s.reportedAt = getLater(s.reportedAt, sentAt)
