@@ -10,6 +10,7 @@ import (
 	"github.com/zorvanne/cutover/internal/fault"
 	"github.com/zorvanne/cutover/internal/headroom"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/serving"
 	"github.com/zorvanne/cutover/internal/wakeup"
 )
 
@@ -20,7 +21,7 @@ const (
 	ungatedAcknowledgeInterval = 20 * time.Millisecond
 	acknowledgeTimeout         = time.Second
 	// minBacklogLag is above the lag at which a standby stops serving, so no client waits for a backlog.
-	minBacklogLag = 600 * time.Millisecond
+	minBacklogLag = serving.MaxLag + 100*time.Millisecond
 )
 
 // mirrorChanges copies the changes that d.from makes, until either cluster refuses the stream.

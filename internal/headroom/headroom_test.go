@@ -41,6 +41,17 @@ func TestShareFollowsTheRatioToAnyBaseline(t *testing.T) {
 	})
 }
 
+func TestMovePausesBetweenTheStallsOfASaturatedSite(t *testing.T) {
+	for stallDuration, expectedPause := range map[time.Duration]bool{time.Second: false, 6 * time.Second: true} {
+		var meter Meter
+		recordWrites(&meter, 5*time.Millisecond, 10*time.Second)
+		recordWrites(&meter, 200*time.Millisecond, stallDuration)
+		if share := recordWrites(&meter, 5*time.Millisecond, 3*time.Second).GetMoveShare(); (share == 0) != expectedPause {
+			t.Errorf("share is %v after slow writes for %v, expected a pause: %t", share, stallDuration, expectedPause)
+		}
+	}
+}
+
 func TestNearlyIdleSecondsAreNoBaseline(t *testing.T) {
 	var meter Meter
 	for range 30 {
@@ -72,7 +83,7 @@ func TestStalledNodeHasNoHeadroomAndIdleNodeHasAll(t *testing.T) {
 func TestMedianIsTheReadingOfAMajority(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		draw := func() Reading {
-			return Reading{drawDuration(t, "latency", 1, time.Minute), drawDuration(t, "limit", limitSlack, time.Second)}
+			return Reading{Latency: drawDuration(t, "latency", 1, time.Minute), Limit: drawDuration(t, "limit", limitSlack, time.Second)}
 		}
 		majority := draw()
 		readings := rapid.Permutation([]Reading{majority, majority, majority, draw(), draw(), {}, {}, {}}).Draw(t, "order")

@@ -4,7 +4,10 @@
 // a Share of that work's full rate. The package has no I/O and no clock; see journal/background-work.md.
 package headroom
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// SampleInterval is the time that one Sample covers.
@@ -14,6 +17,8 @@ const (
 	// A peak of that mean decays by 1/peakDecayDivisor in each sample, to half in a second. A site near its
 	// capacity alternates between stalls and normal latency, and the normal moments are not headroom.
 	peakDecayDivisor = 72
+	// The sustained latency is the median of the last sustainedSecondCount seconds, which one election does not raise.
+	sustainedSecondCount = 9
 	// The baseline is the lowest mean of any second among the last baselineSecondCount.
 	baselineSecondCount = 60
 	// A queue's latency doubles when half of its spare capacity is used, so background work may take that half.
@@ -38,6 +43,8 @@ type Reading struct {
 	Latency time.Duration `field:"1" json:"latency_ns"`
 	// Limit is the Latency up to which background work runs at its full rate.
 	Limit time.Duration `field:"2" json:"limit_ns"`
+	// Sustained is the median of the mean latencies of the last seconds.
+	Sustained time.Duration `field:"3" json:"sustained_ns"`
 }
 
 // Meter compares a node's write latency with its own baseline. The zero value has no baseline yet.
@@ -69,12 +76,21 @@ func (m *Meter) RecordSample(sample Sample, oldestWait time.Duration) Reading {
 	}
 	m.latency = max(latency, m.latency-m.latency/peakDecayDivisor)
 	if baseline := m.getBaseline(); baseline > 0 {
-		return Reading{Latency: m.latency, Limit: limitFactor*baseline + limitSlack}
+		return Reading{Latency: m.latency, Limit: limitFactor*baseline + limitSlack, Sustained: m.getSustained()}
 	}
 	return Reading{}
 }
 
 func (m *Meter) getSecondIndex() int { return m.sampleCount / samplesPerSecond % baselineSecondCount }
+
+func (m *Meter) getSustained() time.Duration {
+	var means [sustainedSecondCount]time.Duration
+	for age := range means {
+		means[age] = m.seconds[(m.getSecondIndex()+baselineSecondCount-1-age)%baselineSecondCount].getMean()
+	}
+	slices.Sort(means[:])
+	return means[len(means)/2]
+}
 
 // getBaseline returns 0 if no write has ended within baselineSecondCount. It ignores
 // the seconds with under half of the usual writes, whose latency the usual load would not have.

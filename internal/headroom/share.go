@@ -12,7 +12,7 @@ type Share float64
 const (
 	// minCopyShare lets a seed of plannedDataBytes and its backlog end within three minutes. A smaller site
 	// is assumed to have less to spare, and gets a smaller minimum, down to that of minDataBytes.
-	minCopyShare     Share = 1.0 / 6
+	minCopyShare     Share = 1.0 / 5
 	plannedDataBytes       = 1 << 30
 	minDataBytes           = plannedDataBytes / 4
 	// moveSlack raises the limit for a move, whose reconnections delay even an idle site's writes by some milliseconds.
@@ -20,6 +20,8 @@ const (
 	// Below minMoveShare, or from maxMoveLatency on, a move pauses. The latter is half of what a write may wait.
 	minMoveShare   Share = 1.0 / 64
 	maxMoveLatency       = time.Second
+	// It also pauses from a sustained latency of saturationFactor times its limit, even between two stalls.
+	saturationFactor = 3
 	// siteMoveDuration is the time that the default pace takes for a site of the planned size.
 	siteMoveDuration = 10 * time.Second
 )
@@ -46,7 +48,7 @@ func (r Reading) GetCopyShare(dataBytes int64) Share {
 // slowing down later does not undo that. A pause ends at the latest when a latency below maxMoveLatency has become the baseline.
 func (r Reading) GetMoveShare() Share {
 	r.Limit += moveSlack
-	if share := r.getShare(); share >= minMoveShare && r.Latency < maxMoveLatency {
+	if share := r.getShare(); share >= minMoveShare && r.Latency < maxMoveLatency && r.Sustained < saturationFactor*r.Limit {
 		return share
 	}
 	return 0
