@@ -1,3 +1,4 @@
+// Package pacing decides when the next round of a batched operation starts. See journal/raft-rounds.md.
 package pacing
 
 import "time"
