@@ -1,5 +1,7 @@
 # The Raft loop
 
+The pacing described here has been replaced by [rounds](raft-rounds.md).
+
 ## Problem
 
 Two five-node clusters share one machine and one disk. Each takes 8,000 commands and 40,000 read
