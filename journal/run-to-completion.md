@@ -5,7 +5,7 @@
 The planned load used 19.5 cores where it could, and had to finish on 12. A server spent 44 µs on a call where an echo loop in C needs 17, and a quarter of a node
 was Go's scheduler. A saturated process also read its Raft sockets only every 10 ms.
 
-All figures are from six virtual cores of a host whose speed changed by up to a factor of two within minutes, with under 1% stolen unless stated.
+All figures are from six virtual cores of a host whose speed changed by up to a factor of two within minutes, with under 2% stolen; that was not recorded for the benchmarks of package `wire`, nor for the runs with status calls or a hot key.
 Two copies of one build, side by side, differed by up to 17%. Small gains are therefore taken from profiles, and **no run here was at full size**.
 
 ## Roofline
@@ -24,7 +24,7 @@ The kernel's 19 µs on each side is the floor, and only fewer messages lower it.
 system calls 12%, the codec 6%, allocation 5%, the disk 5% and channels 4%. No function in user space had 2%.
 
 The rest is cache and TLB misses. With thousands of connections each is cold when its message arrives, and the first touch of each object on the path was 0.5 to 1% of the
-profile, about 0.5 µs. A call passes about 25 such objects in a client. **Wrong guess:** that goroutine switches were most of the gap to C. They were about a third of it.
+profile, about 0.5 µs. A call passes about 25 such objects in a client. **Wrong guess:** that goroutine switches were most of the gap to C. Removing one on each side gained at most 12%.
 
 ## Workers that go on to the next task
 

@@ -19,11 +19,12 @@ func TestCallTableBehavesAsMap(t *testing.T) {
 			if expected[id] == nil && rapid.Bool().Draw(t, "add") {
 				expected[id] = &id
 				table.addCall(id, &id)
-			} else if table.removeCall(id) != expected[id] {
-				t.Fatalf("removeCall(%d) returned another call than %v", id, expected[id])
-			} else {
-				delete(expected, id)
+				continue
 			}
+			if table.removeCall(id) != expected[id] {
+				t.Fatalf("removeCall(%d) returned another call than %v", id, expected[id])
+			}
+			delete(expected, id)
 		}
 		var taken []CallID
 		for _, id := range table.takeCalls() {
