@@ -74,5 +74,5 @@ Tests shared those cores for part of the time, and writes outside the windows to
 | The same, built before any of these changes | 1.7 s | 3.5 s |
 | 10 cores, `start_target`, `0a3af3b`, cut off for 22 s | not run | 0.57 s |
 
-**Open:** a site that is short of CPU loses leases of running, reachable clients when a source node is cut off just after the target starts. The cause was not
-isolated. Nor is it known whether the gap between the two rows without `start_target` is noise, the sampling (0.04 cores) or a regression.
+A site that is short of CPU lost leases of running, reachable clients when a source node was cut off just after the target started. The cause was
+[the client's dial limiter](lease-deferral.md#why-a-cut-off-node-lost-leases). It is not known whether the gap between the two rows without `start_target` is noise, the sampling (0.04 cores) or a regression.

@@ -1,5 +1,7 @@
 # Leases lost in an overload
 
+The slow clock has been replaced by [deferred expiry](lease-deferral.md).
+
 ## Problem
 
 On separate machines, bursts lost 7,148 live leases ([separate-machines.md](separate-machines.md)). A burst may cost latency, never a lease.

@@ -1,0 +1,52 @@
+# One group of stock etcd clients far above capacity beside two light library groups, while one of those moves and in sync mode.
+# Run it at a scale of 0.025 on 4 cores, or both multiplied by the same factor, so that the servers run out of CPU before the generators.
+compaction_interval_s: 30
+keyspaces:
+  state: {key_count: 1900000, prefix_count: 10000, value_bytes: {128: 60, 512: 30, 2048: 9.9, 65536: 0.1}, zipf_exponent: 0.6}
+  config: {key_count: 40000, prefix_count: 400, value_bytes: {256: 90, 4096: 10}, zipf_exponent: 0.9}
+  services: {key_count: 0, prefix_count: 2000, value_bytes: {256: 1}, zipf_exponent: 0.5}
+  leader_locks: {key_count: 1000}
+  mutex_locks: {key_count: 200, zipf_exponent: 1.0}
+groups:
+  light_1: &default_group
+    client_count: 10000
+    client_lifetime_s: 3600
+    operations:
+      - {type: get, keyspace: state, rate_per_s: 7000}
+      - {type: get, keyspace: config, rate_per_s: 2800}
+      - {type: range, keyspace: services, rate_per_s: 200, batch_size: 100}
+      - {type: put, keyspace: state, rate_per_s: 1475}
+      - {type: put, keyspace: state, rate_per_s: 20, batch_size: 4}
+      - {type: cas, keyspace: state, rate_per_s: 300}
+      - {type: delete, keyspace: state, rate_per_s: 50}
+      - {type: put, keyspace: config, rate_per_s: 5}
+      - {type: lock, keyspace: leader_locks, rate_per_s: 100, duration_s: 3600}
+      - {type: lock, keyspace: mutex_locks, rate_per_s: 50, duration_s: 0.1}
+    watches:
+      - {keyspace: state, scope: key, watch_count: 60000}
+      - {keyspace: config, scope: key, watch_count: 20000}
+      - {keyspace: services, scope: prefix, watch_count: 19990}
+      - {keyspace: state, scope: prefix, watch_count: 10, max_events_per_s: 0.2}
+    leases:
+      - {keyspace: services, lease_count: 10000, ttl_s: 10}
+      - {keyspace: services, lease_count: 5000, ttl_s: 30}
+  light_2: *default_group
+  greedy: {<<: *default_group, client: etcd, client_count: 2000, watches: []}
+steps:
+  - {action: seed, timeout_s: 180}
+  - action: wait
+    duration_s: 3
+    events: &overload
+      - {action: burst, target: greedy, rate_multiplier: 35, overload: true, duration_s: 15}
+      - {action: limit_cpu, target: all_processes, core_count: 80, duration_s: 15}
+  - {action: cutover, target: light_1, timeout_s: 60}
+  - {action: wait, duration_s: 15}
+  - {action: cutover, target: all, timeout_s: 60}
+  - {action: promote, timeout_s: 10}
+  - {action: wait, duration_s: 18, events: *overload}
+limits:
+  max_write_latency_ms: 2000
+  max_read_latency_ms: 2000
+  max_fault_latency_ms: 2000
+  max_lease_expiry_delay_ms: 32000
+  max_leader_change_count: 0
