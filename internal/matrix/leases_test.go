@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/zorvanne/cutover/internal/bench"
@@ -14,10 +15,10 @@ import (
 )
 
 // runLeaseScenario runs bench through the command prefix, and checks the invariants and the expiry delay.
-func runLeaseScenario(t *testing.T, name, scale string, prefix ...string) *bench.Report {
+func runLeaseScenario(t *testing.T, path, scale string, prefix ...string) *bench.Report {
 	directory := t.TempDir()
 	reportPath := filepath.Join(directory, "report.json")
-	arguments := append(prefix, os.Args[0], "bench", "--scenario", filepath.Join(scenarioDirectory, name), "--scale", scale, "--dir", directory, "--report", reportPath)
+	arguments := append(prefix, os.Args[0], "bench", "--scenario", path, "--scale", scale, "--dir", directory, "--report", reportPath)
 	output, err := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...).CombinedOutput()
 	t.Logf("%s\nerror: %v", output, err)
 	report, err := bench.LoadReport(reportPath)
@@ -29,7 +30,7 @@ func runLeaseScenario(t *testing.T, name, scale string, prefix ...string) *bench
 }
 
 func TestLateRenewalsOfOneGroupDelayNoOtherGroupsFailover(t *testing.T) {
-	if report := runLeaseScenario(t, "flow-late-renewals.yaml", "0.05"); report.ExpiredLeaseCount == 0 {
+	if report := runLeaseScenario(t, filepath.Join(scenarioDirectory, "flow-late-renewals.yaml"), "0.05"); report.ExpiredLeaseCount == 0 {
 		t.Error("no lease expired, so the run tested no failover")
 	}
 }
@@ -39,7 +40,12 @@ func TestSaturatedClientNetworkLosesNoLease(t *testing.T) {
 	if output, err := exec.CommandContext(t.Context(), "unshare", "--map-root-user", "--net", "tc", "qdisc", "add", "dev", "lo", "root", "htb").CombinedOutput(); err != nil {
 		t.Skipf("this machine cannot limit the network of a new namespace: %v: %s", err, output)
 	}
-	if report := runLeaseScenario(t, "flow-saturated-network.yaml", "0.02", "unshare", "--map-root-user", "--net"); report.MaxWriteLatencyMS < ttlMS {
+	// Only a saturation that ends within the TTL plus lease.MaxExpiryDelay is certain to lose no lease.
+	scenario, err := os.ReadFile(filepath.Join(scenarioDirectory, "flow-saturated-network.yaml"))
+	testsupport.RequireNoError(t, err)
+	path := filepath.Join(t.TempDir(), "scenario.yaml")
+	testsupport.RequireNoError(t, os.WriteFile(path, []byte(strings.NewReplacer("duration_s: 45", "duration_s: 25", "duration_s: 50", "duration_s: 30").Replace(string(scenario))), 0o600))
+	if report := runLeaseScenario(t, path, "0.02", "unshare", "--map-root-user", "--net"); report.MaxWriteLatencyMS < ttlMS {
 		t.Errorf("the longest write took %v ms, expected a saturated network to delay one by more than the TTL of %d ms", report.MaxWriteLatencyMS, ttlMS)
 	}
 }
