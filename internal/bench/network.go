@@ -22,7 +22,7 @@ func enableLoopback(ctx context.Context) error {
 		return err
 	}
 	if loopback.Flags&net.FlagUp != 0 {
-		return errors.New("a limit_network event needs a new network namespace; run: unshare --map-root-user --net cutover bench ...")
+		return errors.New("a limit_network event needs a new network namespace; put unshare --map-root-user --net before the command")
 	}
 	return runBatch(ctx, "ip", "link set lo up")
 }

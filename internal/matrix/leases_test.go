@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -18,7 +19,7 @@ import (
 func runLeaseScenario(t *testing.T, path, scale string, prefix ...string) *bench.Report {
 	directory := t.TempDir()
 	reportPath := filepath.Join(directory, "report.json")
-	arguments := append(prefix, os.Args[0], "bench", "--scenario", path, "--scale", scale, "--dir", directory, "--report", reportPath)
+	arguments := slices.Concat(prefix, []string{os.Args[0], "bench", "--scenario", path, "--scale", scale, "--dir", directory, "--report", reportPath})
 	output, err := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...).CombinedOutput()
 	t.Logf("%s\nerror: %v", output, err)
 	report, err := bench.LoadReport(reportPath)
