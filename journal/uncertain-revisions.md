@@ -63,3 +63,5 @@ excuse itself. On a topology that the harness did not start it knows no faults, 
 ## Cost
 
 The fix for uncertain revisions added about 195 product lines and one timeout, and the checker's rule 25 lines and one limit. Ten cases of the audit's restarts and restores pass.
+After the late poll's fix, one run killed all processes 24 times, 14 s apart, at scale 0.01. No watch was compacted, and each restart command came 3 or 4 entries after the proven index, of which
+two are the elections' own. That run exceeded its 60 s limit on a dead lease's expiry by 4 s, probably because every restart stops the lease clock.
