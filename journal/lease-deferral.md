@@ -22,8 +22,9 @@ All runs used 4 cores of a shared machine for 15 servers and the generators. "St
 | Deferral from half the TTL, old client | 763 | not recorded |
 | The same, and the client without hedges or the dial limiter | 200 | 3.0% |
 | Late from 0.5 s behind the schedule | 0 | 0.9% |
+| That, with the later changes to credits and sockets | 0, 0 | 0.0%, 0.0% |
 
-Each is one run. In the second row the generator's run queue was seconds long. The clients that still had a node were 1 to 2 s late, which half the TTL did not count.
+In the second row the generator's run queue was seconds long. The clients that still had a node were 1 to 2 s late, which half the TTL did not count.
 
 ## Options
 
@@ -63,6 +64,8 @@ With that client, alternately, at scale 0.04:
 | Deferral | 0, 0, **1** | 25.6, 25.4, 25.5 | 0.2, 0.2, 0.0 |
 
 So a mechanism is still needed, and the slow clock no longer pays. The one lost lease was not traced. A higher bound would keep more, but break the limit of 32 s once the clock also stalls.
+
+`overload.yaml` at scale 0.08, which ran the generator out of CPU (22 s late), lost no lease in one run, and delayed an expiry by 5.7 s (1.3% stolen).
 
 ## Dead leases
 
