@@ -99,15 +99,15 @@ func TestWritesBeyondTheCreditWaitUnsentAndHoldNoOtherKind(t *testing.T) {
 func TestShedRequestIsRetriedWithItsIDAndHasAKnownOutcome(t *testing.T) {
 	ctx, site, c := startSiteAndClient(t)
 	var log requestLog
-	var firstAt, secondAt time.Time
+	arrivalTimes := make(chan time.Time, 2)
 	const retryAfter = 100 * time.Millisecond
 	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute executeFunc) (*kv.Response, error) {
 		switch log.addRequest(request) {
 		case 1:
-			firstAt = time.Now()
+			arrivalTimes <- time.Now()
 			return nil, &kv.Error{Code: kv.CodeOverloaded, RetryAfter: retryAfter}
 		case 2:
-			secondAt = time.Now()
+			arrivalTimes <- time.Now()
 			return execute()
 		case 4:
 			return nil, kv.ErrUnavailable
@@ -116,7 +116,7 @@ func TestShedRequestIsRetriedWithItsIDAndHasAKnownOutcome(t *testing.T) {
 	})
 	_, err := c.Put(ctx, "key", nil)
 	testsupport.RequireNoError(t, err)
-	requests := log.getRequests()
+	requests, firstAt, secondAt := log.getRequests(), <-arrivalTimes, <-arrivalTimes
 	if requests[0].ID != requests[1].ID || secondAt.Sub(firstAt) < retryAfter/2 {
 		t.Errorf("the attempts had the IDs %v and %v, and were %v apart", requests[0].ID, requests[1].ID, secondAt.Sub(firstAt))
 	}
