@@ -21,11 +21,13 @@ const (
 	// minCPUTime makes a sample of that ratio meaningful.
 	minCPUTime = 300 * time.Millisecond
 
-	// NodeLoad.LeavingShare rises and falls by these amounts a second. Leaving is urgent, and returning is not.
+	// NodeLoad.LeavingShare rises and falls by up to these amounts a second. It rises in proportion
+	// to the delay, up to maxExcess, because the clients that leave can overload the next node.
+	maxExcess     = 400 * time.Millisecond
 	leavingRate   = 0.4
 	returningRate = 0.01
-	// Above maxMedianDelay the other nodes have no room either, and moving clients would only add to an overload.
-	maxMedianDelay = 2 * delayStep
+	// Above maxSharedSlowness another node is slow too, and moving clients would only add to an overload.
+	maxSharedSlowness = 2 * delayStep
 )
 
 // Sample is what a node observes at one time.
@@ -39,14 +41,14 @@ type Sample struct {
 	BusyTime, StolenTime time.Duration
 	// QueueDelay is the wait of a group that is within its share. It shows a lack of CPU, since admission keeps timers on time.
 	QueueDelay time.Duration
-	// MedianDelay is the median NodeLoad.Slowness of the cluster.
-	MedianDelay time.Duration
+	// SharedSlowness is the second highest NodeLoad.Slowness of the cluster.
+	SharedSlowness time.Duration
 }
 
 // Meter derives a NodeLoad from the lateness of a timer, the host's counters and the admission queue.
 type Meter struct {
-	delay, medianDelay, slowness, machineSlowness peak.Estimate
-	sampledAt                                     time.Time
+	delay, sharedSlowness, slowness, machineSlowness peak.Estimate
+	sampledAt                                        time.Time
 	// The current counts of segments and of CPU time began at these samples.
 	segmentStart, cpuStart Sample
 	stealDelay             time.Duration
@@ -56,10 +58,10 @@ type Meter struct {
 // NewMeter returns a Meter for which one sample, such as a pause of the process, stays below delayStep.
 func NewMeter() *Meter {
 	estimate := peak.Estimate{HalfLife: 4 * time.Second, MaxGrowth: delayStep / 2}
-	// After an election the median must fall in time to relieve a node that the failover has overloaded.
+	// After an election the shared slowness must fall in time to relieve a node that the failover has overloaded.
 	shortEstimate := estimate
 	shortEstimate.HalfLife = 500 * time.Millisecond
-	return &Meter{delay: estimate, medianDelay: estimate, slowness: shortEstimate, machineSlowness: shortEstimate}
+	return &Meter{delay: estimate, sharedSlowness: estimate, slowness: shortEstimate, machineSlowness: shortEstimate}
 }
 
 // RecordSample returns the load after sample, without ActiveSessionCount.
@@ -82,15 +84,15 @@ func (m *Meter) RecordSample(sample Sample) NodeLoad {
 	m.delay.RecordSample(sample.At, delay)
 	m.slowness.RecordSample(sample.At, max(delay, m.stealDelay))
 	m.machineSlowness.RecordSample(sample.At, max(lateness, m.stealDelay))
-	m.medianDelay.RecordSample(sample.At, sample.MedianDelay)
+	m.sharedSlowness.RecordSample(sample.At, sample.SharedSlowness)
 	load := NodeLoad{Delay: m.delay.Get(sample.At), Slowness: m.slowness.Get(sample.At), MachineSlowness: m.machineSlowness.Get(sample.At)}
-	load.SharedDelay = min(load.Delay, 2*max(m.medianDelay.Get(sample.At), sample.MedianDelay))
+	load.SharedDelay = 2 * min(load.Delay, 2*max(m.sharedSlowness.Get(sample.At), sample.SharedSlowness))
 	// The estimate outlasts its cause, so clients leave only while the samples are high too.
-	switch threshold := 2*sample.MedianDelay + delayStep; {
-	case sample.MedianDelay > maxMedianDelay:
+	switch excess := min(delay, load.Delay) - 2*sample.SharedSlowness - delayStep; {
+	case sample.SharedSlowness > maxSharedSlowness:
 		m.leavingShare = 0
-	case min(delay, load.Delay) > threshold:
-		m.leavingShare = min(m.leavingShare+leavingRate*sample.Interval.Seconds(), 1)
+	case excess > 0:
+		m.leavingShare = min(m.leavingShare+leavingRate*min(float64(excess)/float64(maxExcess), 1)*sample.Interval.Seconds(), 1)
 	default:
 		m.leavingShare = max(m.leavingShare-returningRate*sample.Interval.Seconds(), 0)
 	}

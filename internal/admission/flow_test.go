@@ -73,11 +73,11 @@ func TestOnePauseAnnouncesNoDelay(t *testing.T) {
 
 func TestClientsLeaveOnlyANodeThatIsSlowerThanItsPeers(t *testing.T) {
 	f := newMeterFixture()
-	f.sample.MedianDelay = 300 * time.Millisecond
+	f.sample.SharedSlowness = 300 * time.Millisecond
 	if load := f.runSamples(50, 0, 200); load.Delay < 300*time.Millisecond || load.LeavingShare != 0 {
 		t.Fatalf("with 10%% loss on every node, the load is %+v", load)
 	}
-	f.sample.MedianDelay = 0
+	f.sample.SharedSlowness = 0
 	load := f.runSamples(10, 0, 200)
 	leavingCount := 0
 	for client := range kv.ClientID(1 << 16) {
@@ -85,17 +85,17 @@ func TestClientsLeaveOnlyANodeThatIsSlowerThanItsPeers(t *testing.T) {
 			leavingCount++
 		}
 	}
-	if share := float64(leavingCount) / (1 << 16); share < 0.35 || share > 0.45 {
-		t.Errorf("%.2f of the clients should leave after 1 s of loss on one node, expected 0.4", share)
+	if share := float64(leavingCount) / (1 << 16); share < 0.25 || share > 0.35 {
+		t.Errorf("%.2f of the clients should leave after 1 s of loss on one node, expected 0.3", share)
 	}
-	if later := f.runSamples(100, 0, 0); later.LeavingShare > load.LeavingShare || later.LeavingShare < 0.25 || roundDelay(later.Delay) != 0 {
+	if later := f.runSamples(100, 0, 0); later.LeavingShare > load.LeavingShare || later.LeavingShare < 0.1 || roundDelay(later.Delay) != 0 {
 		t.Errorf("10 s after the loss ended, the load is %+v", later)
 	}
 }
 
 func TestClientsLeaveANodeWhoseQueueAloneIsLong(t *testing.T) {
 	f := newMeterFixture()
-	f.sample.QueueDelay = targetQueueDelay
+	f.sample.QueueDelay = 3 * targetQueueDelay
 	if load := f.runSamples(30, 0, 0); load.LeavingShare < 0.9 || load.MachineSlowness != 0 {
 		t.Errorf("the load is %+v after 3 s", load)
 	}
@@ -115,11 +115,11 @@ func TestStolenTimeMakesANodeSlowButMovesNoClient(t *testing.T) {
 }
 
 func TestOnlyADelayThatMostNodesShareLengthensTimeouts(t *testing.T) {
-	for medianDelay, expected := range map[time.Duration]time.Duration{0: 0, 400 * time.Millisecond: 400 * time.Millisecond} {
+	for sharedSlowness, expected := range map[time.Duration]time.Duration{0: 0, 400 * time.Millisecond: 800 * time.Millisecond} {
 		f := newMeterFixture()
-		f.sample.MedianDelay = medianDelay
+		f.sample.SharedSlowness = sharedSlowness
 		if flow := GetFlow(1, kv.Flow{}, 0, GroupLoad{}, f.runSamples(10, 0, 300)); flow.Delay != expected || flow.HeartbeatInterval <= kv.ActiveHeartbeatInterval {
-			t.Errorf("with 15%% loss and a median of %v, the flow is %+v", medianDelay, flow)
+			t.Errorf("with 15%% loss and a median of %v, the flow is %+v", sharedSlowness, flow)
 		}
 	}
 }

@@ -106,8 +106,8 @@ type State struct {
 	IsLagging bool
 	// IsDiskStalled means that a quorum has overtaken a stalled write of this node, which will soon stop applying.
 	IsDiskStalled bool
-	// MedianDelay is the lower median of the connected members' SetDelay, as the leader last reported it.
-	MedianDelay     time.Duration
+	// SharedSlowness is the second highest of the connected members' SetDelay, as the leader last reported it.
+	SharedSlowness  time.Duration
 	Term            uint64
 	AppliedIndex    uint64
 	CommitIndex     uint64

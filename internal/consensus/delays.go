@@ -14,7 +14,7 @@ const (
 )
 
 // SetDelay reports how much this node delays its clients' work, and how much its machine delays Raft's. The members share the first
-// value as State.MedianDelay. A leader hands over if the second is far above that median.
+// value as State.SharedSlowness. A leader hands over if the second is far above the median of the first.
 func (n *Node) SetDelay(delay, machineDelay time.Duration) {
 	n.delay.Store(int64(delay))
 	n.machineDelay.Store(int64(machineDelay))
@@ -32,7 +32,7 @@ func newDelayTable(clusterSize int) delayTable {
 	return delayTable{delays: make([]time.Duration, clusterSize+1)}
 }
 
-// tick returns the lower median of the connected members' delays.
+// tick returns the second highest of the connected members' delays.
 func (t *delayTable) tick(self nodeID, ownDelay, machineDelay time.Duration, isConnected func(nodeID) bool) time.Duration {
 	t.delays[self] = ownDelay
 	var connected []time.Duration
@@ -47,7 +47,7 @@ func (t *delayTable) tick(self nodeID, ownDelay, machineDelay time.Duration, isC
 	if t.outlierTickCount++; machineDelay <= 2*median+outlierMargin {
 		t.outlierTickCount = 0
 	}
-	return median
+	return connected[max(len(connected)-2, 0)]
 }
 
 func (t *delayTable) mustResign() bool {

@@ -259,7 +259,7 @@ func (l *loop) handleEnvelope(from nodeID, received *envelope) {
 	if received.Message.Type == raftpb.MsgHeartbeatResp {
 		l.delays.delays[from] = received.Delay
 	} else if received.Message.Type == raftpb.MsgHeartbeat && from == l.leader {
-		l.node.medianDelay.Store(int64(received.Delay))
+		l.node.sharedSlowness.Store(int64(received.Delay))
 	}
 	message := received.Message.convertToRaft(from, l.node.members.self)
 	switch {
@@ -313,7 +313,7 @@ func (l *loop) tick(now time.Time) {
 			}
 			l.replica.stepLocal(raftpb.MsgBeat)
 		}
-		l.node.medianDelay.Store(int64(l.delays.tick(l.node.members.self, time.Duration(l.node.delay.Load()), time.Duration(l.node.machineDelay.Load()), l.node.transport.isConnected)))
+		l.node.sharedSlowness.Store(int64(l.delays.tick(l.node.members.self, time.Duration(l.node.delay.Load()), time.Duration(l.node.machineDelay.Load()), l.node.transport.isConnected)))
 		l.resignIfUnfit(now)
 		l.node.lagIndex.Store(0)
 		for _, peer := range l.replica.others {

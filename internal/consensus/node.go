@@ -49,8 +49,8 @@ type Node struct {
 	commitIndex   atomic.Uint64
 	recovery      *recoveryState
 	isDiskStalled atomic.Bool
-	// delay and machineDelay are the arguments of SetDelay, and medianDelay is State.MedianDelay.
-	delay, machineDelay, medianDelay atomic.Int64
+	// delay and machineDelay are the arguments of SetDelay, and sharedSlowness is State.SharedSlowness.
+	delay, machineDelay, sharedSlowness atomic.Int64
 	// lagIndex is the index that a lagging node must apply to stop being so.
 	lagIndex atomic.Uint64
 	// logWriteStart is when the log write in progress began, or nil.
@@ -190,7 +190,7 @@ func (n *Node) GetState() State {
 		Recovering:      n.recovery.isActive(),
 		IsLagging:       n.isLagging(),
 		IsDiskStalled:   n.isDiskStalled.Load(),
-		MedianDelay:     time.Duration(n.medianDelay.Load()),
+		SharedSlowness:  time.Duration(n.sharedSlowness.Load()),
 		Term:            current.term,
 		AppliedIndex:    n.reads.appliedIndex.Load(),
 		CommitIndex:     n.commitIndex.Load(),

@@ -62,7 +62,7 @@ func (l *loop) sendMessage(message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgHeartbeatResp {
 		outgoing.Delay = time.Duration(l.node.delay.Load())
 	} else if message.GetType() == raftpb.MsgHeartbeat {
-		outgoing.LagIndex, outgoing.Delay = l.throttle.getLagIndex(), time.Duration(l.node.medianDelay.Load())
+		outgoing.LagIndex, outgoing.Delay = l.throttle.getLagIndex(), time.Duration(l.node.sharedSlowness.Load())
 		if lane == purposeControl {
 			outgoing.ResumeIndexes = slices.Clone(l.retention.resumeIndexes)
 		}

@@ -75,7 +75,7 @@ type envelope struct {
 	ResumeIndexes []uint64 `field:"10"`
 	// LagIndex is the leader's commit index of lagTicks ago, in its heartbeats and appends.
 	LagIndex uint64 `field:"11"`
-	// Delay is the leader's State.MedianDelay or a follower's own delay, in every heartbeat and its response.
+	// Delay is the leader's State.SharedSlowness or a follower's own delay, in every heartbeat and its response.
 	Delay time.Duration `field:"12"`
 	// Keepalive excludes all other fields.
 	Keepalive *keepalive `field:"13"`

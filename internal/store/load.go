@@ -20,7 +20,7 @@ func (n *Node) runLoadMeasurements(ctx context.Context) {
 		// A host without these counters is judged by its timers and its queue alone.
 		host, _ := hoststat.ReadCounters()
 		sample := admission.Sample{
-			At: now, Interval: loadInterval, MedianDelay: n.raft.GetState().MedianDelay, SentCount: host.SentCount, RetransmittedCount: host.RetransmittedCount,
+			At: now, Interval: loadInterval, SharedSlowness: n.raft.GetState().SharedSlowness, SentCount: host.SentCount, RetransmittedCount: host.RetransmittedCount,
 			BusyTime: time.Duration(host.BusySeconds * float64(time.Second)), StolenTime: time.Duration(host.StolenSeconds * float64(time.Second)),
 		}
 		_, sample.QueueDelay = n.admission.ListLoads()

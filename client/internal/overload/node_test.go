@@ -86,7 +86,7 @@ func newNode(s *site) *node {
 	n.runPeriodically(loadInterval, func() {
 		n.load = loadMeter.RecordSample(admission.Sample{
 			At: n.GetTime(), Interval: loadInterval, SentCount: n.link.sentCount, RetransmittedCount: n.link.retransmittedCount,
-			QueueDelay: n.status.QueueDelay, MedianDelay: n.getMedianDelay(),
+			QueueDelay: n.status.QueueDelay, SharedSlowness: n.getSharedSlowness(),
 		})
 		n.sessions = slices.DeleteFunc(n.sessions, func(s *session) bool { return s.isClosedOnNode })
 		for _, s := range n.sessions {

@@ -113,7 +113,7 @@ func (s *site) addGroup(name string, clientCount int) *group {
 	return g
 }
 
-func (s *site) getMedianDelay() time.Duration {
+func (s *site) getSharedSlowness() time.Duration {
 	var delays []time.Duration
 	for _, n := range s.nodes {
 		delays = append(delays, n.load.Delay)
