@@ -47,8 +47,8 @@ type Sample struct {
 
 // Meter derives a NodeLoad from the lateness of a timer, the host's counters and the admission queue.
 type Meter struct {
-	delay, sharedSlowness, slowness, machineSlowness peak.Estimate
-	sampledAt                                        time.Time
+	delay, slowness, machineSlowness peak.Estimate
+	sampledAt                        time.Time
 	// The current counts of segments and of CPU time began at these samples.
 	segmentStart, cpuStart Sample
 	stealDelay             time.Duration
@@ -61,7 +61,7 @@ func NewMeter() *Meter {
 	// After an election the shared slowness must fall in time to relieve a node that the failover has overloaded.
 	shortEstimate := estimate
 	shortEstimate.HalfLife = 500 * time.Millisecond
-	return &Meter{delay: estimate, sharedSlowness: estimate, slowness: shortEstimate, machineSlowness: shortEstimate}
+	return &Meter{delay: estimate, slowness: shortEstimate, machineSlowness: shortEstimate}
 }
 
 // RecordSample returns the load after sample, without ActiveSessionCount.
@@ -84,9 +84,8 @@ func (m *Meter) RecordSample(sample Sample) NodeLoad {
 	m.delay.RecordSample(sample.At, delay)
 	m.slowness.RecordSample(sample.At, max(delay, m.stealDelay))
 	m.machineSlowness.RecordSample(sample.At, max(lateness, m.stealDelay))
-	m.sharedSlowness.RecordSample(sample.At, sample.SharedSlowness)
 	load := NodeLoad{Delay: m.delay.Get(sample.At), Slowness: m.slowness.Get(sample.At), MachineSlowness: m.machineSlowness.Get(sample.At)}
-	load.SharedDelay = 2 * min(load.Delay, 2*max(m.sharedSlowness.Get(sample.At), sample.SharedSlowness))
+	load.SharedDelay = min(load.Delay, 2*sample.SharedSlowness)
 	// The estimate outlasts its cause, so clients leave only while the samples are high too.
 	switch excess := min(delay, load.Delay) - 2*sample.SharedSlowness - delayStep; {
 	case sample.SharedSlowness > maxSharedSlowness:

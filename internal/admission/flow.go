@@ -27,7 +27,7 @@ type NodeLoad struct {
 	ActiveSessionCount int64
 	// Delay is how late its messages may be, for lack of CPU or through packet loss.
 	Delay time.Duration
-	// SharedDelay is twice the part of Delay that another node has too. Only that is a reason for a client to wait instead of trying another.
+	// SharedDelay is the part of Delay that another node has too. Only that is a reason for a client to wait instead of trying another.
 	SharedDelay time.Duration
 	// Slowness is what the nodes of a cluster compare. MachineSlowness is the part that also delays Raft, which does not wait for admission.
 	Slowness, MachineSlowness time.Duration

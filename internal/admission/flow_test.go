@@ -115,7 +115,7 @@ func TestStolenTimeMakesANodeSlowButMovesNoClient(t *testing.T) {
 }
 
 func TestOnlyADelayThatMostNodesShareLengthensTimeouts(t *testing.T) {
-	for sharedSlowness, expected := range map[time.Duration]time.Duration{0: 0, 400 * time.Millisecond: 800 * time.Millisecond} {
+	for sharedSlowness, expected := range map[time.Duration]time.Duration{0: 0, 400 * time.Millisecond: 400 * time.Millisecond} {
 		f := newMeterFixture()
 		f.sample.SharedSlowness = sharedSlowness
 		if flow := GetFlow(1, kv.Flow{}, 0, GroupLoad{}, f.runSamples(10, 0, 300)); flow.Delay != expected || flow.HeartbeatInterval <= kv.ActiveHeartbeatInterval {

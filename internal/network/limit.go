@@ -87,6 +87,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		}
 		if isAdmitted {
 			socket.UseLinearTimeouts(conn)
+			socket.DelayAcks(conn)
 			raw := socket.WrapRaw(conn)
 			counted := &countedConnection{Conn: raw, TryWriter: socket.NewTryWriter(raw), Parker: socket.NewParker(raw), listener: l}
 			counted.setIdle(true)

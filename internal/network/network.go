@@ -29,9 +29,10 @@ func NewDialer(class Class) DialFunc { return fault.GetGate(class).WrapDialer(Di
 
 // DialTCP is a DialFunc to which no fault applies.
 func DialTCP(ctx context.Context, address string) (net.Conn, error) {
-	var dialer net.Dialer
+	dialer := net.Dialer{Control: socket.DelayHandshakeAcks}
 	conn, err := dialer.DialContext(ctx, "tcp", address)
 	socket.UseLinearTimeouts(conn)
+	socket.DelayAcks(conn)
 	return socket.WrapRaw(conn), err
 }
 

@@ -18,3 +18,5 @@ func GetStatistics(net.Conn) Statistics { return Statistics{} }
 
 // setMinRetransmissionTimeout has an effect only on Linux.
 func setMinRetransmissionTimeout(net.Conn, time.Duration) {}
+
+func delayAcks(uintptr) {}

@@ -256,7 +256,12 @@ func (c *serverConnection) openConnection(body payload) error {
 	}
 	c.opened = true
 	network.MarkInUse(c.peer.Conn)
-	c.outbox.sendMessage(c.encodeAcceptance())
+	if c.session != nil && c.session.flowSource != nil {
+		// The first update comes at once with the client's Flow, and shares the packet.
+		c.outbox.queueMessage(c.encodeAcceptance())
+	} else {
+		c.outbox.sendMessage(c.encodeAcceptance())
+	}
 	if c.session != nil {
 		c.session.startUpdates()
 	}

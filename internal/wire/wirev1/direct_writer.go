@@ -65,7 +65,8 @@ func (w *directWriter) reserveWindow(count int, wait bool) int {
 	return int(reserved)
 }
 
-// queueControl sends a frame without blocking. Before the first message, it travels with that.
+// queueControl sends a frame without blocking. Before the first message it travels with that,
+// and an acknowledgement of settings, for which no peer waits, always travels with the next frame.
 func (w *directWriter) queueControl(frameType http2.FrameType, flags http2.Flags, streamID uint32, payload []byte) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -73,7 +74,7 @@ func (w *directWriter) queueControl(frameType http2.FrameType, flags http2.Flags
 		return mux.NewMalformedError("the peer has left %d bytes of HTTP/2 acknowledgements unread", len(w.control))
 	}
 	w.control = append(appendFrameHeader(w.control, len(payload), frameType, flags, streamID), payload...)
-	if w.started && !w.flushing {
+	if w.started && !w.flushing && frameType != http2.FrameSettings {
 		w.flushing = true
 		go w.flushControl()
 	}
