@@ -16,6 +16,12 @@ const (
 	minSegmentCount = 1000
 	maxLossRate     = 0.5
 
+	// From congestedLossRate on, reads wait maxReadDelay. That suspends most of the node's packets for as long, so that
+	// retransmissions, dials and writes get through. The delay then falls by readDrainRate, which paces the backlog.
+	congestedLossRate = 0.03
+	maxReadDelay      = 800 * time.Millisecond
+	readDrainRate     = 0.25
+
 	// stealDelay is the slowness of a machine that waits for its host for as long as it runs.
 	stealDelay = 200 * time.Millisecond
 	// minCPUTime makes a sample of that ratio meaningful.
@@ -51,7 +57,7 @@ type Meter struct {
 	sampledAt                        time.Time
 	// The current counts of segments and of CPU time began at these samples.
 	segmentStart, cpuStart Sample
-	stealDelay             time.Duration
+	stealDelay, readDelay  time.Duration
 	leavingShare           float64
 }
 
@@ -70,9 +76,12 @@ func (m *Meter) RecordSample(sample Sample) NodeLoad {
 		m.sampledAt, m.segmentStart, m.cpuStart = sample.At, sample, sample
 	}
 	lateness := sample.At.Sub(m.sampledAt) - sample.Interval
-	m.sampledAt = sample.At
+	m.sampledAt, m.readDelay = sample.At, max(m.readDelay-time.Duration(readDrainRate*float64(sample.Interval)), 0)
 	if count := sample.SentCount - m.segmentStart.SentCount; count >= minSegmentCount {
-		lateness = max(lateness, getLossDelay(float64(sample.RetransmittedCount-m.segmentStart.RetransmittedCount)/float64(count)))
+		lossRate := float64(sample.RetransmittedCount-m.segmentStart.RetransmittedCount) / float64(count)
+		if lateness = max(lateness, getLossDelay(lossRate)); lossRate >= congestedLossRate {
+			m.readDelay = maxReadDelay
+		}
 		m.segmentStart = sample
 	}
 	if busyTime := sample.BusyTime - m.cpuStart.BusyTime; busyTime >= minCPUTime {
@@ -95,7 +104,7 @@ func (m *Meter) RecordSample(sample Sample) NodeLoad {
 	default:
 		m.leavingShare = max(m.leavingShare-returningRate*sample.Interval.Seconds(), 0)
 	}
-	load.LeavingShare = m.leavingShare
+	load.LeavingShare, load.ReadDelay = m.leavingShare, m.readDelay
 	return load
 }
 

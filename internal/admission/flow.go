@@ -31,6 +31,8 @@ type NodeLoad struct {
 	SharedDelay time.Duration
 	// Slowness is what the nodes of a cluster compare. MachineSlowness is the part that also delays Raft, which does not wait for admission.
 	Slowness, MachineSlowness time.Duration
+	// ReadDelay is the least time from a read's arrival to its reply. It is 0 unless the network has just been dropping packets.
+	ReadDelay time.Duration
 	// LeavingShare, from 0 to 1, is the share of the clients that should use another node.
 	LeavingShare float64
 }
@@ -41,7 +43,7 @@ func GetFlow(client kv.ClientID, previous kv.Flow, requestCount int64, group Gro
 	return kv.Flow{
 		Credit:            getCredit(previous.Credit, requestCount, group, node.ActiveSessionCount),
 		HeartbeatInterval: min(min(max(interval, kv.ActiveHeartbeatInterval), maxBaseInterval)+2*roundDelay(node.Delay), kv.MaxHeartbeatInterval),
-		Delay:             roundDelay(max(group.QueueDelay, node.SharedDelay)),
+		Delay:             roundDelay(max(group.QueueDelay, node.SharedDelay, node.ReadDelay/2)),
 		// The high bits of an ID order a move, so the low ones select the clients of all its steps alike.
 		ShouldLeave: float64(uint16(client)) < node.LeavingShare*(1<<16),
 	}

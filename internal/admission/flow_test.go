@@ -115,11 +115,32 @@ func TestStolenTimeMakesANodeSlowButMovesNoClient(t *testing.T) {
 }
 
 func TestOnlyADelayThatMostNodesShareLengthensTimeouts(t *testing.T) {
-	for sharedSlowness, expected := range map[time.Duration]time.Duration{0: 0, 400 * time.Millisecond: 400 * time.Millisecond} {
+	for sharedSlowness, expected := range map[time.Duration]time.Duration{0: 0, 400 * time.Millisecond: 200 * time.Millisecond} {
 		f := newMeterFixture()
 		f.sample.SharedSlowness = sharedSlowness
-		if flow := GetFlow(1, kv.Flow{}, 0, GroupLoad{}, f.runSamples(10, 0, 300)); flow.Delay != expected || flow.HeartbeatInterval <= kv.ActiveHeartbeatInterval {
-			t.Errorf("with 15%% loss and a median of %v, the flow is %+v", sharedSlowness, flow)
+		if flow := GetFlow(1, kv.Flow{}, 0, GroupLoad{}, f.runSamples(10, 300*time.Millisecond, 0)); flow.Delay != expected || flow.HeartbeatInterval <= kv.ActiveHeartbeatInterval {
+			t.Errorf("with late timers and a shared slowness of %v, the flow is %+v", sharedSlowness, flow)
 		}
+	}
+}
+
+func TestPacketLossSuspendsReadsAndThenPacesTheirBacklog(t *testing.T) {
+	f := newMeterFixture()
+	if load := f.runSamples(10, 0, 20); load.ReadDelay != 0 {
+		t.Errorf("with 1%% loss, the load is %+v", load)
+	}
+	previous := f.runSamples(1, 0, 200).ReadDelay
+	if previous != maxReadDelay {
+		t.Fatalf("with 10%% loss, reads wait %v", previous)
+	}
+	for range 32 {
+		delay := f.runSamples(1, 0, 0).ReadDelay
+		if previous-delay != f.sample.Interval/4 {
+			t.Fatalf("the delay fell from %v to %v in one sample", previous, delay)
+		}
+		previous = delay
+	}
+	if previous != 0 {
+		t.Errorf("reads still wait %v", previous)
 	}
 }

@@ -5,10 +5,12 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/zorvanne/cutover/internal/admission"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/serving"
+	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -33,6 +35,7 @@ func (n *Node) dispatch(ctx context.Context, request *kv.Request, senderEpoch re
 	}
 	isWrite := request.IsWrite()
 	// Stock etcd clients name no group, and have one share whether they use this node or a gateway.
+	arrivedAt := time.Now()
 	permit, err := n.admission.Acquire(ctx, cmp.Or(request.Group, kv.GatewayGroup), getClass(isWrite, request.Monotonic, senderEpoch != serving.LocalOrigin), request.GetSize())
 	if err != nil {
 		return nil, err
@@ -47,6 +50,9 @@ func (n *Node) dispatch(ctx context.Context, request *kv.Request, senderEpoch re
 		replySize = response.Result.GetSize()
 	}
 	n.admission.Release(permit, replySize)
+	if delay := n.load.Load().ReadDelay; delay > 0 && !isWrite && senderEpoch == serving.LocalOrigin {
+		wakeup.Sleep(ctx, delay-time.Since(arrivedAt))
+	}
 	return response, err
 }
 
