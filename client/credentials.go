@@ -46,6 +46,8 @@ func (c *Config) newDialer(cluster Cluster, onConnect func()) network.DialFunc {
 		conn, err := connect(ctx, address)
 		if err == nil {
 			socket.UseLinearTimeouts(conn) // Config.Dial may not be network.DialTCP.
+			// Linux would acknowledge each of the first segments in a packet of its own, although an answer follows at once.
+			socket.DelayAcks(conn)
 			onConnect()
 		}
 		return conn, err

@@ -29,10 +29,9 @@ func NewDialer(class Class) DialFunc { return fault.GetGate(class).WrapDialer(Di
 
 // DialTCP is a DialFunc to which no fault applies.
 func DialTCP(ctx context.Context, address string) (net.Conn, error) {
-	dialer := net.Dialer{Control: socket.DelayHandshakeAcks}
+	var dialer net.Dialer
 	conn, err := dialer.DialContext(ctx, "tcp", address)
 	socket.UseLinearTimeouts(conn)
-	socket.DelayAcks(conn)
 	return socket.WrapRaw(conn), err
 }
 

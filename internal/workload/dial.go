@@ -22,10 +22,11 @@ func newHostDialer() network.DialFunc {
 	host := LoopbackClients.Addr().As4()
 	host[3] = 1 + rand.N[byte](250)
 	return func(ctx context.Context, address string) (net.Conn, error) {
-		if destination, err := netip.ParseAddrPort(address); err != nil || !destination.Addr().Is4() || !destination.Addr().IsLoopback() {
-			return network.DialTCP(ctx, address)
+		var dialer net.Dialer
+		if destination, err := netip.ParseAddrPort(address); err == nil && destination.Addr().Is4() && destination.Addr().IsLoopback() {
+			dialer.LocalAddr = &net.TCPAddr{IP: host[:]}
+			dialer.Control = deferPortSelection
 		}
-		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: host[:]}, Control: deferPortSelection}
 		return dialer.DialContext(ctx, "tcp", address)
 	}
 }

@@ -14,6 +14,10 @@ const (
 	dialTimeout       = MaxSessionsPerCluster * maxPendingBackoff
 	// minDialInterval separates two dials if the first is pending or led to an unsuitable node.
 	minDialInterval = 400 * time.Millisecond
+	// connectTimeout replaces it, for the first lostDialCount dials, if no host has accepted the connection.
+	// The kernel would repeat a lost SYN only after 1 s, and no node is working on that dial.
+	connectTimeout = 200 * time.Millisecond
+	lostDialCount  = 4
 	// secondDialDelay replaces it after the first unsuitable node. The other cluster may answer meanwhile.
 	secondDialDelay = 20 * time.Millisecond
 	// minRedialDelay follows a failed dial, once a majority of the endpoints has failed.
@@ -81,6 +85,9 @@ func (r *Router) getNextDialTime(index int, level demand) time.Time {
 	if c.dialCount == 1 && level == demandUrgent && !r.hasPendingDial(index) {
 		base = secondDialDelay
 	}
+	if level == demandUrgent && c.dialCount <= lostDialCount && r.isLatestDialUnaccepted(index) {
+		base, doublings = connectTimeout, 0
+	}
 	if c.hasFailed && level == demandUrgent {
 		base, doublings = minRedialDelay, c.failureCount-len(c.order)/2-1
 	} else if c.hasFailed {
@@ -95,6 +102,15 @@ func (r *Router) getNextDialTime(index int, level demand) time.Time {
 
 func (r *Router) hasPendingDial(index int) bool {
 	return slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.Cluster == index && !s.open })
+}
+
+func (r *Router) isLatestDialUnaccepted(index int) bool {
+	for _, s := range slices.Backward(r.sessions) {
+		if s.Cluster == index {
+			return !s.open && !s.isConnected
+		}
+	}
+	return false
 }
 
 func (r *Router) recordChange(c *cluster, hasFailed bool) {
@@ -165,8 +181,8 @@ func (r *Router) maintainCluster(index int) {
 	if !found {
 		return
 	}
-	r.recordDial(index, level)
 	r.dialEndpoint(index, endpoint)
+	r.recordDial(index, level)
 }
 
 // recordDial starts the backoff that follows a dial.

@@ -80,3 +80,14 @@ func TestRequestLeavesAServingNodeThatNeverAnswers(t *testing.T) {
 		})
 	}
 }
+
+func TestLostDialsAreRepeatedWithoutBackoff(t *testing.T) {
+	runFleet(t, false, func(s *simulation) time.Duration {
+		s.setCluster(1, simulatedNode{dead: true})
+		for _, endpoint := range s.router.clusters[0].order[:nodeCount-1] {
+			s.nodes[0][endpoint].paused = true
+		}
+		s.startRequest()
+		return s.runUntil(1500*time.Millisecond, "the fourth dial has answered the request", func() bool { return len(s.requests) == 0 })
+	})
+}

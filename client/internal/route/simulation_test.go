@@ -188,6 +188,7 @@ func (s *simulation) advanceSession(session *simulatedSession) {
 	if node.paused {
 		return
 	}
+	s.router.HandleConnect(session.id)
 	notice := kv.Notice{Cluster: clusterNames[session.cluster], SessionCount: s.sessionCount}
 	if !node.unseeded {
 		notice.Assignment, notice.Serving, notice.Linked = s.assignment, !node.notServing, s.linked

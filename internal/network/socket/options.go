@@ -55,7 +55,3 @@ func controlSocket(conn net.Conn, control func(descriptor uintptr)) {
 		}
 	}
 }
-
-// DelayHandshakeAcks is a net.Dialer's Control. Linux acknowledges each of a new connection's first segments in a packet of its
-// own, although an answer follows at once. When a node fails, those packets come from all its clients in the same second.
-func DelayHandshakeAcks(_, _ string, raw syscall.RawConn) error { return raw.Control(delayAcks) }

@@ -18,5 +18,3 @@ func GetStatistics(net.Conn) Statistics { return Statistics{} }
 
 // setMinRetransmissionTimeout has an effect only on Linux.
 func setMinRetransmissionTimeout(net.Conn, time.Duration) {}
-
-func delayAcks(uintptr) {}
