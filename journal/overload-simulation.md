@@ -67,6 +67,9 @@ without the queueing delay in the meter none does. Throughput and waits are unaf
 | The background share | a copy, clients at 50% | 50% | 31% |
 | Leaving a slow node | one node at a fifth | 13 ms after 4 s | 11 s after 12 s, and rising |
 
+Later changes to the detector and the meter made the margin matter less, and its mutation survived. Over 20 seeds the same 4 s have 17 to 127 dials with the margin
+and 152 to 319 without it, so the test's limit fell from 300 dials to 150. **Open:** seeds 9 and 11 complete 29% of the 40% offered, just below the required 30%.
+
 ## Not modelled
 
 Reads, renewals, watch events, the second cluster, elections themselves, the garbage collector and the clients' own CPU. TCP has no congestion window beyond its one segment.

@@ -13,10 +13,10 @@ var overloadMutations = []mutation{
 	{"target queueing delay", "admission/flow.go", "if group.QueueDelay > 0 {", "if false {", collapse},
 	{"newest call first", "../client/internal/route/waiters.go", "next = w.calls.Back()", "", collapse},
 	{"turns", "admission/scheduler.go", "return s.turnCount > 0 &&", "return", "starves"},
-	{"fair queueing", "admission/scheduler.go", "h[i].virtualTime < h[j].virtualTime", "h[i].getOldest().queuedAt.Before(h[j].getOldest().queuedAt)", "the light group starves"},
+	{"fair queueing", "admission/scheduler.go", "f.group.service < other.group.service", "f.getOldest().queuedAt.Before(other.getOldest().queuedAt)", "the light group starves"},
 	{"margin of the failure detector", "../client/internal/route/detector.go", "2*max(s.flow.Delay, s.observedDelay)", "0", "clients leave busy nodes"},
 	{"share of background work", "headroom/share.go", "return ratio * ratio", "return max(ratio, 1)", "the copy starves the clients"},
-	{"leaving a slow node", "admission/delay.go", "queueDelay := 2 * sample.QueueDelay", "queueDelay := 0 * sample.QueueDelay", "the slow node starves"},
+	{"leaving a slow node", "admission/delay.go", "max(lateness, 2*sample.QueueDelay)", "lateness", "the slow node starves"},
 }
 
 func TestOverloadSimulationCatchesEveryMutation(t *testing.T) {

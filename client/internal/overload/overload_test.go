@@ -99,7 +99,7 @@ func TestClientsStayOnNodesWhoseLinksDropPackets(t *testing.T) {
 		r.runSeconds(6)
 		steady := r.runSeconds(4)
 		r.requireTrue(steady.getThroughput() > 0.75*g.load, "throughput collapses", steady)
-		r.requireTrue(steady.dialCount < len(g.clients)/4, "clients leave busy nodes", steady)
+		r.requireTrue(steady.dialCount < len(g.clients)/8, "clients leave busy nodes", steady)
 		setLinkSpeed(1)
 		// TCP's longest retransmission timeout passes first.
 		r.runSeconds(8)
