@@ -69,9 +69,9 @@ func wrapUnaryHandler(handler grpc.MethodHandler) grpc.MethodHandler {
 		if c == nil {
 			return handler(service, ctx, decode, interceptor)
 		}
-		hasRoom := c.beginCall()
+		c.beginCall()
 		defer c.endCall()
-		if !hasRoom || !c.account.TryReserve(budget.Requests, callOverheadBytes) {
+		if !c.account.TryReserve(budget.Requests, callOverheadBytes) {
 			return nil, rpctypes.ErrGRPCRequestTooManyRequests
 		}
 		call := new(budget.Call)
