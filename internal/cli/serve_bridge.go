@@ -12,9 +12,11 @@ import (
 	"github.com/zorvanne/cutover/internal/metrics"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/security"
 	"github.com/zorvanne/cutover/internal/security/certs"
 	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/internal/wire/drain"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -72,6 +74,8 @@ func serveBridge(ctx context.Context, site plan.Site, name string, policy securi
 	dial := certs.NewSiteDialer(policy.Credentials, network.NewDialer(network.ClassLink), site)
 	source := cluster.New(cluster.Address{Format: site.Source.Version, Endpoints: site.Source.Endpoints}, dial)
 	target := cluster.New(cluster.Address{Format: site.Target.Version, Endpoints: site.Target.Endpoints}, dial)
+	etcdClients := &drain.Table{IsGateway: true}
+	source.NewStatusRequest = func() *replication.StatusRequest { return etcdClients.NewStatusRequest(source.GetView().GetFresh()) }
 	lag, gatewayQueue := metrics.NewMirrorLag(site.Name), admission.NewQueue()
 	exporter.SetSource(func() metrics.Snapshot {
 		return metrics.Bridge{Site: site, Source: source.GetView(), Target: target.GetView(), Lag: lag, Gateway: gatewayQueue.GetLoad(kv.GatewayGroup)}
@@ -92,13 +96,15 @@ func serveBridge(ctx context.Context, site plan.Site, name string, policy securi
 			return wire.Serve(ctx, site.Target.Version, targetListener, wire.Backend{Relay: source})
 		},
 		func(ctx context.Context) error {
-			return serveGateway(ctx, site, addresses, policy, target, gatewayQueue)
+			return serveGateway(ctx, site, addresses, policy, target, gatewayQueue, etcdClients)
 		},
 	)
 }
 
 // serveGateway only waits for ctx if the bridge has no gateway.
-func serveGateway(ctx context.Context, site plan.Site, addresses plan.Bridge, policy security.Policy, target *cluster.Client, queue *admission.Queue) error {
+func serveGateway(ctx context.Context, site plan.Site, addresses plan.Bridge, policy security.Policy, target *cluster.Client,
+	queue *admission.Queue, etcdClients *drain.Table,
+) error {
 	if addresses.Gateway == "" {
 		<-ctx.Done()
 		return nil
@@ -110,5 +116,5 @@ func serveGateway(ctx context.Context, site plan.Site, addresses plan.Bridge, po
 	}
 	defer listener.Close()
 	dial := certs.NewSiteDialer(policy.Credentials, network.NewDialer(network.ClassClient), site)
-	return gateway.Serve(ctx, site, addresses, listener, dial, target, queue, newServerLogger().With("site", site.Name, "gateway", addresses.Name))
+	return gateway.Serve(ctx, site, addresses, listener, dial, target, queue, etcdClients, newServerLogger().With("site", site.Name, "gateway", addresses.Name))
 }

@@ -135,12 +135,15 @@ func serveNode(ctx context.Context, options nodeOptions) error {
 		return err
 	}
 	var etcdClients drain.Table
-	getStatus := func() *replication.Status {
+	getStatus := func(request *replication.StatusRequest) *replication.Status {
+		if request.IsEtcdBusy {
+			etcdClients.RecordBusyPeer()
+		}
 		status, _ := node.GetStatus(ctx, nil) // A local call cannot fail.
 		etcdClients.FillStatus(status)
 		return status
 	}
-	exporter.SetSource(func() metrics.Snapshot { return metrics.Node{Status: getStatus()} })
+	exporter.SetSource(func() metrics.Snapshot { return metrics.Node{Status: getStatus(&replication.StatusRequest{})} })
 	backend := wire.Backend{Service: node, Endpoint: node, Status: getStatus, GetRequiredVersion: diskStore.GetRequiredVersion, EtcdClients: &etcdClients, Logger: logger}
 	if options.version == codec.V1 {
 		member := etcdapi.Member{

@@ -41,6 +41,8 @@ type Address struct {
 type Client struct {
 	// PollInterval separates two polls of a node. It may be changed before Run.
 	PollInterval time.Duration
+	// NewStatusRequest, if set before Run, returns the request of each poll.
+	NewStatusRequest func() *replication.StatusRequest
 
 	nodes []*wire.EndpointClient
 	// order lists the nodes by preference. Its writer holds mutex.
@@ -114,8 +116,12 @@ func (c *Client) Run(ctx context.Context) {
 func (c *Client) pollNode(ctx context.Context, index int) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
+	var request *replication.StatusRequest
+	if c.NewStatusRequest != nil {
+		request = c.NewStatusRequest()
+	}
 	sentAt := time.Now()
-	status, err := c.nodes[index].GetStatus(ctx, &replication.Empty{})
+	status, err := c.nodes[index].GetStatus(ctx, request)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if node, now := &c.views[index], time.Now(); err == nil {

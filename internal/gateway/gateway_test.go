@@ -18,6 +18,7 @@ import (
 	"github.com/zorvanne/cutover/internal/gateway"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/internal/wire/drain"
 )
 
 // TestSlowStreamDelaysNoOther stalls a stream on each client of the pool, past every buffer on the way.
@@ -74,7 +75,7 @@ func TestShutdownFailsNoCall(t *testing.T) {
 	defer stop()
 	stopped := make(chan error, 1)
 	go func() {
-		stopped <- gateway.Serve(ctx, s.Site, s.Bridges[0], listener, network.DialTCP, s.monitor.Target, admission.NewQueue(), slog.New(slog.DiscardHandler))
+		stopped <- gateway.Serve(ctx, s.Site, s.Bridges[0], listener, network.DialTCP, s.monitor.Target, admission.NewQueue(), &drain.Table{IsGateway: true}, slog.New(slog.DiscardHandler))
 	}()
 	etcd := s.connectEtcd([]string{listener.Addr().String()})
 	watch := etcd.Watch(s.ctx, "key")

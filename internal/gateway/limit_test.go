@@ -19,6 +19,7 @@ import (
 	"github.com/zorvanne/cutover/internal/gateway"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/internal/wire/drain"
 )
 
 // tryHandshake opens an HTTP/2 connection, and reports whether the server answered instead of closing it.
@@ -51,7 +52,7 @@ func TestRefusalsAtTheSessionLimitAreLogged(t *testing.T) {
 	defer stop()
 	stopped := make(chan error, 1)
 	go func() {
-		stopped <- gateway.Serve(ctx, s.Site, s.Bridges[0], listener, network.DialTCP, s.monitor.Target, admission.NewQueue(), slog.New(slog.NewTextHandler(&output, nil)))
+		stopped <- gateway.Serve(ctx, s.Site, s.Bridges[0], listener, network.DialTCP, s.monitor.Target, admission.NewQueue(), &drain.Table{IsGateway: true}, slog.New(slog.NewTextHandler(&output, nil)))
 	}()
 	var connections []net.Conn
 	startTime := time.Now()

@@ -21,6 +21,7 @@ import (
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/testbed"
 	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/internal/wire/drain"
 )
 
 // connectFromHost returns a client whose connections come from the loopback address host.
@@ -111,7 +112,7 @@ func TestNextMigrationKeepsMembersAndClusterID(t *testing.T) {
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
 	serving.Go(func() {
-		if err := gateway.Serve(t.Context(), next, next.Bridges[0], listener, network.DialTCP, target, admission.NewQueue(), slog.New(slog.DiscardHandler)); err != nil {
+		if err := gateway.Serve(t.Context(), next, next.Bridges[0], listener, network.DialTCP, target, admission.NewQueue(), &drain.Table{IsGateway: true}, slog.New(slog.DiscardHandler)); err != nil {
 			t.Error(err)
 		}
 	})

@@ -30,9 +30,9 @@ const shutdownTimeout = 6 * time.Second
 // Serve runs the gateway of bridge on listener. When ctx ends, it lets its clients leave and returns nil.
 // It completes no handshake until it has reached a cluster, so clients use their other endpoints.
 // The caller keeps target, the client of the site's target cluster, polling. Serve runs queue, in which requests wait.
-// logger gets the refusals at the limit of client connections.
+// etcdClients tracks the connections. logger gets the refusals at the limit of client connections.
 func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net.Listener, dial network.DialFunc, target *cluster.Client,
-	queue *admission.Queue, logger *slog.Logger,
+	queue *admission.Queue, etcdClients *drain.Table, logger *slog.Logger,
 ) error {
 	service, err := Connect(ctx, []client.Cluster{
 		{Protocol: site.Source.Version.String(), Endpoints: site.Source.Endpoints},
@@ -66,7 +66,6 @@ func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net
 			return status
 		},
 	}
-	etcdClients := drain.Table{IsGateway: true}
 	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	var queueOwner sync.WaitGroup
 	defer queueOwner.Wait()
@@ -80,9 +79,9 @@ func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net
 	})()
 	return wire.Serve(serveContext, codec.V1, listener, wire.Backend{
 		RegisterGRPC: func(server *grpc.Server) { etcdapi.Register(server, admittedService{service, queue}, member) },
-		EtcdClients:  &etcdClients,
+		EtcdClients:  etcdClients,
 		Logger:       logger,
-		Status: func() *replication.Status {
+		Status: func(*replication.StatusRequest) *replication.Status {
 			load := queue.GetLoad(kv.GatewayGroup)
 			status := &replication.Status{Node: bridge.Name, Groups: []replication.GroupClients{{Group: kv.GatewayGroup, ShedCount: load.ShedCount, QueueDelay: load.QueueDelay}}}
 			etcdClients.FillStatus(status)

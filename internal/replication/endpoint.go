@@ -24,7 +24,7 @@ type Relay interface {
 type Endpoint interface {
 	Relay
 	// GetStatus returns this node's own view at once, without a quorum.
-	GetStatus(ctx context.Context, request *Empty) (*Status, error)
+	GetStatus(ctx context.Context, request *StatusRequest) (*Status, error)
 	// Execute commits command through the cluster's log and returns the status after it.
 	// A command that does not fit the state at that point gets kv.CodeRefused.
 	Execute(ctx context.Context, command *Command) (*Status, error)
@@ -328,9 +328,11 @@ type Status struct {
 
 	Groups []GroupClients `field:"27" json:"groups"`
 	// UnmanagedClients lists the addresses of up to 100 connections of stock etcd
-	// clients, and UnmanagedHosts counts them all. A gateway reports only these two fields.
+	// clients, and UnmanagedHosts counts them all. A gateway reports little else.
 	UnmanagedClients []string      `field:"28" json:"unmanaged_clients"`
 	UnmanagedHosts   []HostClients `field:"29" json:"unmanaged_hosts"`
+	// IsEtcdBusy means that this server's stock etcd clients may have calls that wait for credit.
+	IsEtcdBusy bool `field:"62" json:"-"`
 
 	// MirroringBridge names the bridge that is reading this node's changes, if there is one.
 	MirroringBridge string `field:"30" json:"mirroring_bridge"`
@@ -338,6 +340,12 @@ type Status struct {
 	ConnectedPeers []string `field:"31" json:"connected_peers"`
 	// BuildVersion is the highest feature version that this node supports.
 	BuildVersion version.Number `field:"54" json:"build_version"`
+}
+
+// StatusRequest is the request of Endpoint.GetStatus.
+type StatusRequest struct {
+	// IsEtcdBusy is set by a bridge if Status.IsEtcdBusy holds for its gateway or for any node of the polled cluster.
+	IsEtcdBusy bool `field:"1"`
 }
 
 // GetHeadroom returns the reading of the cluster whose nodes reported statuses.

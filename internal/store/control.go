@@ -40,7 +40,7 @@ func (n *Node) Execute(ctx context.Context, command *replication.Command) (*repl
 	if result.Error != nil {
 		return nil, result.Error
 	}
-	return n.GetStatus(ctx, &replication.Empty{})
+	return n.GetStatus(ctx, nil)
 }
 
 // checkStandbyIsClose returns nil once a quorum of the standby, asked after the call

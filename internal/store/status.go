@@ -9,7 +9,7 @@ import (
 )
 
 // GetStatus implements replication.Endpoint.
-func (n *Node) GetStatus(context.Context, *replication.Empty) (*replication.Status, error) {
+func (n *Node) GetStatus(context.Context, *replication.StatusRequest) (*replication.Status, error) {
 	v, raft := n.current.Load(), n.raft.GetState()
 	stats := v.Keys.GetStats()
 	status := &replication.Status{

@@ -52,7 +52,7 @@ func (c *EndpointClient) Confirm(ctx context.Context, request *replication.Empty
 }
 
 // GetStatus implements replication.Endpoint.
-func (c *EndpointClient) GetStatus(ctx context.Context, request *replication.Empty) (*replication.Status, error) {
+func (c *EndpointClient) GetStatus(ctx context.Context, request *replication.StatusRequest) (*replication.Status, error) {
 	return callEndpoint[replication.Status](ctx, c, mux.MethodGetStatus, request)
 }
 

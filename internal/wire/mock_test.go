@@ -100,7 +100,7 @@ func (e mockEndpoint) Confirm(ctx context.Context, request *replication.Empty) (
 	return callMock[replication.Confirmation](ctx, e, "Confirm", request)
 }
 
-func (e mockEndpoint) GetStatus(ctx context.Context, request *replication.Empty) (*replication.Status, error) {
+func (e mockEndpoint) GetStatus(ctx context.Context, request *replication.StatusRequest) (*replication.Status, error) {
 	return callMock[replication.Status](ctx, e, "GetStatus", request)
 }
 

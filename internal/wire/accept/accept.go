@@ -28,6 +28,8 @@ type Router struct {
 	NewTransport func(conn net.Conn, reader *socket.Reader) (mux.Transport, error)
 	Multiplexer  *mux.Server
 	GRPC         GRPCServer
+	// GRPCLoad counts the calls of the connections that go to GRPC.
+	GRPCLoad *grpcbudget.ServerLoad
 }
 
 // GRPCServer is the part of a grpc.Server that a Router uses. Accept fails before Stop is called.
@@ -50,12 +52,11 @@ func (r Router) Serve(ctx context.Context, listener net.Listener) error {
 		_ = listener.Close()
 		r.GRPC.Stop()
 	})
-	var grpcLoad grpcbudget.ServerLoad
 	for {
 		conn, err := listener.Accept()
 		switch {
 		case err == nil:
-			goroutines.Go(func() { r.routeConnection(ctx, conn, handoff.connections, &goroutines, &grpcLoad) })
+			goroutines.Go(func() { r.routeConnection(ctx, conn, handoff.connections, &goroutines) })
 		case ctx.Err() != nil:
 			return nil
 		case isResourceShortage(err):
@@ -72,7 +73,7 @@ func isResourceShortage(err error) bool {
 }
 
 // routeConnection adds a connection of the multiplexer to served until it ends.
-func (r Router) routeConnection(ctx context.Context, conn net.Conn, handoff chan<- net.Conn, served *sync.WaitGroup, grpcLoad *grpcbudget.ServerLoad) {
+func (r Router) routeConnection(ctx context.Context, conn net.Conn, handoff chan<- net.Conn, served *sync.WaitGroup) {
 	stopTracking := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	closeConnection := func() error {
 		stopTracking()
@@ -105,7 +106,7 @@ func (r Router) routeConnection(ctx context.Context, conn net.Conn, handoff chan
 			account.Close()
 			return closeUncounted()
 		})
-		metered := grpcbudget.NewConnection(conn, account, grpcLoad)
+		metered := grpcbudget.NewConnection(conn, account, r.GRPCLoad)
 		select {
 		case handoff <- &grpcConnection{Connection: metered, peer: peer, replayed: bytes.Clone(reader.GetBuffered()), close: closeConnection}:
 			return

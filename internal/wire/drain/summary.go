@@ -39,7 +39,7 @@ func (t *Table) FillStatus(status *replication.Status) {
 		t.summarizedAt = now
 		t.hosts, t.addresses = t.summarizeClients(now)
 	}
-	status.UnmanagedHosts, status.UnmanagedClients = t.hosts, t.addresses
+	status.UnmanagedHosts, status.UnmanagedClients, status.IsEtcdBusy = t.hosts, t.addresses, t.Load.IsBusy()
 }
 
 func (t *Table) summarizeClients(now time.Time) (hosts []replication.HostClients, addresses []string) {

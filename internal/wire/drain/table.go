@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/wire/grpcbudget"
 )
 
 const (
@@ -31,9 +32,13 @@ const (
 type Table struct {
 	// IsGateway makes the status list every closed connection, for comparison with a node's recent callers.
 	IsGateway bool
+	// Load counts the calls of the listener's connections.
+	Load grpcbudget.ServerLoad
 
 	// isUnusable spares each call the mutex.
 	isUnusable atomic.Bool
+	// peerBusyAt is when a bridge last reported a busy server of the site.
+	peerBusyAt atomic.Pointer[time.Time]
 
 	mutex       sync.Mutex
 	startedAt   time.Time

@@ -13,7 +13,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/zorvanne/cutover/internal/wire/drain"
-	"github.com/zorvanne/cutover/internal/wire/grpcbudget"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -88,7 +87,7 @@ func (s *server) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 			inFlight = inFlight[1:]
 		case <-moveSignal:
 			// The client repeats the keepalives that get no answer on its next stream, which must not wait behind its calls.
-			if moveSignal = nil; !grpcbudget.IsBusy(ctx) {
+			if moveSignal = nil; !drained.IsAnyServerBusy() {
 				queue, endErr = nil, errDraining
 			}
 		case <-closeSignal:

@@ -1,7 +1,6 @@
 package grpcbudget
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,7 +13,7 @@ const (
 	// callCapacity is the number of unary calls that a server should have in progress.
 	callCapacity = 1024
 	minCredit    = 4
-	// unlimitedCredit is that of a connection that has never met a busy server.
+	// unlimitedCredit is that of a connection whose server is not busy, or has not yet reached callCapacity.
 	unlimitedCredit = 0
 	// A server is busy for busyDuration after it has had half of callCapacity.
 	busyDuration = 2 * time.Second
@@ -46,14 +45,10 @@ func (l *ServerLoad) addCall() (callCount int64) {
 	return callCount
 }
 
-// IsBusy reports whether the clients of the server of ctx's call may have backlogs, behind which a new stream would wait.
-func IsBusy(ctx context.Context) bool {
-	c := findConnection(ctx)
-	if c == nil {
-		return false
-	}
-	busyAt := c.server.busyAt.Load()
-	return c.server.callCount.Load() > callCapacity/2 || busyAt != nil && time.Since(*busyAt) < busyDuration
+// IsBusy reports whether the server's clients may have backlogs, behind which a new stream would wait.
+func (l *ServerLoad) IsBusy() bool {
+	busyAt := l.busyAt.Load()
+	return l.callCount.Load() > callCapacity/2 || busyAt != nil && time.Since(*busyAt) < busyDuration
 }
 
 // callCounts holds what a connection has in progress.
@@ -67,7 +62,12 @@ func (c *Connection) beginCall() {
 	c.calls.mutex.Lock()
 	defer c.calls.mutex.Unlock()
 	c.calls.callCount++
-	if credit := getCredit(c.calls.credit, c.calls.callCount, c.server.addCall()); credit != c.calls.credit {
+	switch credit := getCredit(c.calls.credit, c.calls.callCount, c.server.addCall()); {
+	case c.calls.credit != unlimitedCredit && !c.server.IsBusy():
+		// Calls in transit are not counted, so a distant client's credit may never grow by use.
+		c.calls.credit = unlimitedCredit
+		c.writer.setStreamLimit(MaxStreamCount)
+	case credit != c.calls.credit:
 		c.calls.credit = credit
 		c.writer.setStreamLimit(c.calls.streamCount + credit)
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"golang.org/x/net/http2"
 	"pgregory.net/rapid"
@@ -67,6 +69,35 @@ func TestSettingsAreInsertedOnlyBetweenFramesAndHeaderBlocks(t *testing.T) {
 		}
 		if lastLimit != limit || !bytes.Equal(others, expected) {
 			t.Fatalf("the last limit is %d and the other frames are %x, expected %d and %x", lastLimit, others, limit, expected)
+		}
+	})
+}
+
+func TestLimitEndsOnceTheServerIsNotBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var output bytes.Buffer
+		c := &Connection{server: &ServerLoad{}, writer: settingsWriter{output: &output}}
+		readLastLimit := func() (limit uint32) {
+			for reader := http2.NewFramer(nil, &output); output.Len() > 0; {
+				frame, err := reader.ReadFrame()
+				if err != nil {
+					t.Fatal(err)
+				}
+				limit, _ = frame.(*http2.SettingsFrame).Value(http2.SettingMaxConcurrentStreams)
+			}
+			return limit
+		}
+		c.server.callCount.Store(callCapacity)
+		c.beginCall()
+		c.endCall()
+		if limit := readLastLimit(); limit != minCredit {
+			t.Fatalf("the limit on a full server is %d, expected %d", limit, minCredit)
+		}
+		c.server.callCount.Store(0)
+		time.Sleep(busyDuration)
+		c.beginCall()
+		if limit := readLastLimit(); limit != MaxStreamCount {
+			t.Fatalf("the limit on an idle server is %d, expected %d", limit, MaxStreamCount)
 		}
 	})
 }

@@ -49,15 +49,15 @@ type Backend struct {
 }
 
 // StatusFunc returns the status of a server. It must not block.
-type StatusFunc func() *replication.Status
+type StatusFunc func(*replication.StatusRequest) *replication.Status
 
 // GetStatus implements that method of replication.Endpoint.
-func (f StatusFunc) GetStatus(context.Context, *replication.Empty) (*replication.Status, error) {
-	return f(), nil
+func (f StatusFunc) GetStatus(_ context.Context, request *replication.StatusRequest) (*replication.Status, error) {
+	return f(request), nil
 }
 
 type statusSource interface {
-	GetStatus(context.Context, *replication.Empty) (*replication.Status, error)
+	GetStatus(context.Context, *replication.StatusRequest) (*replication.Status, error)
 }
 
 // slotBytes is the request size for which a call takes one more slot.

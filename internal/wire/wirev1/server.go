@@ -38,7 +38,7 @@ func Serve(ctx context.Context, listener net.Listener, server *mux.Server, regis
 		table = &drain.Table{}
 	}
 	grpcServer := table.NewServer(func(options ...grpc.ServerOption) *grpc.Server { return newGRPCServer(server, register, options) })
-	return accept.Router{NewTransport: newServerTransport, Multiplexer: server, GRPC: grpcServer}.Serve(ctx, listener)
+	return accept.Router{NewTransport: newServerTransport, Multiplexer: server, GRPC: grpcServer, GRPCLoad: &table.Load}.Serve(ctx, listener)
 }
 
 func newGRPCServer(server *mux.Server, register func(*grpc.Server), options []grpc.ServerOption) *grpc.Server {

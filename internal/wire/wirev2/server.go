@@ -11,6 +11,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/internal/wire/accept"
+	"github.com/zorvanne/cutover/internal/wire/grpcbudget"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 )
 
@@ -20,7 +21,7 @@ func Serve(ctx context.Context, listener net.Listener, server *mux.Server) error
 	refuser := grpc.NewServer(grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error {
 		return status.Errorf(codes.FailedPrecondition, "the server at %s speaks protocol v2; this client speaks gRPC (protocol v1)", listener.Addr())
 	}))
-	return accept.Router{NewTransport: newServerTransport, Multiplexer: server, GRPC: refuser}.Serve(ctx, listener)
+	return accept.Router{NewTransport: newServerTransport, Multiplexer: server, GRPC: refuser, GRPCLoad: new(grpcbudget.ServerLoad)}.Serve(ctx, listener)
 }
 
 func newServerTransport(conn net.Conn, reader *socket.Reader) (mux.Transport, error) {
