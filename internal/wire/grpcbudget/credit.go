@@ -19,23 +19,26 @@ const (
 	busyDuration = 2 * time.Second
 )
 
-// getCredit returns the credit of a connection that had previous, and has callCount of a server's totalCount calls in progress.
-// It grows only with its use, so that no backlog arrives at once. A change of under a quarter is not worth a frame.
-func getCredit(previous, callCount, totalCount int64) int64 {
-	credit := max(min(callCount*callCapacity/totalCount, 2*callCount), minCredit)
-	switch {
-	case totalCount > callCapacity && (previous == unlimitedCredit || 4*credit <= 3*previous):
-	case previous != unlimitedCredit && 4*credit >= 5*previous:
-	default:
-		return previous
+// getCredit returns the credit of a connection that had previous, and has callCount of a server's totalCount calls in progress,
+// which come from callerCount connections. An equal share is the minimum, or a connection that opens late would keep minCredit.
+// A credit grows only with its use, so that no backlog arrives at once. A change of under a quarter is not worth a frame.
+func getCredit(previous, callCount, totalCount, callerCount int64) int64 {
+	share := max(callCount*callCapacity/totalCount, callCapacity/callerCount, minCredit)
+	switch grown := min(share, 2*callCount); {
+	case totalCount > callCapacity && (previous == unlimitedCredit || 4*share <= 3*previous):
+		return share
+	case previous != unlimitedCredit && 4*grown >= 5*previous:
+		return grown
 	}
-	return credit
+	return previous
 }
 
 // ServerLoad counts the unary calls in progress on a server. The zero value is ready to use.
 type ServerLoad struct {
 	callCount atomic.Int64
-	busyAt    atomic.Pointer[time.Time]
+	// callerCount counts the connections with a call in progress.
+	callerCount atomic.Int64
+	busyAt      atomic.Pointer[time.Time]
 }
 
 func (l *ServerLoad) addCall() (callCount int64) {
@@ -61,8 +64,10 @@ type callCounts struct {
 func (c *Connection) beginCall() {
 	c.calls.mutex.Lock()
 	defer c.calls.mutex.Unlock()
-	c.calls.callCount++
-	switch credit := getCredit(c.calls.credit, c.calls.callCount, c.server.addCall()); {
+	if c.calls.callCount++; c.calls.callCount == 1 {
+		c.server.callerCount.Add(1)
+	}
+	switch credit := getCredit(c.calls.credit, c.calls.callCount, c.server.addCall(), c.server.callerCount.Load()); {
 	case c.calls.credit != unlimitedCredit && !c.server.IsBusy():
 		// Calls in transit are not counted, so a distant client's credit may never grow by use.
 		c.calls.credit = unlimitedCredit
@@ -76,7 +81,9 @@ func (c *Connection) beginCall() {
 func (c *Connection) endCall() {
 	c.calls.mutex.Lock()
 	defer c.calls.mutex.Unlock()
-	c.calls.callCount--
+	if c.calls.callCount--; c.calls.callCount == 0 {
+		c.server.callerCount.Add(-1)
+	}
 	c.server.callCount.Add(-1)
 }
 

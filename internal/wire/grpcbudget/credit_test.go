@@ -26,11 +26,17 @@ func TestCreditsBringAServerNearItsCapacity(t *testing.T) {
 					counts[index] = min(backlog, credits[index])
 				}
 				total += counts[index]
-				credits[index] = getCredit(credits[index], counts[index], total)
+				credits[index] = getCredit(credits[index], counts[index], total, int64(len(backlogs)))
 			}
 		}
 		if lowest, highest := min(demand, callCapacity/2), int64(2*callCapacity); total < lowest || total > highest {
 			t.Fatalf("%d calls are in progress with the credits %v, expected %d to %d", total, credits, lowest, highest)
+		}
+		equalShare := callCapacity / int64(len(backlogs))
+		for index, backlog := range backlogs {
+			if expected := min(backlog, equalShare*3/4); counts[index] < expected {
+				t.Fatalf("connection %d has %d calls in progress, expected at least %d", index, counts[index], expected)
+			}
 		}
 	})
 }
@@ -88,6 +94,7 @@ func TestLimitEndsOnceTheServerIsNotBusy(t *testing.T) {
 			return limit
 		}
 		c.server.callCount.Store(callCapacity)
+		c.server.callerCount.Store(callCapacity)
 		c.beginCall()
 		c.endCall()
 		if limit := readLastLimit(); limit != minCredit {
