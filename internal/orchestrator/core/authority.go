@@ -101,6 +101,7 @@ func (t *tick) runRetire() {
 		t.decide(DecisionAdvance, "group %q must move before retire", kv.GatewayGroup)
 		return
 	}
+	t.passedEtcdHosts = t.findPassedEtcdHosts()
 	gate := t.checkRetire()
 	if uncounted := t.source.describeUncountedNodes(); gate == nil && uncounted != "" {
 		t.reportActivity("waiting up to %s because %s", clientFailoverDuration, uncounted)

@@ -97,13 +97,15 @@ func describeEtcdHost(key etcdHostKey, reports etcdReports) EtcdHost {
 	return host
 }
 
-// listBlockingEtcdHosts returns the hosts with a dependent client, except those that the running step abandons.
+// listBlockingEtcdHosts returns the hosts with a dependent client, except those that the running step abandons or has passed.
 func (f *siteFacts) listBlockingEtcdHosts() []EtcdHost {
 	var abandoned []string
 	if operation := f.record.Operation; operation != nil {
 		abandoned = strings.Split(operation.Step.AbandonedEtcdHosts, ",")
 	}
-	return slices.DeleteFunc(f.listEtcdHosts(), func(host EtcdHost) bool { return host.DependentCount == 0 || slices.Contains(abandoned, host.Host) })
+	return slices.DeleteFunc(f.listEtcdHosts(), func(host EtcdHost) bool {
+		return host.DependentCount == 0 || slices.Contains(abandoned, host.Host) || f.passedEtcdHosts[etcdHostKey{host.Host, host.Library}]
+	})
 }
 
 // describeDependentEtcdClients lists the etcd clients that may fail without the source.

@@ -157,6 +157,7 @@ type taskMemory struct {
 	// firstCount and firstCountTime are the first nonzero progress count, for estimates.
 	firstCount     int64
 	firstCountTime time.Time
+	etcdHosts      hostRecords
 }
 
 func (t *tick) advanceOperation() {
