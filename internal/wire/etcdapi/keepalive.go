@@ -21,6 +21,10 @@ const (
 	maxQueuedKeepalives = 512
 	// maxRenewalsInFlight bounds the batches of one stream that wait for their commit.
 	maxRenewalsInFlight = 32
+	// clientv3 renews up to 0.5 s late, and takes another 0.5 s to reopen a stream. A TTL of up to maxShortTTLSeconds leaves
+	// little time for both, so the drain ends its stream only within renewalMoveWindow of an answer, before the next renewal is due.
+	maxShortTTLSeconds = 3
+	renewalMoveWindow  = healthCheckInterval + 50*time.Millisecond
 )
 
 // renewal is one batch of keepalives. Its response and err are valid once done is closed.
@@ -54,6 +58,7 @@ func (s *server) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 	var inFlight []*renewal
 	var leaderless conditionTimer
 	var endErr error
+	var shortAnsweredAt time.Time
 	drained := drain.GetStream(ctx)
 	moveSignal, closeSignal := drained.GetMoveSignal(), drained.GetCloseSignal()
 	for queue != nil || len(inFlight) > 0 {
@@ -84,10 +89,13 @@ func (s *server) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 			if err := s.sendKeepaliveResponses(stream, inFlight[0]); err != nil {
 				return err
 			}
+			if slices.ContainsFunc(inFlight[0].response.Leases, hasShortTTL) {
+				shortAnsweredAt = time.Now()
+			}
 			inFlight = inFlight[1:]
 		case <-moveSignal:
 			// The client repeats the keepalives that get no answer on its next stream, which must not wait behind its calls.
-			if moveSignal = nil; !drained.IsAnyServerBusy() {
+			if moveSignal = nil; !drained.IsAnyServerBusy() && !isRenewalImminent(time.Since(shortAnsweredAt)) {
 				queue, endErr = nil, errDraining
 			}
 		case <-closeSignal:
@@ -102,6 +110,15 @@ func (s *server) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 		}
 	}
 	return endErr
+}
+
+func hasShortTTL(lease kv.Lease) bool {
+	return lease.TTLSeconds > 0 && lease.TTLSeconds <= maxShortTTLSeconds
+}
+
+// isRenewalImminent reports whether ending a stream could delay the renewal of a short lease that was answered answerAge ago.
+func isRenewalImminent(answerAge time.Duration) bool {
+	return answerAge > renewalMoveWindow && answerAge < maxShortTTLSeconds*time.Second
 }
 
 // receiveKeepalives closes queue when the client half-closes, and calls fail on any other error.

@@ -150,3 +150,29 @@ func TestDrainEndsAKeepaliveStreamOnlyOnceTheServerIsNotBusy(t *testing.T) {
 	testsupport.RequireNoError(t, calls.Wait())
 	testsupport.WaitUntil(t, testTimeout, "the stream ends", func() bool { return renewLease() != nil })
 }
+
+// shortLeaseService renews every lease for 3 s.
+type shortLeaseService struct{ kv.Service }
+
+func (shortLeaseService) Do(_ context.Context, request *kv.Request) (*kv.Response, error) {
+	return &kv.Response{Leases: []kv.Lease{{ID: request.Renew.IDs[0], TTLSeconds: 3}}}, nil
+}
+
+func TestDrainEndsTheStreamOfAShortLeaseOnlyAfterARenewal(t *testing.T) {
+	t.Parallel()
+	address, table := serveDrainable(t, shortLeaseService{})
+	client := connectClient(t, address)
+	keepalives, err := pb.NewLeaseClient(client.ActiveConnection()).LeaseKeepAlive(client.ctx)
+	testsupport.RequireNoError(t, err)
+	renewLease := func() error {
+		_ = keepalives.Send(&pb.LeaseKeepAliveRequest{ID: 1}) // Recv reports the error.
+		_, err := keepalives.Recv()
+		return err
+	}
+	testsupport.RequireNoError(t, renewLease())
+	time.Sleep(400 * time.Millisecond)
+	table.SetState(fullDrain)
+	time.Sleep(400 * time.Millisecond)
+	testsupport.RequireNoError(t, renewLease())
+	testsupport.WaitUntil(t, testTimeout, "the stream ends", func() bool { return renewLease() != nil })
+}
