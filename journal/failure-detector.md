@@ -61,3 +61,25 @@ Three of my own rules had kept them there, and a fourth had cost a node in the r
 | A node announced its whole delay | Its clients waited for it although its peers were idle. | It announces what most nodes share. |
 | A client's own estimate lasted 16 s | After any burst, the next failover took 1.5 to 1.8 s in the fault matrix. | A punctual message halves it. |
 | Stolen time made clients leave | A node that could have carried them stood empty, and the other four had a write p50 of 40 ms. | It only makes a leader hand over. |
+
+## Four nodes near the limit of their network
+
+Three sets of machines ran side by side, each with the source's leader cut off for 40 s in the seed. A node's tunnel took 55 to 80% of its core at the planned load, and was full at 75,000 to 130,000 packets/s,
+depending on the machine. Four nodes need 62,000 each. The failover adds about 75,000 to each: the backlog, 2,000 new sessions, and an ACK for every reply that is now late. Set 2 had the weakest machines, and
+set 1 two nodes with about 20% stolen. Longest write in seconds, each row adding to the previous one:
+
+| Build | Set 1 | Set 2 | Set 3 |
+|---|---|---|---|
+| The four changes above | 2.3 | 16.5 | 1.6 |
+| Only the one slowest node sheds clients, in proportion to its delay; clients wait twice as long for a shared delay | 1.9 | 27.5 | 4.8 |
+| That doubling reverted; a session opens in 12 packets, not 20 (two runs) | 2.5, 2.7 | 9.9, 7.6 | 1.9, 1.7 |
+| Read replies wait while the host retransmits | 2.7 | 4.6 | 1.1 |
+| A lost SYN is repeated after 200 ms, on the next node; 13 packets | 1.5 | 4.1 | 1.5 |
+
+- **Shedding cascaded.** In the first row set 2 had absorbed the cut. Then one node lost 4% of its packets for a second and sent away half its clients, which filled the other three.
+- **TCP does not back off here.** Each connection has one segment in flight, so there is no window to shrink, and linear timeouts repeat 10,000 of them five times a second. Only the node can reduce the total. Reads are 80% of its requests, so they wait.
+- **Wrong guess:** that more patient clients would end a collapse. They stayed on the one node that could not recover.
+- The 13th packet is the handshake's own ACK. Delaying it made a server accept silent connections out of order.
+
+**Open.** Where four nodes have under about 90,000 packets/s each, the failover cannot fit into 2 s. The return of the node is as hard: catch-up and returning clients gave up to 2.0 s, and 3.5 s with a promote on top.
+Not tried: starting the reads' wait when a peer fails instead of at the first retransmission; stopping seeds, catch-up and rebalancing entirely during loss; sending a due renewal with a request. A gateway removes the cause.
