@@ -114,7 +114,7 @@ func TestStolenTimeMakesANodeSlowButMovesNoClient(t *testing.T) {
 	}
 }
 
-func TestOnlyADelayThatMostNodesShareLengthensTimeouts(t *testing.T) {
+func TestOnlyADelayThatAnotherNodeSharesLengthensTimeouts(t *testing.T) {
 	for sharedSlowness, expected := range map[time.Duration]time.Duration{0: 0, 400 * time.Millisecond: 200 * time.Millisecond} {
 		f := newMeterFixture()
 		f.sample.SharedSlowness = sharedSlowness

@@ -45,7 +45,7 @@ func TestLateLeaderHandsOverToTheFollowerWithTheLowestDelay(t *testing.T) {
 		c.getProcess((leader+offset)%3).SetDelay(delay, delay)
 	}
 	for index := range c.nodes {
-		testsupport.WaitUntil(t, testTimeout, "the median is known", func() bool { return c.getProcess(index).GetState().SharedSlowness == 20*time.Millisecond })
+		testsupport.WaitUntil(t, testTimeout, "the shared slowness is known", func() bool { return c.getProcess(index).GetState().SharedSlowness == 20*time.Millisecond })
 	}
 	if actual, expected := c.waitForLeader(leader), (leader+2)%3; actual != expected {
 		t.Errorf("node %s took over, expected %s", c.peers[actual].Name, c.peers[expected].Name)
