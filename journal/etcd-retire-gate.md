@@ -57,6 +57,36 @@ in which a new connection inherited the drained one's age, so its connections no
 at any time, and the replacement reports both ages. Reading that code showed a second fault: two clients of a host that redial together can exchange
 their ages, and when one exits, the other has no pair. A host's connections are now drained one after another.
 
+## Client churn
+
+With `--client etcd`, `retire` was refused in `shape-lease-churn` and `shape-three-sites`, although every client lists the gateways. A log of each blocking host's reports showed two causes, both in the product.
+**Wrong guess:** that crashed clients counted as recent callers for 5 minutes. Each was paired with its gateway connection within a poll.
+
+**Polls at different instants.** A client that starts or exits between a node's status and a gateway's has no pair until the next poll. At 30 restarts a second some host
+was nearly always in that state, and the gate had to hold for all hosts at once for 0.5 s.
+
+| Option | Verdict |
+|---|---|
+| Ignore connections and closes younger than a second | Unsafe. A script that reconnects often shows only a young connection. |
+| Ignore any doubt shorter than 0.5 s | Unsafe. Stale counts that hide a client now and then would hide it for good. |
+| Each host must be clear for 0.5 s by itself; after that its last clear observation counts while it is as fresh as a status must be | Chosen. |
+
+The oldest evidence that the gate accepts is 0.5 s old, as before. But it now accepts that age also when polls are fast: a source-only client whose *first* connection comes in the last 0.5 s before the
+decision, after the step has run for 0.5 s, is not noticed. Under continuous churn some connection is always too new to judge, so no gate that passes can avoid such a window.
+`shape-three-sites` then retired at scales 0.3 and 0.2. Before, it was refused in two runs and retired in one.
+
+**Exchanged ages, not fixed.** A node gives a drained connection's age to the host's next connection. If another client of that host starts at that moment, or the drained one crashes, the age goes to the wrong client.
+One host showed the ages 29.2 s on four nodes and both gateways, and 8.8 s on the fifth node. `shape-lease-churn` puts 1,000 clients on 250 addresses at scale 0.2 and restarts 40 a second through two drains, so a few hosts are
+always affected, and it is **still refused**, in all three runs since. No wait helps, because the error lasts as long as the client.
+
+| Option | Why it is unsafe |
+|---|---|
+| Let the other nodes outvote one | The reports are exactly those of a client that lists only that node, beside one that lists every other endpoint. |
+| Also pair by the true time of the redial | A drained source-only client would pair with any gateway-only one that started within 2 s of the drain. It would not repair the case above either. |
+| Compare only counts on a host with churn | That is the fault with which this entry begins. |
+
+The refusal is the safe error, and `--abandon-etcd-hosts` overrides it. A gate that alternates between passing and failing for ever neither ends the step nor completes it, as before.
+
 ## Left open
 
 A node that restarts forgets its recent callers. Refusing for 5 minutes after any restart was rejected, because a retire after a fault would
