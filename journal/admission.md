@@ -48,3 +48,21 @@ Not built:
 
 The light groups' target is 250 ms, and they wait about 1 s. Fifteen servers share three cores there, and the light load alone takes most of a node's part. A node with a spare moment admits greedy writes,
 which the other nine must apply before any request. Removing that needs a budget for each group across the cluster. Bounding slots and weighting writes were the two designs tried against it.
+
+## Size, before and after
+
+The redesign was meant to make the code smaller, and **it did not**: without tests, 5,903 lines were added and 2,619 removed between `64a0623` and `393ac36`. Constants are named numeric constants, tuning or not.
+
+| Packages | Lines before | After | Constants before | After |
+|---|---|---|---|---|
+| `client` | 3,558 | 3,407 | 69 | 52 |
+| `store` | 3,098 | 3,049 | 49 | 31 |
+| `admission`, `serving`, `peak` (new) | | 1,283 | | 37 |
+| `pacing` | 92 | 67 | 5 | 3 |
+| Consensus and its neighbours | 5,177 | 5,711 | 72 | 77 |
+| Bridge, orchestrator and their neighbours | 6,582 | 6,903 | 94 | 104 |
+| Sockets and wire protocols | 7,220 | 7,620 | | |
+| `lease` | 327 | 415 | | |
+
+Scaled intervals, the slow lease clock and Raft's step timers are gone. Goroutine parking and `gcpace` were measured again and still pay. The rules for an unobserved leader and several stall timeouts remain,
+and checkpoints are not under the background controller.

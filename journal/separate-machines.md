@@ -1,8 +1,34 @@
 # The full load on separate machines
 
-Three series of runs, with every server on its own virtual machine. Each configuration ran once unless stated. No run met the latency limits.
+Four series of runs, with every server on its own virtual machine. Each configuration ran once unless stated. No run of the first three met the latency limits.
 The VMs' traffic passes through a tunnel process that never exceeds one core, and the full load takes 0.7 to 0.9 of that on a node.
 Most figures therefore measure that tunnel, and how the product behaves when its network is full.
+
+## Fourth series: with flow control, at `393ac36`
+
+Three sets of 36 machines ran side by side, each in the second series' layout with 20 generators. Every cell gives sets 1, 2 and 3. Each run starts the target under load. Before each run the generators measured
+their clock against `bench`, which allowed a bound of 40 ms; an earlier TLS run had failed the order rules after a drift of 168 ms. Some node had 6 to 11% of its CPU time stolen in the runs that I checked.
+
+| Run | Longest write, ms | p99, ms | p50 before the seed; in sync mode, ms | Seed, s | Leader changes |
+|---|---|---|---|---|---|
+| `zorvanne-short` without its `kill` | 261, 286, 1,372 | 115, 81, 637 | 53, 34, 22; 52, 40, 210 | 54, 51, 72 | 0, 1, 1 |
+| The same with TLS | 284, 313, 368 | 98, 75, 108 | 42, 26, 38; 55, 39, 64 | 53, 65, 52 | 0, 0, 2 |
+| A target follower cut off for 40 s in sync mode | 952, 693, **2,510** | 110, 99, 132 | 30, 27, 37; 49, 50, 50 | 52, 69, 56 | 0, 1, 1 |
+
+| The leader cut off for 40 s | Longest write, s |
+|---|---|
+| The source's, in the seed | 1.5, **4.1**, 1.5 |
+| The target's, just after the move: at the cut | 1.2, 1.8, 1.3 |
+| The same runs: a promote while the returned node catches up | **3.5, 2.7, 3.3** |
+
+Every checked run kept the invariants and lost no lease. The check of set 2 in the last two rows did not finish. The source's five nodes had 245,000 to 260,000 packets/s.
+
+- **The follower's cut** cost 19.5 s in the third series. Reads wait longer than writes, as [designed](failure-detector.md#four-nodes-near-the-limit-of-their-network): 1,704, 1,585 and 3,698 ms.
+- **A bridge** was cut off for 40 s later in the same runs, and no write waited over 260 ms. I did not confirm that it was the bridge that mirrored. An earlier build of this series waited 0.6 s for a bridge, 1.5 s for a follower
+  in the seed, 1.6 s for the target's leader in a move and 4.95 s for a leader in sync mode, one run each.
+- **Not traced:** the leader changes in runs without a fault, which may be handovers from machines with stolen time; and set 3's slow sync mode without TLS, in which no packet was lost and the target had 10% stolen.
+- **The promote's gap** was 18 to 45 ms, and 178 ms in that slow run.
+- **Not run three times:** a follower in the seed or a move, a leader in a move or sync mode, and the mirroring bridge in any phase.
 
 ## Third series: after the identity rules, the catch-up from the log and fewer packets
 
