@@ -77,8 +77,13 @@ func TestDrainLetsManyWatchesResume(t *testing.T) {
 	var mutex sync.Mutex
 	compactionDue, compacted, resumed := make(chan struct{}), make(chan struct{}), make(chan struct{})
 	requestCompaction, reportResumption := sync.OnceFunc(func() { close(compactionDue) }), sync.OnceFunc(func() { close(resumed) })
+	attached := make(chan struct{})
+	reportAttachment := sync.OnceFunc(func() { close(attached) })
 	service := &observedService{Service: node, onAttach: func(count int) {
 		if !isDraining.Load() {
+			if count == watchCount {
+				reportAttachment()
+			}
 			return
 		}
 		mutex.Lock()
@@ -103,6 +108,8 @@ func TestDrainLetsManyWatchesResume(t *testing.T) {
 	for index := range watchCount {
 		watches = append(watches, watcher.Watch(writer.ctx, "key", clientv3.WithRange(fmt.Sprint("key", index))))
 	}
+	// The server confirms a watch before it attaches it.
+	<-attached
 	readCount := service.revisionReadCount.Load()
 	isDraining.Store(true)
 	table.SetState(fullDrain)
