@@ -21,7 +21,7 @@ their clock against `bench`, which allowed a bound of 40 ms; an earlier TLS run 
 | The target's, just after the move: at the cut | 1.2, 1.8, 1.3 |
 | The same runs: a promote while the returned node catches up | **3.5, 2.7, 3.3** |
 
-Every checked run kept the invariants and lost no lease. The check of set 2 in the last two rows did not finish. The source's five nodes had 245,000 to 260,000 packets/s.
+Every checked run kept the invariants and lost no lease. The check of set 2 in the last two rows did not finish. The source's five nodes had 245,000 to 260,000 packets/s in the first two rows, and 267,000 to 269,000 in the third.
 
 - **The follower's cut** cost 19.5 s in the third series. Reads wait longer than writes, as [designed](failure-detector.md#four-nodes-near-the-limit-of-their-network): 1,704, 1,585 and 3,698 ms.
 - **A bridge** was cut off for 40 s later in the same runs, and no write waited over 260 ms. I did not confirm that it was the bridge that mirrored. An earlier build of this series waited 0.6 s for a bridge, 1.5 s for a follower
