@@ -216,6 +216,19 @@ the late timer fail at `f18adaa`, as they should.
 
 The metric was removed. The repeated copies were left.
 
+## The matrix with flow control
+
+One run at `fc0560b` and scale 0.1, on 30 VMs of 8 cores: **135 of 141**. No case broke an invariant. The longest waits in the manual leave out `matrix-092` and `-101`, which passed after I had collected the figures.
+
+| Cases | Longest wait, ms | Stolen | Repeats on other VMs |
+|---|---|---|---|
+| `herd-unpaced`, `matrix-002`, `-011`, `-032`, `-041`, on two VMs | 2,473 to 3,337 | 35 to 41% | 18 of 18 passed |
+| `split-ownership` | 2,024, a read | 4.5% | 7 of 18 failed, one of them with nothing stolen |
+
+`split-ownership` passed in the runs of the next section, so **this is probably a regression; its cause is open**. In the failed run that I read, the late reads were of `group_1` and were sent 56 s into the load.
+**Wrong guess:** that the 800 ms wait of reads during packet loss caused it, since a cut link makes the shared host retransmit. Side by side, 5 of 14 runs failed with that wait and 6 of 14 without it.
+Writes take 1.4 to 2.2 s in both. Next, find the step and time it against `64a0623`; one candidate is that recovery timeouts now grow with the clusters' delays.
+
 ## The matrix after the identity rules
 
 Four runs at scale 0.1 on 28 VMs of 8 cores, each on other code.
