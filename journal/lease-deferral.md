@@ -85,3 +85,9 @@ The first row is one run each, before the threshold of 0.5 s. In its own group, 
 - A group whose renewals all stop at once, with none late before, gets no deferral unless the site is congested.
 - All stock clients are one group, and so are the leases of v0.1.0.
 - After the burst, goodput on the limited network stayed below the planned load until the limit was lifted.
+
+## A restart grace on a new cluster
+
+`flow-late-renewals.yaml` once had five leases expire 2 s late, exactly a TTL after the promote. The deferral was not the cause. A node first looked for recovered leases one tick after its recovery,
+so on a fast machine a new cluster's first grants counted as recovered, and the source's clock stood still for the restart's grace. It now looks when the recovery ends.
+The test of that is a race: it failed 7 runs of 25 before the change.

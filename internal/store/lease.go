@@ -65,6 +65,14 @@ func (n *Node) renewBatch(ctx context.Context, renewals []kv.LeaseRenewal) (*kv.
 func (n *Node) runLeaseClock(ctx context.Context) {
 	var ticker lease.Ticker
 	var restart lease.Restart
+	select {
+	case <-ctx.Done():
+		return
+	case <-n.recovered:
+	}
+	// Sampled a tick later, the first leases of a new cluster would count as recovered.
+	recovered := n.current.Load()
+	restart.IsInGrace(recovered.LeaseClock, recovered.LeaseCount, time.Now())
 	wakeup.RunEvery(ctx, tickInterval, func() {
 		raft, v := n.raft.GetState(), n.current.Load()
 		now := time.Now()

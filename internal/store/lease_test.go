@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/lease"
 	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -30,4 +31,13 @@ func TestRenewalThatTheStandbyForwardsLateDoesNotRestartTheTTL(t *testing.T) {
 			t.Errorf("%+v returned TTL %d s and left %d s, expected %d s and at most %d s", request.Renew, ttl, remaining, ttlSeconds, expectedSeconds)
 		}
 	}
+}
+
+func TestTheFirstLeaseOfANewClusterHasNoRestartGrace(t *testing.T) {
+	s := startSite(t)
+	s.source.do(&kv.Request{Grant: &kv.GrantRequest{ID: 5, TTLSeconds: 60}})
+	initialSeconds := s.source.do(&kv.Request{InspectLease: &kv.InspectLeaseRequest{ID: 5}}).Leases[0].RemainingSeconds
+	testsupport.WaitUntil(t, lease.RestartGrace*4/5, "the lease clock advances before a grace could end", func() bool {
+		return s.source.do(&kv.Request{InspectLease: &kv.InspectLeaseRequest{ID: 5}}).Leases[0].RemainingSeconds < initialSeconds
+	})
 }
