@@ -1,3 +1,3 @@
-// Package upgrade holds only tests: this build opens the data of release v0.1.0,
-// and a site survives a rolling upgrade from this build to a later one.
+// Package upgrade holds only tests: this build opens the data of each release, and a site survives
+// a rolling upgrade from the previous release to this build, and from this build to a later one.
 package upgrade

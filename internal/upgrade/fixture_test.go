@@ -33,11 +33,24 @@ const (
 
 func TestMain(m *testing.M) { testsupport.RunTestsOrCommand(m, cli.Main) }
 
-// extractFixture returns a private copy of one top-level directory of the archive.
-func extractFixture(t *testing.T, name string) string {
+// The releases whose data is in testdata, by the name of their archive.
+const (
+	firstRelease  = "v0.1.0"
+	secondRelease = "feature-version-2"
+)
+
+func runForEachRelease(t *testing.T, test func(t *testing.T, release string)) {
+	t.Parallel()
+	for _, release := range []string{firstRelease, secondRelease} {
+		t.Run(release, func(t *testing.T) { test(t, release) })
+	}
+}
+
+// extractFixture returns a private copy of one top-level directory of the archive of release.
+func extractFixture(t *testing.T, release, name string) string {
 	t.Helper()
 	directory := t.TempDir()
-	if output, err := exec.Command("tar", "-xzf", "testdata/v0.1.0.tar.gz", "-C", directory, "./"+name).CombinedOutput(); err != nil {
+	if output, err := exec.Command("tar", "-xzf", "testdata/"+release+".tar.gz", "-C", directory, "./"+name).CombinedOutput(); err != nil {
 		t.Fatalf("extract %s: %v: %s", name, err, output)
 	}
 	return filepath.Join(directory, name)

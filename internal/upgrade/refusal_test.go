@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -54,7 +55,7 @@ func runWithReleasedNode(t *testing.T, hostPrefix string, test func(t *testing.T
 		t.Run(format.String(), func(t *testing.T) {
 			host := fmt.Sprint(hostPrefix, uint8(format))
 			reserveHost(t, host)
-			test(t, node{format, "source", filepath.Join(extractFixture(t, "primary-checkpoint-"+format.String()), "data"), host, 7100})
+			test(t, node{format, "source", filepath.Join(extractFixture(t, firstRelease, "primary-checkpoint-"+format.String()), "data"), host, 7100})
 		})
 	}
 }
@@ -79,9 +80,13 @@ func TestOpeningReplacesTheReleasedMarker(t *testing.T) {
 	runWithReleasedNode(t, "127.77.5.", func(t *testing.T, n node) {
 		n.start(t)
 		n.waitUntilServing(t)
-		markers, err := filepath.Glob(filepath.Join(n.directory, "CUTOVER-*"))
-		testsupport.RequireNoError(t, err)
-		requireEqual(t, "the list of markers", []string{n.getMarkerPath(version.Oldest)}, markers)
+		if _, err := os.Stat(n.getMarkerPath(1)); !os.IsNotExist(err) {
+			t.Fatalf("stat of the released marker = %v, expected that it does not exist", err)
+		}
+		testsupport.WaitUntil(t, waitTimeout, "only the marker of this build remains", func() bool {
+			markers, err := filepath.Glob(filepath.Join(n.directory, "CUTOVER-*"))
+			return err == nil && slices.Equal(markers, []string{n.getMarkerPath(version.Current)})
+		})
 	})
 }
 

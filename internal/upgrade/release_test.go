@@ -20,26 +20,27 @@ import (
 var formats = []codec.Format{codec.V1, codec.V2}
 
 func TestReleasedPrimaryOpensWhole(t *testing.T) {
-	t.Parallel()
-	for index, kind := range []string{"log", "checkpoint"} {
-		for _, format := range formats {
-			t.Run(kind+"/"+format.String(), func(t *testing.T) {
-				t.Parallel()
-				fixture, host := extractFixture(t, fmt.Sprintf("primary-%s-%s", kind, format)), fmt.Sprintf("127.77.1.%d%d", index+1, format)
-				reserveHost(t, host)
-				primary := node{format, "source", filepath.Join(fixture, "data"), host, 7100}
-				process := primary.start(t)
-				primary.checkExchanges(t, fixture)
-				primary.putKey(t, "added")
-				process.Kill()
+	runForEachRelease(t, func(t *testing.T, release string) {
+		for index, kind := range []string{"log", "checkpoint"} {
+			for _, format := range formats {
+				t.Run(kind+"/"+format.String(), func(t *testing.T) {
+					t.Parallel()
+					fixture, host := extractFixture(t, release, fmt.Sprintf("primary-%s-%s", kind, format)), fmt.Sprintf("127.77.1.%d%d", index+1, format)
+					reserveHost(t, host)
+					primary := node{format, "source", filepath.Join(fixture, "data"), host, 7100}
+					process := primary.start(t)
+					primary.checkExchanges(t, fixture)
+					primary.putKey(t, "added")
+					process.Kill()
 
-				// The directory now holds records of both releases.
-				primary.start(t)
-				primary.checkExchanges(t, fixture)
-				primary.requireKey(t, "added")
-			})
+					// The directory now holds records of both releases.
+					primary.start(t)
+					primary.checkExchanges(t, fixture)
+					primary.requireKey(t, "added")
+				})
+			}
 		}
-	}
+	})
 }
 
 // site is a migration with one process of each role, at the ports of the fixture's plan.
@@ -70,34 +71,35 @@ func replaceInFile(t *testing.T, path string, oldAndNew ...string) {
 }
 
 func TestReleasedStandaloneClustersMigrate(t *testing.T) {
-	t.Parallel()
-	for _, format := range formats {
-		t.Run("to "+format.String(), func(t *testing.T) {
-			t.Parallel()
-			host := fmt.Sprintf("127.77.2.%d", format)
-			reserveHost(t, host)
-			fixture := extractFixture(t, "primary-log-v1")
-			s := site{
-				planPath: filepath.Join(extractFixture(t, "migration"), "plan.yaml"), orchestratorDirectory: t.TempDir(),
-				source: node{codec.V1, "source", filepath.Join(fixture, "data"), host, 7010},
-				target: node{format, "target", filepath.Join(extractFixture(t, "standby-empty-"+format.String()), "data"), host, 7020},
-			}
-			replaceInFile(t, s.planPath, fixtureHost, host, "version: v2", "version: "+format.String())
-			s.startClusters(t)
-			s.startOrchestrator(t)
-			s.target.waitForStatus(t, "is empty", func(status *replication.Status) bool { return status.Control.Phase == replication.PhaseEmpty })
-			s.source.waitUntilServing(t)
-			s.runStep(t, "seed")
-			s.runStep(t, "promote")
-			s.target.checkExchanges(t, fixture)
-		})
-	}
+	runForEachRelease(t, func(t *testing.T, release string) {
+		for _, format := range formats {
+			t.Run("to "+format.String(), func(t *testing.T) {
+				t.Parallel()
+				host := fmt.Sprintf("127.77.2.%d", format)
+				reserveHost(t, host)
+				fixture := extractFixture(t, release, "primary-log-v1")
+				s := site{
+					planPath: filepath.Join(extractFixture(t, release, "migration"), "plan.yaml"), orchestratorDirectory: t.TempDir(),
+					source: node{codec.V1, "source", filepath.Join(fixture, "data"), host, 7010},
+					target: node{format, "target", filepath.Join(extractFixture(t, release, "standby-empty-"+format.String()), "data"), host, 7020},
+				}
+				replaceInFile(t, s.planPath, fixtureHost, host, "version: v2", "version: "+format.String())
+				s.startClusters(t)
+				s.startOrchestrator(t)
+				s.target.waitForStatus(t, "is empty", func(status *replication.Status) bool { return status.Control.Phase == replication.PhaseEmpty })
+				s.source.waitUntilServing(t)
+				s.runStep(t, "seed")
+				s.runStep(t, "promote")
+				s.target.checkExchanges(t, fixture)
+			})
+		}
+	})
 }
 
 // openMigration starts the migration that the release left in sync mode, and checks all its state.
-func openMigration(t *testing.T) (site, string) {
+func openMigration(t *testing.T, release string) (site, string) {
 	reserveHost(t, fixtureHost)
-	fixture := extractFixture(t, "migration")
+	fixture := extractFixture(t, release, "migration")
 	s := site{
 		planPath: filepath.Join(fixture, "plan.yaml"), orchestratorDirectory: filepath.Join(fixture, "orchestrator"),
 		source: node{codec.V1, "source", filepath.Join(fixture, "source"), fixtureHost, 7010},
@@ -135,42 +137,47 @@ func openMigration(t *testing.T) (site, string) {
 }
 
 func TestReleasedMigrationRollsBack(t *testing.T) {
-	t.Parallel()
-	s, fixture := openMigration(t)
-	s.runStep(t, "rollback", "all")
-	requireEqual(t, "the configuration", replication.Configuration{Epoch: 6, Primary: "source", Mode: replication.ModeAsync}, s.source.waitUntilServing(t).Control.Configuration)
-	s.source.checkExchanges(t, fixture)
-	s.source.requireKey(t, "added")
+	runForEachRelease(t, func(t *testing.T, release string) {
+		s, fixture := openMigration(t, release)
+		s.runStep(t, "rollback", "all")
+		requireEqual(t, "the configuration", replication.Configuration{Epoch: 6, Primary: "source", Mode: replication.ModeAsync}, s.source.waitUntilServing(t).Control.Configuration)
+		s.source.checkExchanges(t, fixture)
+		s.source.requireKey(t, "added")
+	})
 }
 
 func TestReleasedMigrationRetires(t *testing.T) {
-	t.Parallel()
-	s, fixture := openMigration(t)
-	// The release took 0 for the default. Without the field the plan equals the stored one, or the step would be refused.
-	replaceInFile(t, s.planPath, ", max_error_rate: 0", "")
-	s.runStep(t, "move", "all")
-	s.runStep(t, "retire", "--yes")
-	requireEqual(t, "the configuration", replication.Configuration{Epoch: 6, Primary: "target"}, s.target.waitUntilServing(t).Control.Configuration)
-	s.target.checkExchanges(t, fixture)
-	s.target.requireKey(t, "added")
+	runForEachRelease(t, func(t *testing.T, release string) {
+		s, fixture := openMigration(t, release)
+		if release == firstRelease {
+			// That release took 0 for the default. Without the field the plan equals the stored one, or the step would be refused.
+			replaceInFile(t, s.planPath, ", max_error_rate: 0", "")
+		}
+		s.runStep(t, "move", "all")
+		s.runStep(t, "retire", "--yes")
+		requireEqual(t, "the configuration", replication.Configuration{Epoch: 6, Primary: "target"}, s.target.waitUntilServing(t).Control.Configuration)
+		s.target.checkExchanges(t, fixture)
+		s.target.requireKey(t, "added")
+	})
 }
 
 func TestReleasedDevTopologyRestarts(t *testing.T) {
-	t.Parallel()
-	const host = "127.77.3.1"
-	reserveHost(t, host)
-	fixture := extractFixture(t, "dev")
-	planPath := filepath.Join(fixture, testbed.PlanFile)
-	for _, path := range []string{planPath, filepath.Join(fixture, testbed.ProcessesFile)} {
-		replaceInFile(t, path, "127.0.0.1", host, fixtureDirectory+"/dev", fixture)
-	}
-	t.Cleanup(func() {
-		if _, err := testbed.StopBackground(fixture); err != nil {
-			t.Error(err)
+	runForEachRelease(t, func(t *testing.T, release string) {
+		const host = "127.77.3.1"
+		reserveHost(t, host)
+		fixture := extractFixture(t, release, "dev")
+		planPath := filepath.Join(fixture, testbed.PlanFile)
+		for _, path := range []string{planPath, filepath.Join(fixture, testbed.ProcessesFile)} {
+			replaceInFile(t, path, "127.0.0.1", host, fixtureDirectory+"/dev", fixture)
 		}
+		t.Cleanup(func() {
+			if _, err := testbed.StopBackground(fixture); err != nil {
+				t.Error(err)
+			}
+		})
+		runCommand(t, "dev", "up", "--dir", fixture)
+		requireEqual(t, "the value of /color", "blue", strings.TrimSpace(string(runCommand(t, "kv", "get", "/color", "--plan", planPath))))
 	})
-	runCommand(t, "dev", "up", "--dir", fixture)
-	requireEqual(t, "the value of /color", "blue", strings.TrimSpace(string(runCommand(t, "kv", "get", "/color", "--plan", planPath))))
 }
 
 // removeAddedFields deletes the keys of the JSON value actual that expected lacks, at every depth.
@@ -203,13 +210,14 @@ func requireAllFields(t *testing.T, expectedPath string, actualJSON []byte) {
 }
 
 func TestReleasedHistoryAndReportOpenWhole(t *testing.T) {
-	t.Parallel()
-	fixture := extractFixture(t, "bench")
-	requireAllFields(t, filepath.Join(fixture, "result.json"), runCommand(t, "check", filepath.Join(fixture, "history"), "--json"))
+	runForEachRelease(t, func(t *testing.T, release string) {
+		fixture := extractFixture(t, release, "bench")
+		requireAllFields(t, filepath.Join(fixture, "result.json"), runCommand(t, "check", filepath.Join(fixture, "history"), "--json"))
 
-	report, err := bench.LoadReport(filepath.Join(fixture, "report.json"))
-	testsupport.RequireNoError(t, err)
-	encoded, err := json.Marshal(report)
-	testsupport.RequireNoError(t, err)
-	requireAllFields(t, filepath.Join(fixture, "report.json"), encoded)
+		report, err := bench.LoadReport(filepath.Join(fixture, "report.json"))
+		testsupport.RequireNoError(t, err)
+		encoded, err := json.Marshal(report)
+		testsupport.RequireNoError(t, err)
+		requireAllFields(t, filepath.Join(fixture, "report.json"), encoded)
+	})
 }

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
-# Writes v0.1.0.tar.gz: one sample of each format that release v0.1.0 stores. It takes about a minute.
-# Usage: generate.sh SOURCE_DIRECTORY, which holds the source of that release.
+# Writes RELEASE.tar.gz: one sample of each format that a release stores. It takes about a minute.
+# Usage: generate.sh RELEASE SOURCE_DIRECTORY, which holds the source of that release.
 set -euo pipefail
+release=$1
 testdata=$(cd "$(dirname "$0")" && pwd)
 # The tests replace this path and use these addresses, which the data directories store.
 work=/tmp/cutover-fixtures
@@ -15,7 +16,7 @@ stop_processes() {
 }
 trap 'stop_processes; rm -rf "$work"' EXIT
 
-cp -r "$1" "$work/source"
+cp -r "$2" "$work/source"
 cp -r "$testdata/recorder" "$work/source/cmd/"
 (cd "$work/source" && go build -buildvcs=false -o "$work/bin/" ./cmd/cutover ./cmd/recorder)
 PATH=$work/bin:$PATH
@@ -24,9 +25,15 @@ cd "$work/output"
 
 # start_node DIRECTORY VERSION CLUSTER ROLE PORT
 start_node() {
-  cutover serve node --data-dir "$1" --version "$2" --cluster "$3" --role "$4" --name n1 \
+  local role_flags=()
+  if [[ $release == v0.1.0 ]]; then role_flags=(--role "$4"); fi
+  cutover serve node --data-dir "$1" --version "$2" --cluster "$3" "${role_flags[@]}" --name n1 \
     --listen "$host:$5" --peers "n1=$host:$(($5 + 1))" 2>>"$work/log" &
   process_ids+=($!)
+  if [[ $release != v0.1.0 && $4 == primary ]]; then
+    sleep 1
+    cutover init --endpoints "$host:$5" --protocol "$2"
+  fi
 }
 
 # record_rounds NAME VERSION PORT ROUND...
@@ -118,4 +125,4 @@ cutover bench --scenario "$work/scenario.yaml" --dir "$work/run" --report bench/
 mv "$work/run/history" bench/
 cutover check bench/history --json >bench/result.json
 
-tar --create --gzip --sort=name --owner=0 --group=0 --numeric-owner --file "$testdata/v0.1.0.tar.gz" .
+tar --create --gzip --sort=name --owner=0 --group=0 --numeric-owner --file "$testdata/$release.tar.gz" .
