@@ -82,6 +82,8 @@ func TestWatchesAndWritesContinueThroughMovesAndFailures(t *testing.T) {
 
 func TestMoveAttachesOnceAndKeepsTheOldSessionUntilCaughtUp(t *testing.T) {
 	ctx, site, c := startSiteAndClient(t)
+	// A source without a link counts as obsolete while only the target has announced the move.
+	site.SetLinked(true)
 	var watch *client.Watch
 	for range 10 {
 		var err error

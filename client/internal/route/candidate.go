@@ -61,7 +61,7 @@ func (r *Router) chooseCandidate() {
 		r.detachSession(c)
 	}
 	destination := r.findDestination()
-	if destination == nil || r.isAwaitingFirstNotice(destination) {
+	if destination == nil || !r.hasStarted && !r.compareClusters(destination) {
 		return
 	}
 	r.candidate, r.hasStarted = destination, true

@@ -48,6 +48,11 @@ const (
 type cluster struct {
 	// name is empty until a node of the cluster sends a Notice.
 	name kv.ClusterName
+	// isCompared is true once a Notice has shown the cluster's data, or that it has none.
+	isCompared bool
+	// polledAt is when a starting client stopped relying on its first dial for that, or zero.
+	polledAt       time.Time
+	totalDialCount int
 	// order is this client's random permutation of the endpoints, so that the
 	// clients of a failed node spread over all the others.
 	order []int
@@ -202,6 +207,7 @@ func (r *Router) recordDial(index int, level demand) {
 
 func (r *Router) dialEndpoint(index, endpoint int) SessionID {
 	r.lastID++
+	r.clusters[index].totalDialCount++
 	s := &Session{ID: r.lastID, Cluster: index, Endpoint: endpoint, dialedAt: r.now, usedAt: r.now}
 	s.initializeDetector()
 	r.sessions = append(r.sessions, s)
@@ -216,7 +222,7 @@ func (r *Router) closeSurplus(index int, level demand) {
 	if !r.isAssigned(index) && !r.linked && r.degradedAt.IsZero() && retainedHealth != healthUnusable {
 		retained = nil
 	}
-	mayBeEmpty := r.clusters[index].name == ""
+	mayBeEmpty := r.clusters[index].name == "" || !r.hasStarted && !r.clusters[index].isCompared
 	for i := len(r.sessions) - 1; i >= 0; i-- {
 		s := r.sessions[i]
 		if s.Cluster != index || r.isAttached(s) {

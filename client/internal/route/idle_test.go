@@ -51,7 +51,7 @@ func TestTargetThatStartsLateGetsOneDialAClientAtABoundedRate(t *testing.T) {
 			s.runFor(30 * time.Second)
 			s.setCluster(1, simulatedNode{unseeded: true})
 			s.runFor(5 * time.Second)
-			s.requireTrue(s.dialCount == 2, "%d dials before the seed, expected one to each cluster", s.dialCount)
+			s.requireTrue(s.dialCount == 1+comparedNodeCount, "%d dials before the seed, expected only those of the start", s.dialCount)
 			s.linked = true
 			elapsed := s.runUntil(spread+3*tickInterval, "the idle session is open", func() bool { return s.findIdleSession() != nil })
 			dialCounts[min(elapsed*intervalCount/spread, intervalCount-1)]++
@@ -59,7 +59,7 @@ func TestTargetThatStartsLateGetsOneDialAClientAtABoundedRate(t *testing.T) {
 			s.runFor(time.Second)
 			s.assignCluster(1)
 			s.runUntil(5*tickInterval, "the target serves", func() bool { return s.isServedBy(1) })
-			s.requireTrue(s.dialCount == 3, "%d dials in all, expected 3", s.dialCount)
+			s.requireTrue(s.dialCount == 2+comparedNodeCount, "%d dials in all, expected %d", s.dialCount, 2+comparedNodeCount)
 		}
 		if slices.Max(dialCounts[:]) > 3*clientCount/intervalCount/2 {
 			t.Errorf("with SessionCount %d, the quarters of %v had %v dials, expected an even spread", sessionCount, spread, dialCounts)

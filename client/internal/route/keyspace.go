@@ -1,6 +1,7 @@
 package route
 
 import (
+	"slices"
 	"time"
 
 	"github.com/zorvanne/cutover/kv"
@@ -8,9 +9,12 @@ import (
 
 // A starting client compares the first notices of both clusters. After the first, the other host has connectMargin
 // to accept the connection. One that has accepted it has as long again as the first took, plus noticeMargin.
+// If that node does not show its cluster's data, the client dials further ones; see compareClusters.
 const (
 	connectMargin = 5 * time.Millisecond
 	noticeMargin  = 100 * time.Millisecond
+	// comparedNodeCount nodes of five include a member of every quorum.
+	comparedNodeCount = 3
 )
 
 // GetKeyspace returns the keyspace of the first Notice that named one, or 0.
@@ -22,8 +26,11 @@ func (r *Router) HasStarted() bool { return r.hasStarted }
 // IsForeign reports whether notice comes from a node with other data than the client's keyspace.
 // The driver must close that session, and must not pass notice to HandleNotice.
 func (r *Router) IsForeign(notice kv.Notice) bool {
-	hasData := notice.Keyspace != 0 || notice.Assignment.Epoch != 0 || notice.Serving
-	return r.keyspace != 0 && hasData && notice.Keyspace != r.keyspace
+	return r.keyspace != 0 && hasData(notice) && notice.Keyspace != r.keyspace
+}
+
+func hasData(notice kv.Notice) bool {
+	return notice.Keyspace != 0 || notice.Assignment.Epoch != 0 || notice.Serving
 }
 
 // HandleConnect records that a host has accepted a dial, whose handshakes are still to come.
@@ -40,22 +47,36 @@ func (r *Router) isObsolete(s *Session) bool {
 		s.Notice.Cluster == s.Notice.Assignment.Cluster && s.Notice.Cluster != r.announced.Cluster
 }
 
-// isAwaitingFirstNotice reports whether the client, before it uses first, should wait for the other cluster's first Notice.
-func (r *Router) isAwaitingFirstNotice(first *Session) bool {
-	if r.hasStarted {
-		return false
+// compareClusters reports whether a starting client may use first: each cluster has shown its data,
+// or comparedNodeCount of its nodes have failed to. It starts the dials that this needs.
+func (r *Router) compareClusters(first *Session) (isComplete bool) {
+	isComplete = true
+	for index := range r.clusters {
+		if !r.clusters[index].isCompared && r.pollCluster(index, first) {
+			isComplete = false
+		}
 	}
-	for _, s := range r.sessions {
-		if r.clusters[s.Cluster].name != "" {
-			continue
-		}
-		timeout := connectMargin
-		if s.isConnected {
-			timeout = first.openedAt.Sub(first.dialedAt) + noticeMargin
-		}
-		if !r.hasPassed(first.openedAt.Add(timeout)) {
+	return isComplete
+}
+
+// pollCluster dials further nodes of a cluster once its first has failed or timed out, and reports whether to wait for one.
+func (r *Router) pollCluster(index int, first *Session) (shouldWait bool) {
+	c, handshakeDuration := &r.clusters[index], first.openedAt.Sub(first.dialedAt)
+	if c.polledAt.IsZero() {
+		if slices.ContainsFunc(r.sessions, func(s *Session) bool {
+			timeout := connectMargin
+			if s.isConnected {
+				timeout = handshakeDuration + noticeMargin
+			}
+			return s.Cluster == index && !s.open && !r.hasPassed(first.openedAt.Add(timeout))
+		}) {
 			return true
 		}
+		c.polledAt = r.now
+		for c.totalDialCount < min(comparedNodeCount, len(c.order)) {
+			endpoint, _ := r.chooseEndpoint(index)
+			r.dialEndpoint(index, endpoint)
+		}
 	}
-	return false
+	return r.hasPendingDial(index) && !r.hasPassed(c.polledAt.Add(handshakeDuration+connectTimeout))
 }

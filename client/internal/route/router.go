@@ -143,7 +143,8 @@ func (r *Router) HandleNotice(now time.Time, id SessionID, notice kv.Notice) {
 	}
 	s.recordDisconnection(now, notice.Disconnected)
 	s.open, s.Notice, s.noticePending = true, notice, true
-	r.clusters[s.Cluster].name = notice.Cluster
+	c := &r.clusters[s.Cluster]
+	c.name, c.isCompared = notice.Cluster, c.isCompared || notice.Empty || hasData(notice)
 	r.HandleAssignment(notice.Assignment)
 }
 

@@ -20,13 +20,20 @@ func TestStartIsNotSlowedByTheOtherCluster(t *testing.T) {
 			s := newSimulation(t, uint64(cluster))
 			s.assignCluster(cluster)
 			s.setCluster(1-cluster, fault)
-			s.runUntil(3*tickInterval, "the assigned cluster serves", func() bool { return s.isServedBy(cluster) })
+			timeout, maxDialCount := 3*tickInterval, 3
+			if fault.dead || fault.paused {
+				timeout, maxDialCount = 4*tickInterval, 1+comparedNodeCount
+			}
+			if fault.paused {
+				timeout += connectTimeout
+			}
+			s.runUntil(timeout, "the assigned cluster serves", func() bool { return s.isServedBy(cluster) })
 			s.runFor(time.Minute)
 			expectedCount := 1
 			if fault.unseeded {
 				expectedCount = 2
 			}
-			s.requireTrue(len(s.sessions) == expectedCount && s.dialCount <= 3, "fault %+v: %d sessions after %d dials", fault, len(s.sessions), s.dialCount)
+			s.requireTrue(len(s.sessions) == expectedCount && s.dialCount <= maxDialCount, "fault %+v: %d sessions after %d dials", fault, len(s.sessions), s.dialCount)
 			for _, session := range s.sessions {
 				s.requireTrue(session.notice != nil && session.attached == (session.cluster == cluster),
 					"fault %+v: session %+v, expected it to be open, and attached only if on cluster %d", fault, session, cluster)

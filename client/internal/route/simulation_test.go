@@ -16,6 +16,8 @@ var clusterNames = [2]kv.ClusterName{"source", "target"}
 
 type simulatedNode struct {
 	dead, paused, notServing, unseeded bool
+	// isReplaying has restarted, and does not know yet whether its cluster holds data.
+	isReplaying bool
 	// isStuck answers no request, but is otherwise normal.
 	isStuck bool
 	// flow is announced unless it is zero.
@@ -189,8 +191,8 @@ func (s *simulation) advanceSession(session *simulatedSession) {
 		return
 	}
 	s.router.HandleConnect(session.id)
-	notice := kv.Notice{Cluster: clusterNames[session.cluster], SessionCount: s.sessionCount}
-	if !node.unseeded {
+	notice := kv.Notice{Cluster: clusterNames[session.cluster], SessionCount: s.sessionCount, Empty: node.unseeded}
+	if !node.unseeded && !node.isReplaying {
 		notice.Assignment, notice.Serving, notice.Linked = s.assignment, !node.notServing, s.linked
 		notice.Disconnected = node.disconnected
 	}
