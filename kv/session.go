@@ -95,6 +95,9 @@ type Notice struct {
 	// SessionCount is the number of the node's sessions. Unlike the other fields, it causes no Notice when it changes.
 	// The clients of a node spread their dials to the other cluster in proportion to it. 0 means unknown.
 	SessionCount int64 `field:"8"`
+	// ClusterEpoch numbers the changes of the site's primary and mode, up to the last that this cluster has applied. It is zero if
+	// Keyspace is, or the cluster is fenced. A client does not use a cluster that is not Linked and is behind the other one.
+	ClusterEpoch uint64 `field:"15"`
 }
 
 // Report describes a client to a node. A client sends it when Active changes, in

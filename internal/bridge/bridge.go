@@ -63,7 +63,7 @@ func Run(ctx context.Context, config Config) {
 		group.Go(func() { d.from.Run(ctx) })
 		group.Go(func() { d.repeatTask(ctx, "mirror", d.mirrorChanges) })
 		group.Go(func() { d.repeatTask(ctx, "seed", d.advanceSeed) })
-		group.Go(func() { d.repeatTask(ctx, "fence", d.fenceOutdatedPrimary) })
+		group.Go(func() { d.fenceOutdatedPrimaries(ctx) })
 	}
 	group.Wait()
 }
@@ -84,12 +84,31 @@ func (d *direction) repeatTask(ctx context.Context, name string, task func(ctx c
 	}
 }
 
-// fenceOutdatedPrimary stops a cluster that was restored from before the migration. After a retire no orchestrator may be left to do so.
-func (d *direction) fenceOutdatedPrimary(ctx context.Context, from, to *replication.Status) error {
-	if !to.IsOutdatedBy(from) {
-		return nil
+// fenceOutdatedPrimaries stops a primary of an earlier epoch, such as one that was restored from before the migration.
+// No orchestrator may be left to do so.
+func (d *direction) fenceOutdatedPrimaries(ctx context.Context) {
+	for wakeup.Sleep(ctx, idleInterval) {
+		if fence := findFence(d.from.GetView(), d.to.GetView()); fence != nil {
+			// The next round repeats a command that failed.
+			err := d.execute(ctx, fence)
+			d.logger.Debug("sent a fence", "epoch", fence.Fence.Configuration.Epoch, "error", err)
+		}
 	}
-	return d.execute(ctx, &replication.Command{Fence: to.Control.NewFence()})
+}
+
+// findFence returns the fence for to, or nil. The last status of any node of from is proof, also if that cluster is down now.
+func findFence(from, to cluster.View) *replication.Command {
+	for _, status := range to.GetFresh() {
+		for _, witness := range from.Nodes {
+			if witness.Status == nil || status.Recovering || status.Leader == "" {
+				continue
+			}
+			if fence := replication.GetFence(witness.Status, status); fence != nil {
+				return fence
+			}
+		}
+	}
+	return nil
 }
 
 // getExtraPageCount sizes a call so that a link of any latency carries one page per pageInterval.

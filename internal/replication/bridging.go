@@ -2,6 +2,8 @@ package replication
 
 import (
 	"fmt"
+
+	"github.com/zorvanne/cutover/kv"
 )
 
 // GetMirrorStart returns the first read of a mirror from the cluster whose leader reported from to the one
@@ -23,7 +25,7 @@ func GetMirrorStart(from, to *Status) (*ReadChangesRequest, error) {
 // GetSeedStep returns the next command for the cluster that reported to, in the seed that from has opened, or nil.
 // It is BeginSeed, or CompleteSeed, which needs the image staged on a quorum first.
 func GetSeedStep(from, to *Status) *Command {
-	if !from.Control.IsPrimary(from.Cluster) || from.Control.Link.State != LinkSeeding {
+	if !from.Control.IsPrimary(from.Cluster) || from.Control.Link.State != LinkSeeding || from.Control.Link.CheckMember(to.Cluster, to.Instance) != nil {
 		return nil
 	}
 	switch seed, link := from.GetSeedCommand(), &to.Control.Link; {
@@ -33,4 +35,23 @@ func GetSeedStep(from, to *Status) *Command {
 		return &Command{CompleteSeed: seed}
 	}
 	return nil
+}
+
+// CheckMember returns an error if the link names another instance of the cluster called name, such as its replacement.
+func (l *Link) CheckMember(name kv.ClusterName, instance InstanceID) error {
+	if expected := l.GetMember(name).Instance; expected.DiffersFrom(instance) {
+		return fmt.Errorf("this is instance %d of cluster %s, and seed %d is for instance %d", instance, name, l.SeedID, expected)
+	}
+	return nil
+}
+
+// CheckConfirmation returns an error unless confirmation comes from the member that is not called self.
+func (l *Link) CheckConfirmation(self kv.ClusterName, confirmation *Confirmation) error {
+	if confirmation.Keyspace != l.Keyspace {
+		return fmt.Errorf("the cluster holds keyspace %d, expected %d", confirmation.Keyspace, l.Keyspace)
+	}
+	if expected := l.GetPeer(self).Name; confirmation.Cluster != "" && confirmation.Cluster != expected {
+		return fmt.Errorf("cluster %s answered, expected %s", confirmation.Cluster, expected)
+	}
+	return l.CheckMember(confirmation.Cluster, confirmation.Instance)
 }

@@ -45,7 +45,16 @@ type Member struct {
 	Name kv.ClusterName `field:"1" json:"name"`
 	// Relays are the bridge addresses at which this cluster's nodes reach the other cluster.
 	Relays []string `field:"2" json:"relays"`
+	// Instance is the only one that may act under Name in this link, or 0 if the link names none.
+	Instance InstanceID `field:"3" json:"instance,omitempty"`
 }
+
+// InstanceID tells apart clusters with one name. A cluster draws it when it forms, and its backups keep it.
+// It is 0 if a build of feature version 2 has sent or relayed the message.
+type InstanceID uint64
+
+// DiffersFrom reports whether both ids are known and unequal.
+func (i InstanceID) DiffersFrom(other InstanceID) bool { return i != 0 && other != 0 && i != other }
 
 // Link describes the mirror between two clusters.
 type Link struct {
@@ -94,6 +103,10 @@ type Control struct {
 	Ballot Ballot `field:"7" json:"ballot,omitempty"`
 	// FeatureVersion is 0 until the first upgrade; see GetFeatureVersion.
 	FeatureVersion version.Number `field:"8" json:"feature_version,omitempty"`
+	// RetiredEpoch, unless 0, is a later epoch in which the other cluster was the standalone primary. This one is then fenced.
+	RetiredEpoch Epoch `field:"15" json:"retired_epoch,omitempty"`
+	// LastStep is the latest that a command has carried.
+	LastStep StepStamp `field:"16" json:"last_step,omitzero"`
 }
 
 // RestartID identifies one restart of a cluster's quorum. It is not 0.
@@ -110,6 +123,13 @@ type Restart struct {
 // Ballot orders the lives of the orchestrator's log. A cluster refuses the commands
 // of an earlier life, whose decisions a restored log may have forgotten.
 type Ballot uint64
+
+// StepStamp is the clusters' copy of what the operator has ordered, which outlasts a loss of the orchestrator's log.
+type StepStamp struct {
+	// Serial increases with each step that the orchestrator accepts for the site.
+	Serial   uint64 `field:"1" json:"serial"`
+	IsPaused bool   `field:"2" json:"is_paused,omitempty"`
+}
 
 // IsUnproven reports whether the cluster waits for another party to vouch for its disks.
 func (c *Control) IsUnproven() bool { return c.Restart.ID != 0 }

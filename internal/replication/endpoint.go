@@ -67,10 +67,13 @@ type Confirmation struct {
 	IsUnproven bool `field:"9"`
 	// MaxDatabaseBytes is the size of the largest database that the answering node can hold.
 	MaxDatabaseBytes int64 `field:"20"`
-	// IsBusy means that the node is advancing within a bulk write, and confirms nothing. Only Keyspace is then set.
+	// IsBusy means that the node is advancing within a bulk write, and confirms nothing. Only Keyspace, Cluster and Instance are then set.
 	IsBusy bool `field:"21"`
 	// SupportedVersion is the lowest among the builds of the cluster's nodes and of the relaying bridge, or 0 while a node is down.
 	SupportedVersion version.Number `field:"22"`
+	// Cluster and Instance name the cluster that answered. A build of feature version 2 omits them.
+	Cluster  kv.ClusterName `field:"30"`
+	Instance InstanceID     `field:"31"`
 }
 
 // ForwardRequest carries a client's request to the other cluster, once.
@@ -82,7 +85,7 @@ type ForwardRequest struct {
 	Keyspace kv.KeyspaceID `field:"3"`
 }
 
-// Command changes a cluster's migration state. At most one field other than Ballot is set.
+// Command changes a cluster's migration state. At most one field other than Ballot and LastStep is set.
 type Command struct {
 	// Transition is a no-op if the cluster has already reached its epoch.
 	// A Promote is refused unless a fresh round trip shows the standby close behind.
@@ -106,6 +109,8 @@ type Command struct {
 	Discard *Position `field:"9"`
 	// Ballot may accompany any command. By itself it only yields a status that follows every earlier command.
 	Ballot Ballot `field:"10"`
+	// LastStep may accompany Ballot. A route update from before the cluster's Control.LastStep is refused.
+	LastStep StepStamp `field:"15"`
 }
 
 // FenceCommand stops a cluster from serving its copy. It is a no-op unless the cluster still has these values.
@@ -113,6 +118,8 @@ type FenceCommand struct {
 	Configuration Configuration `field:"1"`
 	SeedID        SeedID        `field:"2"`
 	Keyspace      kv.KeyspaceID `field:"3"`
+	// RetiredEpoch becomes Control.RetiredEpoch if it follows Configuration, also on a cluster that is already fenced.
+	RetiredEpoch Epoch `field:"4"`
 }
 
 // InitCommand creates a keyspace.
@@ -340,6 +347,8 @@ type Status struct {
 	ConnectedPeers []string `field:"31" json:"connected_peers"`
 	// BuildVersion is the highest feature version that this node supports.
 	BuildVersion version.Number `field:"54" json:"build_version"`
+	// Instance is 0 until the node has joined its cluster.
+	Instance InstanceID `field:"45" json:"instance,omitempty"`
 }
 
 // StatusRequest is the request of Endpoint.GetStatus.
@@ -370,11 +379,4 @@ func (s *Status) GetCopy() Copy { return s.Control.GetCopy(s.Position, s.Release
 // GetSeedCommand returns the command that begins or completes the seed of the primary that reported s.
 func (s *Status) GetSeedCommand() *SeedCommand {
 	return &SeedCommand{Configuration: s.Control.Configuration, Link: s.Control.Link, History: s.GetHistory()}
-}
-
-// IsOutdatedBy reports whether s is of a standalone primary whose disks predate the authority of other's cluster. It would resume unaided.
-func (s *Status) IsOutdatedBy(other *Status) bool {
-	own := &s.Control
-	return own.ClaimsAuthority(s.Cluster) && own.Configuration.Mode == ModeStandalone && other.Control.IsPrimary(other.Cluster) &&
-		own.Link.Keyspace == other.Control.Link.Keyspace && own.Configuration.Epoch < other.Control.Configuration.Epoch
 }

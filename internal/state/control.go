@@ -2,6 +2,7 @@ package state
 
 import (
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -11,9 +12,14 @@ func (m *Machine) applyControl(logged *Command) *kv.Error {
 		return kv.NewError(kv.CodeRefused, "cluster %s has seen ballot %d, so a command of ballot %d is obsolete", m.name, m.control.Ballot, command.Ballot)
 	}
 	m.control.Ballot = max(m.control.Ballot, command.Ballot)
+	if m.control.GetFeatureVersion() >= version.Corrections && command.LastStep.Serial > m.control.LastStep.Serial {
+		m.control.LastStep = command.LastStep
+	}
 	switch {
 	case command.Transition != nil:
 		return m.applyTransition(logged)
+	case command.Route != nil && command.LastStep.Serial != 0 && command.LastStep.Serial < m.control.LastStep.Serial:
+		return kv.NewError(kv.CodeRefused, "cluster %s has seen step %d, so a route update of step %d is obsolete", m.name, m.control.LastStep.Serial, command.LastStep.Serial)
 	case command.Route != nil:
 		return m.applyRouteUpdate(*command.Route)
 	case command.OpenLink != nil:
@@ -52,7 +58,7 @@ func (m *Machine) applyTransition(logged *Command) *kv.Error {
 	if isTakeover || !m.control.IsPrimary(m.name) {
 		// The other cluster may hold changes that this one will number differently, so it is cut off until it is seeded again.
 		m.breakLink()
-		m.control.Phase, m.control.Restart = replication.PhaseReady, replication.Restart{}
+		m.control.Phase, m.control.Restart, m.control.RetiredEpoch = replication.PhaseReady, replication.Restart{}, 0
 		m.control.Routes = m.control.Routes.Reset(m.name, transition.To.Epoch)
 		if !logged.isUnversioned {
 			// The other cluster's unreleased revisions are skipped too, since a later Takeover there would release them.

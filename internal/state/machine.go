@@ -12,6 +12,7 @@ import (
 	"github.com/zorvanne/cutover/internal/lease"
 	"github.com/zorvanne/cutover/internal/mvcc"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -196,7 +197,9 @@ func (m *Machine) applyEffects(change *replication.Change) {
 	if change.NewBranch != nil {
 		m.control.Lineage = m.control.Lineage.With(*change.NewBranch)
 	}
-	if change.Jump != 0 {
+	// A standalone primary's disks may predate a migration, whose routes must continue to outrank its own.
+	keepsRoutes := m.control.Configuration.Mode == replication.ModeStandalone && m.control.GetFeatureVersion() >= version.Corrections
+	if change.Jump != 0 && !keepsRoutes {
 		m.control.Routes = m.control.Routes.Jump(change.Jump)
 	}
 	m.control.FeatureVersion = max(m.control.FeatureVersion, change.FeatureVersion)

@@ -4,12 +4,13 @@ import (
 	"cmp"
 
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/kv"
 )
 
 // RestartCommand records that the cluster's quorum has restarted, with too few running members to vouch for its disks.
 type RestartCommand struct {
-	// Keyspace is a random id, for a keyspace that release v0.1.0 created without one.
+	// Keyspace is the id for a keyspace that release v0.1.0 created without one. Every backup of a cluster gets the same.
 	Keyspace kv.KeyspaceID `field:"1"`
 	// FirstUncertain, unless 0, is the first revision whose log entry is not known to have been committed before the restart.
 	FirstUncertain kv.Revision `field:"2"`
@@ -63,10 +64,13 @@ func checkStandby(name kv.ClusterName, control *replication.Control, seedID repl
 
 func (m *Machine) fence(command *replication.FenceCommand) {
 	link := &m.control.Link
-	if m.control.Phase == replication.PhaseReady && m.control.Configuration == command.Configuration &&
-		link.SeedID == command.SeedID && link.Keyspace == command.Keyspace {
-		m.control.Phase = replication.PhaseFenced
-		m.breakLink()
+	if !m.control.HoldsCopy() || m.control.Configuration != command.Configuration || link.SeedID != command.SeedID || link.Keyspace != command.Keyspace {
+		return
+	}
+	m.control.Phase = replication.PhaseFenced
+	m.breakLink()
+	if m.control.GetFeatureVersion() >= version.Corrections && command.RetiredEpoch > max(command.Configuration.Epoch, m.control.RetiredEpoch) {
+		m.control.RetiredEpoch = command.RetiredEpoch
 	}
 }
 

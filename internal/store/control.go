@@ -27,6 +27,11 @@ func (n *Node) Execute(ctx context.Context, command *replication.Command) (*repl
 			return nil, err
 		}
 	}
+	if seed := command.BeginSeed; seed != nil {
+		if err := seed.Link.CheckMember(n.current.Load().Name, n.getInstance()); err != nil {
+			return nil, kv.NewError(kv.CodeRefused, "%v; restart every bridge with the running plan", err)
+		}
+	}
 	if seed := command.CompleteSeed; seed != nil && !n.current.Load().CanCompleteSeed(seed.Link.SeedID, n.seed.getProgress()) {
 		return nil, kv.NewError(kv.CodeUnavailable, "node %s has not staged seed %d", n.config.Name, seed.Link.SeedID)
 	}

@@ -78,8 +78,8 @@ func (s *relaySet) recordWinner(winner, preferred *relay) {
 	}
 }
 
-// confirm asks the other cluster for a confirmation, and prefers the relay that answers for keyspace.
-func (s *relaySet) confirm(ctx context.Context, keyspace kv.KeyspaceID, logger *slog.Logger) (*replication.Confirmation, error) {
+// confirm asks the other cluster for a confirmation, and prefers the relay that leads to the other member of v's link.
+func (s *relaySet) confirm(ctx context.Context, v *view, logger *slog.Logger) (*replication.Confirmation, error) {
 	relays := s.getRelays()
 	reply, winner, err := hedge.Call(ctx, relays, hedge.DefaultDelay, func(ctx context.Context, candidate *relay) (*replication.Confirmation, error) {
 		reply, err := candidate.Destination.Confirm(ctx, &replication.Empty{})
@@ -87,16 +87,19 @@ func (s *relaySet) confirm(ctx context.Context, keyspace kv.KeyspaceID, logger *
 			// When a stall of the other cluster ends, all relays answer at once. Only a second round trip shows that the preferred one is at fault.
 			reply, err = candidate.Destination.Confirm(ctx, &replication.Empty{})
 		}
-		if err != nil || reply.Keyspace == keyspace {
-			return reply, err
+		if err != nil {
+			return nil, err
+		}
+		mismatch := v.Control.Link.CheckConfirmation(v.Name, reply)
+		if mismatch == nil {
+			return reply, nil
 		}
 		if reply.Phase == replication.PhaseReady {
 			s.warnOnce.Do(func() {
-				logger.Warn("a relay leads to a cluster with another keyspace; check the bridges' addresses in the plan",
-					"keyspace", reply.Keyspace, "expected_keyspace", keyspace)
+				logger.Warn("a relay leads to the wrong cluster; check the bridges' addresses, and that each has the running plan", "error", mismatch)
 			})
 		}
-		return nil, kv.NewError(kv.CodeUnavailable, "the relay leads to keyspace %d, expected %d", reply.Keyspace, keyspace)
+		return nil, kv.NewError(kv.CodeUnavailable, "the relay leads to the wrong cluster: %v", mismatch)
 	})
 	if err == nil {
 		s.recordWinner(winner, relays[0])
@@ -132,7 +135,7 @@ func (n *Node) confirmWithPeer(ctx context.Context, _ []struct{}) (*replication.
 	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
 	defer cancel()
 	startedAt := time.Now()
-	confirmation, err := n.relays.confirm(ctx, n.current.Load().Control.Link.Keyspace, n.config.Logger)
+	confirmation, err := n.relays.confirm(ctx, n.current.Load(), n.config.Logger)
 	if err != nil {
 		return nil, err
 	}
@@ -165,9 +168,10 @@ func (n *Node) Confirm(ctx context.Context, _ *replication.Empty) (*replication.
 	}
 	v := n.current.Load()
 	if isBusy {
-		return &replication.Confirmation{IsBusy: true, Keyspace: v.Control.Link.Keyspace}, nil
+		return &replication.Confirmation{IsBusy: true, Keyspace: v.Control.Link.Keyspace, Cluster: v.Name, Instance: n.getInstance()}, nil
 	}
 	confirmation := v.GetConfirmation()
+	confirmation.Cluster, confirmation.Instance = v.Name, n.getInstance()
 	confirmation.MaxDatabaseBytes = n.config.Space.getOwnLimit()
 	confirmation.SupportedVersion = n.raft.GetSupportedVersion()
 	return confirmation, nil

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -51,7 +50,7 @@ func (r *replayedRevisions) clearIfRecovered(raft *consensus.Node) {
 
 // newRestartCommand implements consensus.Config.NewRestartCommand.
 func (n *Node) newRestartCommand(provenIndex uint64) []byte {
-	restart := &state.RestartCommand{Keyspace: kv.KeyspaceID(rand.Uint64() | 1), FirstUncertain: n.replayed.findFirstAfter(provenIndex)}
+	restart := &state.RestartCommand{Keyspace: kv.KeyspaceID(n.getInstance()), FirstUncertain: n.replayed.findFirstAfter(provenIndex)}
 	return state.EncodeCommand(n.format, state.Command{Restart: restart, UnixMicroseconds: time.Now().UnixMicro()})
 }
 

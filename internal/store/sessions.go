@@ -31,6 +31,7 @@ type noticeInputs struct {
 	cluster                              kv.ClusterName
 	routes                               replication.Routes
 	keyspace                             kv.KeyspaceID
+	epoch                                replication.Epoch
 	serving, linked, disconnected, empty bool
 }
 
@@ -39,28 +40,32 @@ func (n *Node) getNoticeInputs(v *view) noticeInputs {
 		// Its routes may be old. Without an assignment, a client sends it no request.
 		return noticeInputs{cluster: v.Name}
 	}
-	if v.Control.IsUnproven() || v.Control.Phase == replication.PhaseFenced {
-		// So may the whole cluster's.
+	// So may the whole cluster's. A fenced cluster's epoch may have been abandoned too.
+	if v.Control.Phase == replication.PhaseFenced {
 		return noticeInputs{cluster: v.Name, keyspace: v.Control.Link.Keyspace}
+	}
+	epoch := v.Control.Configuration.Epoch
+	if v.Control.IsUnproven() {
+		return noticeInputs{cluster: v.Name, keyspace: v.Control.Link.Keyspace, epoch: epoch}
 	}
 	serving := n.health.serving.Load() && v.IsReady()
 	return noticeInputs{
 		cluster: v.Name, routes: v.Control.Routes, serving: serving, disconnected: !serving && n.health.disconnected.Load(),
 		linked:   v.Control.Configuration.Mode != replication.ModeStandalone,
-		keyspace: v.Control.Link.Keyspace, empty: v.Control.Phase == replication.PhaseEmpty,
+		keyspace: v.Control.Link.Keyspace, epoch: epoch, empty: v.Control.Phase == replication.PhaseEmpty,
 	}
 }
 
 func (i noticeInputs) equal(other noticeInputs) bool {
 	return i.serving == other.serving && i.linked == other.linked && i.disconnected == other.disconnected &&
-		i.keyspace == other.keyspace && i.empty == other.empty &&
+		i.keyspace == other.keyspace && i.epoch == other.epoch && i.empty == other.empty &&
 		i.routes.Default == other.routes.Default && slices.Equal(i.routes.Groups, other.routes.Groups)
 }
 
 func (i noticeInputs) getNotice(hello *kv.Hello) kv.Notice {
 	return kv.Notice{
 		Cluster: i.cluster, Assignment: i.routes.Get(hello.Group).GetAssignment(hello.Client),
-		Serving: i.serving, Linked: i.linked, Disconnected: i.disconnected, Keyspace: i.keyspace, Empty: i.empty,
+		Serving: i.serving, Linked: i.linked, Disconnected: i.disconnected, Keyspace: i.keyspace, Empty: i.empty, ClusterEpoch: uint64(i.epoch),
 	}
 }
 

@@ -13,7 +13,7 @@ func (n *Node) GetStatus(context.Context, *replication.StatusRequest) (*replicat
 	v, raft := n.current.Load(), n.raft.GetState()
 	stats := v.Keys.GetStats()
 	status := &replication.Status{
-		Node: n.config.Name, Version: n.format.String(), BuildVersion: version.Current,
+		Node: n.config.Name, Version: n.format.String(), BuildVersion: version.Current, Instance: n.getInstance(),
 		Leader: raft.Leader, IsLeader: raft.IsLeader, Term: raft.Term, Recovering: raft.Recovering, IsLagging: raft.IsLagging,
 		KeyCount: stats.KeyCount, LeaseCount: int64(v.LeaseCount), DataBytes: stats.LiveBytes + stats.HistoryBytes,
 		RetainedBytes: v.RetainedBytes, FreeDiskBytes: n.config.Disk.GetFreeBytes(), IsDiskFull: n.config.Disk.IsFull(),
@@ -26,4 +26,8 @@ func (n *Node) GetStatus(context.Context, *replication.StatusRequest) (*replicat
 	n.config.Space.fillStatus(v.View, status)
 	n.fillGroups(status)
 	return status, nil
+}
+
+func (n *Node) getInstance() replication.InstanceID {
+	return replication.InstanceID(n.raft.GetInstance())
 }

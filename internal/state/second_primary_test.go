@@ -1,0 +1,58 @@
+package state_test
+
+import (
+	"testing"
+
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/state"
+	"github.com/zorvanne/cutover/internal/version"
+	"github.com/zorvanne/cutover/kv"
+)
+
+var versionsAroundCorrections = []version.Number{version.Oldest, version.Corrections}
+
+func (c *testCluster) raiseFeatureVersionTo(number version.Number) {
+	c.requireApply(state.Command{Upgrade: &state.Upgrade{Version: number, SeedID: c.getView().Control.Link.SeedID}})
+}
+
+func TestRetiredSourceTakesNoEpochUpToItsRetire(t *testing.T) {
+	for _, number := range versionsAroundCorrections {
+		s := newTestSite(t)
+		s.source.raiseFeatureVersionTo(number)
+		s.promote()
+		fence := s.source.getView().Control.NewFence()
+		for _, fence.RetiredEpoch = range []replication.Epoch{0, 4} {
+			s.source.requireApply(state.Command{Control: &replication.Command{Fence: fence}})
+		}
+		s.source.restart()
+		takeOver := func(epoch replication.Epoch) *kv.Error {
+			takeover := &replication.Transition{Kind: replication.Takeover, To: replication.Configuration{Epoch: epoch, Primary: "source"}}
+			return s.source.Apply(&state.Command{Control: &replication.Command{Transition: takeover}}).Error
+		}
+		requireEqual(t, "the refusal of epoch 4", takeOver(4) != nil, number == version.Corrections)
+		requireEqual(t, "the error of epoch 5", takeOver(5), nil)
+		requireEqual(t, "the retired epoch", s.source.getView().Control.RetiredEpoch, 0)
+	}
+}
+
+func TestRouteUpdateOfAnEarlierStepIsRefused(t *testing.T) {
+	for _, number := range versionsAroundCorrections {
+		s := newTestSite(t)
+		s.source.raiseFeatureVersionTo(number)
+		s.source.requireApply(state.Command{Control: &replication.Command{Ballot: 1, LastStep: replication.StepStamp{Serial: 3}}})
+		s.source.restart()
+		update := &replication.RouteUpdate{Group: "g", ClusterEpoch: 2, GroupEpoch: s.source.getView().Control.Routes.Default.Epoch, Destination: "target", Admitted: 1}
+		result := s.source.Apply(&state.Command{Control: &replication.Command{Ballot: 1, LastStep: replication.StepStamp{Serial: 2}, Route: update}})
+		requireEqual(t, "the refusal", result.Error != nil, number == version.Corrections)
+	}
+}
+
+func TestRestartOfAStandalonePrimaryKeepsItsGroupEpochs(t *testing.T) {
+	for _, number := range versionsAroundCorrections {
+		source := &testCluster{Machine: state.NewPrimary("source"), t: t, name: "source"}
+		source.raiseFeatureVersionTo(number)
+		before := source.getView().Control.Routes.Default
+		source.requireApply(state.Command{Restart: &state.RestartCommand{}, UnixMicroseconds: 1_800_000_000_000_000})
+		requireEqual(t, "the equality of the routes", source.getView().Control.Routes.Default == before, number == version.Corrections)
+	}
+}
