@@ -1,11 +1,7 @@
 package mvcc
 
 import (
-	"bytes"
-	"math"
-	"slices"
-
-	"github.com/tidwall/btree"
+	"math/bits"
 
 	"github.com/zorvanne/cutover/kv"
 )
@@ -17,55 +13,88 @@ const maxPairBytes = kv.KeyValueOverheadBytes + kv.MaxRequestBytes
 type cost struct {
 	// scanCount counts the keys that compares and ranges examine, and pairCount those in the reply.
 	scanCount, pairCount int64
-	// putCount counts the puts so far, whose keys a later op may see.
-	putCount int64
+	// putCount counts the puts so far, whose keys a later op may see, and putValueSteps the KiB of their values.
+	putCount, putValueSteps int64
 }
 
-// countReachableKeys bounds the keys that the op which is being prepared can find in keys at revision.
-func (e *execution) countReachableKeys(keys kv.KeyRange, revision kv.Revision) int64 {
+// countReachableKeys bounds the keys that the op which is being prepared can find in keys at revision,
+// and the further keys that it must pass.
+func (e *execution) countReachableKeys(keys kv.KeyRange, revision kv.Revision) (foundCount, passedCount int64) {
 	switch {
 	case keys.IsSingleKey():
-		return 1
+		return 1, 0
 	case revision > 0:
-		return e.store.countKeys(keys, revision)
+		count := e.countKeys(keys, revision)
+		return count.live, count.absent + e.cost.putCount
 	}
-	return e.store.countKeys(keys, e.base) + e.cost.putCount
+	return e.countKeys(keys, e.base).live + e.cost.putCount, 0
 }
 
 // addCost accounts for op, which is no transaction, before it runs.
 func (e *execution) addCost(op *kv.Op) error {
-	var scanCount, pairCount int64
 	switch {
 	case op.Put != nil:
+		valueBytes := len(op.Put.Value)
+		if op.Put.KeepValue {
+			valueBytes = int(e.store.index.find(op.Put.Key).valueLength)
+		}
 		e.cost.putCount++
+		e.cost.putValueSteps += int64(valueBytes / bytesPerStep)
 		if op.Put.ReturnPrevious {
-			pairCount = 1
+			e.cost.pairCount++
 		}
 	case op.Delete != nil && op.Delete.ReturnPrevious:
-		scanCount = e.countReachableKeys(op.Delete.Keys, 0)
-		pairCount = scanCount
+		keyCount, _ := e.countReachableKeys(op.Delete.Keys, 0)
+		e.cost.scanCount += keyCount
+		e.cost.pairCount += keyCount
 	case op.Range != nil:
-		request := op.Range
-		scanCount = e.countReachableKeys(request.Keys, request.Revision)
-		if pairCount = scanCount; request.CountOnly {
-			pairCount = 0
-		} else if request.Limit > 0 {
-			pairCount = min(pairCount, request.Limit)
-		}
-		isFiltered := request.MinModRevision|request.MaxModRevision|request.MinCreateRevision|request.MaxCreateRevision != 0
-		if request.Revision <= 0 && (request.CountOnly || request.SortBy == kv.FieldKey && !isFiltered) {
-			scanCount = pairCount
-		}
+		e.addRangeCost(op.Range)
+	}
+	return e.checkScanCount(e.cost.scanCount)
+}
+
+func (e *execution) addRangeCost(request *kv.RangeRequest) {
+	scanCount, passedCount := e.countReachableKeys(request.Keys, request.Revision)
+	pairCount := scanCount
+	if request.CountOnly {
+		pairCount = 0
+	} else if request.Limit > 0 {
+		pairCount = min(pairCount, request.Limit)
+	}
+	isFiltered := request.MinModRevision|request.MaxModRevision|request.MinCreateRevision|request.MaxCreateRevision != 0
+	if request.Revision <= 0 && (request.CountOnly || request.SortBy == kv.FieldKey && !isFiltered) {
+		scanCount = pairCount
 	}
 	e.cost.pairCount += pairCount
 	e.cost.scanCount += scanCount
-	return e.checkScanCount()
+	if e.environment.ChargesAllWork {
+		e.cost.scanCount += passedCount
+		if request.SortBy == kv.FieldValue && scanCount > 1 {
+			// Selecting n records compares each value about log2(n) times.
+			e.cost.scanCount += e.countValueSteps(request) * int64(bits.Len64(uint64(pairCount)))
+		}
+	}
 }
 
-func (e *execution) checkScanCount() error {
-	if limit := e.environment.MaxScanCount; limit > 0 && e.cost.scanCount > limit {
+// countValueSteps bounds the KiB of the values that request sorts.
+func (e *execution) countValueSteps(request *kv.RangeRequest) (stepCount int64) {
+	revision := request.Revision
+	if revision <= 0 {
+		revision, stepCount = e.base, e.cost.putValueSteps
+	}
+	e.visitKeys(request.Keys, revision, false, func(r *record) bool {
+		if passesFilters(r, request) {
+			stepCount += int64(r.valueLength / bytesPerStep)
+		}
+		return true
+	})
+	return stepCount
+}
+
+func (e *execution) checkScanCount(scanCount int64) error {
+	if limit := e.environment.MaxScanCount; limit > 0 && scanCount > limit {
 		return kv.NewError(kv.CodeReplyTooLarge,
-			"the write was not executed: its compares and ranges would examine more than %d keys; use narrower ranges, or read outside the transaction", limit)
+			"the write was not executed: its compares and ranges would examine more than %d keys or KiB of values; use narrower ranges, or read outside the transaction", limit)
 	}
 	return nil
 }
@@ -78,8 +107,8 @@ func (e *execution) checkReplySize(op *kv.Op) error {
 		return nil
 	}
 	run := dryRun{execution: e, outcomes: e.outcomes, remainingBytes: limit}
-	if run.measureOp(op); run.remainingBytes >= 0 {
-		return nil
+	if run.measureOp(op); run.err != nil || run.remainingBytes >= 0 {
+		return run.err
 	}
 	return kv.NewError(kv.CodeReplyTooLarge,
 		"the write was not executed: its reply would exceed the limit of %d bytes; ask for fewer keys or previous values, or read them outside the write", limit)
@@ -91,112 +120,4 @@ func (r *record) getReplySize(keysOnly bool) int {
 		return kv.KeyValueOverheadBytes + int(r.keyLength)
 	}
 	return kv.KeyValueOverheadBytes + int(r.keyLength) + int(r.valueLength)
-}
-
-// dryRun computes the exact size of a reply without changing the store. It keeps the op's
-// own writes in an overlay, because later ranges see them. It stops once remainingBytes is negative.
-type dryRun struct {
-	execution      *execution
-	outcomes       []bool
-	remainingBytes int
-	// A key in puts or in deleted hides the store's version.
-	puts    btree.Map[string, *record]
-	deleted rangeSet
-}
-
-func (d *dryRun) measureOp(op *kv.Op) {
-	switch {
-	case d.remainingBytes < 0:
-	case op.Range != nil:
-		d.measureRange(op.Range)
-	case op.Put != nil:
-		d.measurePut(op.Put)
-	case op.Delete != nil:
-		if op.Delete.ReturnPrevious {
-			d.measureRange(&kv.RangeRequest{Keys: op.Delete.Keys})
-		}
-		for _, r := range d.listPuts(op.Delete.Keys) {
-			d.puts.Delete(string(r.getKey()))
-		}
-		d.deleted.addRange(op.Delete.Keys)
-	default:
-		branch := getBranch(op.Txn, d.outcomes[0])
-		d.outcomes = d.outcomes[1:]
-		for i := range branch {
-			d.measureOp(&branch[i])
-		}
-	}
-}
-
-func (d *dryRun) measurePut(request *kv.PutRequest) {
-	stored := d.execution.store.index.find(request.Key)
-	previous, isOwn := d.puts.Get(string(request.Key))
-	if !isOwn && !d.deleted.containsKey(request.Key) {
-		previous = stored
-	}
-	if previous.isLive() {
-		stored = previous
-		if request.ReturnPrevious {
-			d.remainingBytes -= previous.getReplySize(false)
-		}
-	}
-	// The zero allocator gives each record an allocation of its own.
-	var separate allocator
-	keyValue := d.execution.newVersion(request, previous, stored)
-	d.puts.Set(string(request.Key), separate.newRecord(&keyValue, 0))
-}
-
-func (d *dryRun) listPuts(keys kv.KeyRange) (records []*record) {
-	d.puts.Ascend(string(keys.Key), func(_ string, r *record) bool {
-		if !keys.Contains(r.getKey()) {
-			return false
-		}
-		records = append(records, r)
-		return true
-	})
-	return records
-}
-
-func (d *dryRun) measureRange(request *kv.RangeRequest) {
-	if request.CountOnly {
-		return
-	}
-	revision, seesOverlay := request.Revision, request.Revision <= 0
-	var matches []*record
-	if seesOverlay {
-		revision = d.execution.base
-		matches = slices.DeleteFunc(d.listPuts(request.Keys), func(r *record) bool { return !passesFilters(r, request) })
-	}
-	// Any maxCount keys exceed the limit, whichever of them the order selects.
-	maxCount := int64(d.remainingBytes/kv.KeyValueOverheadBytes + 1)
-	inIndexOrder, isCut := request.SortBy == kv.FieldKey, request.Limit > 0 && request.Limit < maxCount
-	if isCut {
-		if maxCount = math.MaxInt64; inIndexOrder {
-			maxCount = int64(len(matches)) + request.Limit
-		}
-	}
-	d.execution.store.visitKeys(request.Keys, revision, inIndexOrder && request.Descending, func(r *record) bool {
-		d.execution.countStep(1)
-		if passesFilters(r, request) && (!seesOverlay || !d.hidesKey(r.getKey())) {
-			matches = append(matches, r)
-		}
-		return int64(len(matches)) < maxCount
-	})
-	if isCut && int64(len(matches)) > request.Limit {
-		slices.SortFunc(matches, func(a, b *record) int { return bytes.Compare(a.getKey(), b.getKey()) })
-		if !inIndexOrder {
-			matches = sortRecords(matches, request)
-		} else if request.Descending {
-			slices.Reverse(matches)
-		}
-		matches = matches[:request.Limit]
-	}
-	for _, r := range matches {
-		d.remainingBytes -= r.getReplySize(request.KeysOnly)
-	}
-}
-
-func (d *dryRun) hidesKey(key []byte) bool {
-	_, isOwn := d.puts.Get(string(key))
-	return isOwn || d.deleted.containsKey(key)
 }

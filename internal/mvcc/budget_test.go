@@ -44,9 +44,9 @@ func TestReplyLimitIsExact(t *testing.T) {
 
 			read := g.makeRead()
 			if expected, err := limited.Read(&read, g.head, 0); err == nil && expected.GetSize() > 0 {
-				result, _ = limited.ReadWithin(&read, g.head, 0, expected.GetSize())
+				result, _ = limited.ReadWithin(&read, g.head, 0, expected.GetSize(), nil)
 				requireEqual(t, "read", result, expected)
-				_, err = limited.ReadWithin(&read, g.head, 0, expected.GetSize()-1)
+				_, err = limited.ReadWithin(&read, g.head, 0, expected.GetSize()-1, nil)
 				requireError(t, err, errReplyTooLarge)
 			}
 		}

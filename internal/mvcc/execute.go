@@ -19,6 +19,9 @@ type Environment struct {
 	// or if its compares and ranges would examine more than MaxScanCount keys. 0 is no limit.
 	MaxReplyBytes int
 	MaxScanCount  int64
+	// ChargesAllWork makes MaxScanCount also count the keys that a range passes because they were created
+	// after its revision, each KiB of compared values, and the measurement of the reply.
+	ChargesAllWork bool
 	// MaxEventBytes, unless 0, is the sum of GetEventSize beyond which Execute returns no events.
 	MaxEventBytes int
 }
@@ -77,6 +80,9 @@ type execution struct {
 	replyBytes int
 	// isRead makes run stop there.
 	isRead bool
+
+	emptySubtrees emptySubtrees
+	valueOrders   map[[2]*record]int
 }
 
 func (e *execution) prepare(op *kv.Op) (err error) {
@@ -90,7 +96,7 @@ func (e *execution) prepare(op *kv.Op) (err error) {
 		succeeded := true
 		for i := 0; succeeded && i < len(op.Txn.If); i++ {
 			succeeded = e.evaluateCompare(&op.Txn.If[i])
-			if err := e.checkScanCount(); err != nil {
+			if err := e.checkScanCount(e.cost.scanCount); err != nil {
 				return err
 			}
 		}
@@ -141,10 +147,15 @@ func (e *execution) preparePut(request *kv.PutRequest) error {
 
 func (e *execution) evaluateCompare(compare *kv.Compare) bool {
 	found := false
-	holdsForAll := e.store.visitKeys(compare.Keys, e.base, false, func(r *record) bool {
+	holdsForAll := e.visitKeys(compare.Keys, e.base, false, func(r *record) bool {
 		found = true
 		e.cost.scanCount++
-		e.countStep(1)
+		if compare.Field == kv.FieldValue {
+			comparedBytes := min(len(compare.Value), int(r.valueLength))
+			if e.countStep(comparedBytes); e.environment.ChargesAllWork {
+				e.cost.scanCount += int64(comparedBytes / bytesPerStep)
+			}
+		}
 		return matchesCompare(compare, r)
 	})
 	if found {
@@ -175,7 +186,7 @@ func matchesCompare(compare *kv.Compare, r *record) bool {
 func (e *execution) run(op *kv.Op) kv.OpResult {
 	var result kv.OpResult
 	switch {
-	case e.isRead && e.isReplyTooLarge():
+	case e.isRead && e.isReplyTooLarge(), e.interruption != nil:
 	case op.Range != nil:
 		revision := op.Range.Revision
 		if revision <= 0 {
@@ -264,9 +275,8 @@ func (e *execution) newVersion(request *kv.PutRequest, previous, kept *record) k
 
 func (e *execution) runDelete(request *kv.DeleteRequest) *kv.DeleteResponse {
 	var deleted []*record
-	e.store.visitKeys(request.Keys, e.getRevision(), false, func(r *record) bool {
+	e.visitKeys(request.Keys, e.getRevision(), false, func(r *record) bool {
 		deleted = append(deleted, r)
-		e.countStep(1)
 		return true
 	})
 	for _, r := range deleted {

@@ -36,7 +36,8 @@ func (s *Store) appendDeletes(ops []kv.Op, deletes []kv.Event, revision kv.Revis
 	keys := kv.KeyRange{Key: deletes[0].KV.Key}
 	if len(deletes) > 1 {
 		keys.End = append(slices.Clip(deletes[len(deletes)-1].KV.Key), 0)
-		if s.countKeys(keys, revision-1) != int64(len(deletes)) || s.countKeys(keys, revision) != 0 {
+		scan := execution{write: write{store: s, base: revision}}
+		if scan.countKeys(keys, revision-1).live != int64(len(deletes)) || scan.countKeys(keys, revision).live != 0 {
 			half := len(deletes) / 2
 			return s.appendDeletes(s.appendDeletes(ops, deletes[:half], revision), deletes[half:], revision)
 		}

@@ -231,7 +231,8 @@ func TestIndexGrowsAndShrinks(t *testing.T) {
 				expectedCount++
 			}
 		}
-		requireEqual(t, "count", store.countKeys(kv.KeyRange{Key: formatKey(low), End: formatKey(high)}, store.GetRevision()), expectedCount)
+		scan := execution{write: write{store: store}}
+		requireEqual(t, "count", scan.countKeys(kv.KeyRange{Key: formatKey(low), End: formatKey(high)}, store.GetRevision()).live, expectedCount)
 		indexedCount := 0
 		store.index.traverse(allKeys, &traversal{
 			skip:  func(*node, bool) bool { return false },

@@ -15,19 +15,19 @@ type rangeSet struct {
 func precedesEnd(key, end string) bool { return end == "" || key < end }
 
 // findRange returns the range that holds key.
-func (s *rangeSet) findRange(key string) (start string, found bool) {
-	s.ends.Descend(key, func(candidate, end string) bool {
-		start, found = candidate, precedesEnd(key, end)
+func (s *rangeSet) findRange(key []byte) (start, end string, found bool) {
+	if s.ends.Len() == 0 {
+		return "", "", false
+	}
+	s.ends.Descend(string(key), func(candidateStart, candidateEnd string) bool {
+		start, end, found = candidateStart, candidateEnd, precedesEnd(string(key), candidateEnd)
 		return false
 	})
-	return start, found
+	return start, end, found
 }
 
 func (s *rangeSet) containsKey(key []byte) bool {
-	if s.ends.Len() == 0 {
-		return false
-	}
-	_, found := s.findRange(string(key))
+	_, _, found := s.findRange(key)
 	return found
 }
 
@@ -41,7 +41,7 @@ func (s *rangeSet) addRange(keys kv.KeyRange) {
 	if !precedesEnd(start, end) {
 		return
 	}
-	if earlier, found := s.findRange(start); found {
+	if earlier, _, found := s.findRange(keys.Key); found {
 		start = earlier
 	}
 	var merged []string

@@ -52,6 +52,9 @@ type Store struct {
 	leaseKeys  *btree.BTreeG[leaseKey]
 	pinCounts  map[kv.Revision]int
 	allocator  allocator
+	// writeStepCount is the work of all writes since the last rise of bulkProgress.
+	writeStepCount int
+	putBytes       int64
 
 	// trimMutex serializes Trim and guards the fields below it.
 	trimMutex sync.Mutex
@@ -125,7 +128,10 @@ func (s *Store) HasReachedSize(limitBytes int64, compaction kv.Revision) bool {
 	return s.liveBytes.Load()+s.historyBytes.Load() >= limitBytes && s.GetSize(compaction) >= limitBytes
 }
 
-// GetBulkProgress returns a counter that rises while a write examines, deletes or copies many stored keys, and at no other time.
+// GetPutBytes returns a counter that each put raises by the size of its version. Only the writer may call it.
+func (s *Store) GetPutBytes() int64 { return s.putBytes }
+
+// GetBulkProgress returns a counter that rises while writes examine, sort, delete or copy many stored keys, and at no other time.
 func (s *Store) GetBulkProgress() uint64 { return s.bulkProgress.Load() }
 
 // GetDigest returns the sum of HashKeyValue over the current keys.
@@ -237,9 +243,12 @@ type write struct {
 	// events is nil once eventBytes exceeds maxEventBytes, unless that is 0.
 	events                    []kv.Event
 	eventBytes, maxEventBytes int
-	// isExclusive is false in a read. stepCount is the work since the last rise of Store.bulkProgress.
-	isExclusive bool
-	stepCount   int
+	// isExclusive is false in a read, which has the other fields: its work since the last call
+	// of onProgress, and the error from that call.
+	isExclusive  bool
+	stepCount    int
+	onProgress   func() error
+	interruption error
 }
 
 // GetEventSize returns the approximate size of event, without Previous, in memory or encoded.
@@ -248,12 +257,27 @@ func GetEventSize(event *kv.Event) int {
 	return eventOverheadBytes + len(event.KV.Key) + len(event.KV.Value)
 }
 
-// countStep records work on one stored key, of which byteCount bytes are copied or hashed.
+const (
+	// A step is the work on one stored key, or on bytesPerStep of its bytes.
+	bytesPerStep = 1 << 10
+	// StepsPerProgress is the work between two reports of progress.
+	StepsPerProgress = 256
+)
+
+// countStep records work on one stored key, of which byteCount bytes are copied, compared or hashed.
 func (w *write) countStep(byteCount int) {
-	const bytesPerStep, stepsPerProgress = 1 << 10, 256
-	if w.stepCount += 1 + byteCount/bytesPerStep; w.stepCount >= stepsPerProgress && w.isExclusive {
-		w.stepCount = 0
+	stepCount := &w.stepCount
+	if w.isExclusive {
+		stepCount = &w.store.writeStepCount
+	}
+	if *stepCount += 1 + byteCount/bytesPerStep; *stepCount < StepsPerProgress {
+		return
+	}
+	*stepCount = 0
+	if w.isExclusive {
 		w.store.bulkProgress.Add(1)
+	} else if w.onProgress != nil && w.interruption == nil {
+		w.interruption = w.onProgress()
 	}
 }
 
@@ -287,6 +311,7 @@ func (w *write) addVersion(keyValue kv.KeyValue, previous *record) {
 	}
 	if added.isLive() {
 		s.addLive(added)
+		s.putBytes += int64(added.getSize())
 	}
 	s.historyBytes.Add(getHistorySize(added, previous))
 	event := added.getEvent()

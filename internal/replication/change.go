@@ -42,7 +42,8 @@ type Change struct {
 	OmitsEvents bool `field:"20"`
 	// Operation also yields the Response of a Reply that has no Response and no Error.
 	Operation *kv.Op `field:"21"`
-	// OmittedBytes is the size of the events that release v0.1.0 retained with this change.
+	// OmittedBytes, unless 0, counts towards the retention limit in place of Operation. It covers the values
+	// that Operation keeps, the reply's results apart from their keys, or the events that release v0.1.0 retained.
 	OmittedBytes int64 `field:"22"`
 
 	Reply      *Reply       `field:"5"`

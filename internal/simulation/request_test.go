@@ -159,7 +159,7 @@ func (n *node) waitUntilReleased(deadline time.Duration, result state.Result, re
 func (n *node) readReleased(c *call) {
 	inspect := c.Request.InspectLease
 	if inspect == nil {
-		response, err := n.view.Read(c.Request)
+		response, err := n.view.Read(c.Request, nil)
 		c.reply(response, kv.ConvertError(err))
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/zorvanne/cutover/internal/dedup"
 	"github.com/zorvanne/cutover/internal/mvcc"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -31,13 +32,32 @@ func (m *Machine) executeOp(command *Command, spaceErr error, change *replicatio
 	}
 	maxEffectBytes := command.Request.GetSize() + replication.MaxAmplificationBytes
 	environment.MaxScanCount, environment.MaxEventBytes = kv.MaxWriteScanCount, maxEffectBytes
+	environment.ChargesAllWork = m.control.GetFeatureVersion() >= version.Corrections
+	sizeBefore := m.keys.GetPutBytes()
 	if result, change.Events, err = m.keys.Execute(op, environment); err != nil {
 		return result, err
 	}
 	if m.hasOmittedEvents(change) || getEventsSize(change.Events)+dedup.GetResultCost(&result) > maxEffectBytes {
 		change.Operation, change.Events, change.OmitsEvents = op, nil, true
 	}
+	if environment.ChargesAllWork {
+		change.OmittedBytes = getOmittedBytes(change, &result, m.keys.GetPutBytes()-sizeBefore)
+	}
 	return result, nil
+}
+
+// getOmittedBytes returns Change.OmittedBytes. putBytes is the size of the versions that the change added, which
+// exceeds its operation if that keeps values. No node frees them until the standby has acknowledged the change.
+func getOmittedBytes(change *replication.Change, result *kv.OpResult, putBytes int64) int64 {
+	if change.Operation == nil {
+		return int64(getResultOverhead(result))
+	}
+	return max(putBytes, int64((&kv.Request{Op: *change.Operation}).GetSize()))
+}
+
+// getResultOverhead returns the size of result apart from its keys, which dedup.GetReplySize lacks.
+func getResultOverhead(result *kv.OpResult) int {
+	return dedup.GetResultCost(result) - result.GetSize()
 }
 
 // revokeLease deletes the keys of lease id, and stores that in change.

@@ -14,7 +14,7 @@ const jumpTime = 1_800_000_000_000_000
 func (c *testCluster) requireOldestReadable(revision, expected kv.Revision) {
 	c.t.Helper()
 	var actual kv.Revision
-	if _, err := c.getView().Read(&kv.Request{Op: kv.Op{Range: &kv.RangeRequest{Keys: kv.Prefix(""), Revision: revision}}}); err != nil {
+	if _, err := c.getView().Read(&kv.Request{Op: kv.Op{Range: &kv.RangeRequest{Keys: kv.Prefix(""), Revision: revision}}}, nil); err != nil {
 		requireEqual(c.t, "the error code", kv.ConvertError(err).Code, kv.CodeCompacted)
 		actual = kv.ConvertError(err).CompactRevision
 	}

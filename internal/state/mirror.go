@@ -148,7 +148,12 @@ func (l *changeLog) getPage(after replication.Sequence, maxBytes int) []replicat
 	remaining := l.changes[min(max(after, first-1)-(first-1), replication.Sequence(len(l.changes))):]
 	count := 0
 	for ; count < len(remaining) && maxBytes > 0; count++ {
-		maxBytes -= getChangeSize(remaining[count])
+		change := remaining[count]
+		maxBytes -= getChangeSize(change)
+		// Before feature version 3, OmittedBytes lacks the results.
+		if change.OmittedBytes == 0 && change.Reply != nil && change.Reply.Response != nil {
+			maxBytes -= getResultOverhead(&change.Reply.Response.Result)
+		}
 	}
 	page := make([]replication.Change, count)
 	for i := range page {

@@ -262,13 +262,14 @@ func (v *View) IsSoleAuthority(confirmation *replication.Confirmation) bool {
 }
 
 // Read answers a read-only Op or a RevisionRequest at the released position.
-func (v *View) Read(request *kv.Request) (*kv.Response, error) {
+// onProgress is that of mvcc.Store.ReadWithin.
+func (v *View) Read(request *kv.Request, onProgress func() error) (*kv.Response, error) {
 	response := &kv.Response{Revision: v.GetReleased().Revision}
 	if request.GetRevision != nil {
 		return response, nil
 	}
 	var err error
-	if response.Result, err = v.Keys.ReadWithin(&request.Op, response.Revision, v.GetCompaction(), request.GetMaxReplyBytes()); err != nil {
+	if response.Result, err = v.Keys.ReadWithin(&request.Op, response.Revision, v.GetCompaction(), request.GetMaxReplyBytes(), onProgress); err != nil {
 		return nil, err
 	}
 	return response, nil

@@ -24,7 +24,9 @@ func (n *Node) read(ctx context.Context, request *kv.Request, senderEpoch replic
 // readReleased answers request at or after the released position of v.
 func (n *Node) readReleased(ctx context.Context, v *view, request *kv.Request) (*kv.Response, error) {
 	if request.InspectLease == nil && request.ListLeases == nil {
-		return v.Read(request)
+		scan := longRead{ctx: ctx, slots: longReadSlots}
+		defer scan.releaseSlot()
+		return v.Read(request, scan.recordProgress)
 	}
 	if err := v.CheckLeaseReply(request); err != nil {
 		return nil, err
