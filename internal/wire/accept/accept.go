@@ -107,6 +107,7 @@ func (r Router) routeConnection(ctx context.Context, conn net.Conn, handoff chan
 			return closeUncounted()
 		})
 		metered := grpcbudget.NewConnection(conn, account, r.GRPCLoad)
+		metered.ScanInput(reader.GetBuffered())
 		select {
 		case handoff <- &grpcConnection{Connection: metered, peer: peer, replayed: bytes.Clone(reader.GetBuffered()), close: closeConnection}:
 			return

@@ -16,8 +16,8 @@ const (
 	nodeUserAgent = "grpc-node-js/"
 )
 
-// identifyLibrary returns the library that made the call of ctx.
-func identifyLibrary(ctx context.Context) replication.EtcdLibrary {
+// IdentifyLibrary returns the library that made the call of ctx.
+func IdentifyLibrary(ctx context.Context) replication.EtcdLibrary {
 	if len(metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataClientAPIVersionKey)) > 0 {
 		return replication.LibraryClientv3
 	}

@@ -97,7 +97,7 @@ func (c *connection) recordCall(ctx context.Context, method string) replication.
 	c.usageMutex.Lock()
 	defer c.usageMutex.Unlock()
 	if c.usage.library == "" {
-		c.usage.library = identifyLibrary(ctx)
+		c.usage.library = IdentifyLibrary(ctx)
 	}
 	if !strings.HasPrefix(method, maintenanceMethodPrefix) {
 		c.usage.recordCall(time.Now())

@@ -43,7 +43,7 @@ func GetStream(ctx context.Context) *Stream {
 	if s, found := ctx.Value(streamKey{}).(*Stream); found {
 		return s
 	}
-	return &Stream{Library: identifyLibrary(ctx)}
+	return &Stream{Library: IdentifyLibrary(ctx)}
 }
 
 // GetMoveSignal returns a channel that is closed when the stream should end, if its client can

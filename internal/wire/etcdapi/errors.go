@@ -1,12 +1,15 @@
 package etcdapi
 
 import (
+	"context"
 	"errors"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/wire/drain"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -63,4 +66,13 @@ func convertError(err error) error {
 	}
 	// The prefix also keeps the text from matching one that makes clientv3 retry a write.
 	return status.Error(code, "cutover: "+converted.Message)
+}
+
+// preventWriteRetry takes the gRPC status of a write that was sent to the store, and returns one after which the caller
+// does not send it again if it may have taken effect. The npm package repeats any call that ends as Unavailable.
+func preventWriteRetry(ctx context.Context, err error) error {
+	if status.Code(err) != codes.Unavailable || drain.IdentifyLibrary(ctx) != replication.LibraryNode {
+		return err
+	}
+	return status.Error(codes.FailedPrecondition, status.Convert(err).Message()+"; the write may have taken effect")
 }

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
@@ -44,14 +45,17 @@ func waitForContextError(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// connectInMemory uses no socket, so that it works with the clock of synctest.
-func connectInMemory(t *testing.T, service kv.Service) *clientv3.Client {
+// serveInMemory returns the option that dials service. It uses no socket, so that it works with the clock of synctest.
+func serveInMemory(t *testing.T, service kv.Service) grpc.DialOption {
 	listener, server := bufconn.Listen(1<<16), grpc.NewServer()
 	etcdapi.Register(server, service, newMember())
 	runUntilCleanup(t, func(context.Context) error { return server.Serve(listener) })
 	t.Cleanup(server.Stop)
-	dial := func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }
-	client, err := clientv3.New(clientv3.Config{Endpoints: []string{"127.0.0.1:1"}, DialOptions: []grpc.DialOption{grpc.WithContextDialer(dial)}})
+	return grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) })
+}
+
+func connectInMemory(t *testing.T, service kv.Service) *clientv3.Client {
+	client, err := clientv3.New(clientv3.Config{Endpoints: []string{"127.0.0.1:1"}, DialOptions: []grpc.DialOption{serveInMemory(t, service)}})
 	testsupport.RequireNoError(t, err)
 	t.Cleanup(func() { client.Close() })
 	return client
@@ -137,4 +141,45 @@ func TestDelayedKeepaliveReportsTheRemainingTTL(t *testing.T) {
 			requireEqual(t, "TTL", response.TTL, expected)
 		}
 	})
+}
+
+// The npm package repeats a call after each of these codes: Canceled, Unknown, DeadlineExceeded, ResourceExhausted, Aborted, Internal and Unavailable.
+func TestNpmWriteWithUnknownOutcomeGetsACodeThatItDoesNotRetry(t *testing.T) {
+	for name, getError := range map[string]func(context.Context) error{
+		"deadline":        waitForContextError,
+		"unknown outcome": func(context.Context) error { return kv.ErrUnknownOutcome },
+		"unavailable":     func(context.Context) error { return kv.ErrUnavailable },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				connection := connectRaw(t, "127.0.0.1:1", serveInMemory(t, &failingService{getError: getError}), grpc.WithUserAgent("grpc-node-js/1.9.0"))
+				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+				defer cancel()
+				_, err := pb.NewKVClient(connection).Put(ctx, &pb.PutRequest{Key: []byte("k")})
+				requireEqual(t, "status code", status.Code(err), codes.FailedPrecondition)
+			})
+		})
+	}
+}
+
+// earlyDeadlineContext announces a deadline that precedes its end.
+type earlyDeadlineContext struct {
+	context.Context
+	timeout time.Duration
+}
+
+func (c earlyDeadlineContext) Deadline() (time.Time, bool) { return time.Now().Add(c.timeout), true }
+
+func TestWriteIsNotRepeatedWhenTheServerMissesItsMargin(t *testing.T) {
+	t.Parallel()
+	const timeout = 200 * time.Millisecond
+	ctx, cancel := context.WithCancel(newContext(t))
+	service := &failingService{getError: func(context.Context) error {
+		defer cancel()
+		time.Sleep(3 * timeout)
+		return kv.ErrUnknownOutcome
+	}}
+	_, err := serveService(t, service, newMember()).Put(earlyDeadlineContext{ctx, timeout}, "k", "v")
+	requireEqual(t, "failure", err != nil, true)
+	requireEqual(t, "request count", service.requestCount.Load(), 1)
 }

@@ -137,13 +137,21 @@ func (s *server) execute(ctx context.Context, request *kv.Request) (*kv.Response
 	if err := request.Validate(); err != nil {
 		return nil, convertError(err)
 	}
-	// At the deadline grpc-go resets the stream, and a clientv3 whose slower clock has not reached the deadline sends the
-	// request again, so a write times out before that. clientv3 repeats a read, a grant or a revocation after any timeout.
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && request.IsWrite() && request.Grant == nil && request.Revoke == nil {
+	// clientv3 repeats a read, a grant or a revocation after any timeout.
+	if !request.IsWrite() || request.Grant != nil || request.Revoke != nil {
+		return s.sendRequest(ctx, request)
+	}
+	// After DeadlineExceeded the npm package sends a write again, possibly with a new deadline, so a write times out before that.
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-min(time.Until(deadline)/deadlineMarginDivisor, maxDeadlineMargin)))
 		defer cancel()
 	}
+	response, err := s.sendRequest(ctx, request)
+	return response, preventWriteRetry(ctx, err)
+}
+
+func (s *server) sendRequest(ctx context.Context, request *kv.Request) (*kv.Response, error) {
 	response, err := grpcbudget.Do(ctx, request, s.service.Do)
 	if err != nil && ctx.Err() != nil && !errors.Is(err, kv.ErrOverloaded) {
 		return nil, rpctypes.ErrGRPCTimeout

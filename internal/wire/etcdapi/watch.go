@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/internal/wire/drain"
 	"github.com/zorvanne/cutover/internal/wire/grpcbudget"
 	"github.com/zorvanne/cutover/kv"
@@ -27,6 +28,8 @@ const (
 	finalNotServingTimeout = 30 * time.Second
 	// progressRetryInterval is how often an unanswered progress request asks the session again.
 	progressRetryInterval = 10 * time.Millisecond
+	// shedRetryDelay separates two reads of the revision while the admission queue sheds them.
+	shedRetryDelay = 250 * time.Millisecond
 	// A drained stream ends when its watches have caught up and the client, which resumes them one
 	// at a time, has created none for drainQuietPeriod. It waits for that at most drainTimeout,
 	// which starts after any large resumption.
@@ -77,10 +80,10 @@ func (s *server) Watch(stream pb.Watch_WatchServer) error {
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
 
-	w := &watchStream{server: s, stream: stream, session: session, table: newWatchTable(s.newHeader), lastNotify: time.Now()}
+	w := &watchStream{server: s, stream: stream, session: session, table: newWatchTable(s.newHeader, drain.IdentifyLibrary(ctx)), lastNotify: time.Now()}
 	w.drain = drain.GetStream(ctx)
 	w.table.limiter, _ = session.(WatchLimiter)
-	requests, updates := make(chan resolvedRequest), make(chan *kv.Update)
+	requests, updates := newRequestQueue(), make(chan *kv.Update)
 	group.Go(func() { cancel(w.receiveUpdates(ctx, updates)) })
 	// This goroutine is not in group: gRPC unblocks Recv only after the handler has returned.
 	go func() {
@@ -106,7 +109,7 @@ func (w *watchStream) receiveUpdates(ctx context.Context, updates chan<- *kv.Upd
 }
 
 // receiveRequests resolves requests one at a time, which keeps their answers in order without delaying events.
-func (w *watchStream) receiveRequests(ctx context.Context, requests chan<- resolvedRequest) error {
+func (w *watchStream) receiveRequests(ctx context.Context, requests *requestQueue) error {
 	var resolved resolvedRequest
 	for {
 		request, err := w.stream.Recv()
@@ -120,20 +123,33 @@ func (w *watchStream) receiveRequests(ctx context.Context, requests chan<- resol
 		reusesHead := resolved.resumption.isLarge() && resolved.resumption.continues(start, now)
 		if create != nil && !reusesHead || request.GetProgressRequest() != nil {
 			// The read is linearizable because a client may resume after the answer's revision.
-			response, err := w.server.service.Do(ctx, &kv.Request{GetRevision: &kv.RevisionRequest{}})
-			if err != nil {
+			if resolved.head, err = w.readRevision(ctx); err != nil {
 				return convertError(err)
 			}
-			resolved.head = response.Revision
 		}
 		resolved.isResumed = create != nil && resolved.resumption.recordCreate(start, resolved.head, now)
-		if !sendUnlessDone(ctx, requests, resolved) {
+		if !requests.pushRequest(ctx, resolved) {
 			return nil
 		}
 	}
 }
 
-func (w *watchStream) runLoop(ctx context.Context, requests <-chan resolvedRequest, updates <-chan *kv.Update) error {
+// readRevision repeats a read that is shed, because that error would make clientv3 end every watch of the stream.
+func (w *watchStream) readRevision(ctx context.Context) (kv.Revision, error) {
+	for {
+		response, err := w.server.service.Do(ctx, &kv.Request{GetRevision: &kv.RevisionRequest{}})
+		switch {
+		case err == nil:
+			return response.Revision, nil
+		case !errors.Is(convertError(err), rpctypes.ErrGRPCRequestTooManyRequests):
+			return 0, err
+		case !wakeup.Sleep(ctx, shedRetryDelay):
+			return 0, ctx.Err()
+		}
+	}
+}
+
+func (w *watchStream) runLoop(ctx context.Context, requests *requestQueue, updates <-chan *kv.Update) error {
 	ticker := time.NewTicker(min(healthCheckInterval, w.server.member.ProgressNotifyInterval))
 	defer ticker.Stop()
 	var progressRetry, drainCheck <-chan time.Time
@@ -150,7 +166,8 @@ func (w *watchStream) runLoop(ctx context.Context, requests <-chan resolvedReque
 	for {
 		var err error
 		select {
-		case resolved := <-requests:
+		case <-requests.ready:
+			resolved := requests.popRequest(len(w.table.byEtcdID))
 			w.table.handleRequest(resolved.request, resolved.head, resolved.isResumed)
 			if resolved.request.GetCreateRequest() != nil {
 				createdAt = time.Now()

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -17,6 +18,10 @@ const (
 	noWatchID = -1
 	// maxFragmentBytes is the size past which a watch that asked for fragments gets them.
 	maxFragmentBytes = 2<<20 - 4<<10
+	// maxNodeResponseBytes fits the default receive limit of the npm package, which cannot reassemble fragments.
+	maxNodeResponseBytes = 4<<20 - 4<<10
+	// noResumePoint is the header revision of a response that ends inside a revision. A watch that resumes after it ends as compacted.
+	noResumePoint = -2
 
 	reasonEmptyRange  = "mvcc: watcher range is empty"
 	reasonDuplicateID = "mvcc: duplicate watch ID provided on the WatchStream"
@@ -30,7 +35,9 @@ type watch struct {
 	requestedStart kv.Revision
 	// resumeAfter is the revision after which the client would resume. A progress
 	// response below it would make the client receive events twice.
-	resumeAfter              kv.Revision
+	resumeAfter kv.Revision
+	// knownResumeAfter is the last resumeAfter that the client derived from its own request or from an event, or 0.
+	knownResumeAfter         kv.Revision
 	fragment, progressNotify bool
 	caughtUp                 bool
 	// sentEvents is true if the watch had events in this progress_notify interval.
@@ -46,6 +53,8 @@ type WatchLimiter interface {
 // I/O: each method adds to responses and message, which the caller sends in that order.
 type watchTable struct {
 	newHeader func(kv.Revision) *pb.ResponseHeader
+	// library determines what the client concludes from a header.
+	library replication.EtcdLibrary
 	// limiter may be nil.
 	limiter   WatchLimiter
 	responses []*pb.WatchResponse
@@ -69,8 +78,8 @@ type watchTable struct {
 	notifyDue bool
 }
 
-func newWatchTable(newHeader func(kv.Revision) *pb.ResponseHeader) *watchTable {
-	return &watchTable{newHeader: newHeader, byEtcdID: map[int64]*watch{}, bySessionID: map[kv.WatchID]*watch{}}
+func newWatchTable(newHeader func(kv.Revision) *pb.ResponseHeader, library replication.EtcdLibrary) *watchTable {
+	return &watchTable{newHeader: newHeader, library: library, byEtcdID: map[int64]*watch{}, bySessionID: map[kv.WatchID]*watch{}}
 }
 
 // handleRequest applies request. head is the store's revision after the request arrived; a cancel needs none.
@@ -97,7 +106,7 @@ func (t *watchTable) createWatch(request *pb.WatchCreateRequest, head kv.Revisio
 		keys.Key = []byte{0}
 	}
 	if reason := t.findRefusalReason(request, keys); reason != "" {
-		t.responses = append(t.responses, &pb.WatchResponse{Header: t.newHeader(head), WatchId: noWatchID, Created: true, Canceled: true, CancelReason: reason})
+		t.refuseWatch(request, head, reason)
 		return
 	}
 	t.lastSessionID++
@@ -109,11 +118,11 @@ func (t *watchTable) createWatch(request *pb.WatchCreateRequest, head kv.Revisio
 		w.etcdID = t.allocateEtcdID()
 	}
 	if w.requestedStart > 0 {
-		w.resumeAfter = w.requestedStart - 1
+		w.resumeAfter, w.knownResumeAfter = w.requestedStart-1, w.requestedStart-1
 	}
 	t.byEtcdID[w.etcdID], t.bySessionID[w.sessionID] = w, w
 	t.laggingCount++
-	t.responses = append(t.responses, &pb.WatchResponse{Header: t.newHeader(head), WatchId: w.etcdID, Created: true})
+	t.responses = append(t.responses, &pb.WatchResponse{Header: t.newHeader(t.getCreatedRevision(w, head)), WatchId: w.etcdID, Created: true})
 	t.message.Attach = append(t.message.Attach, kv.WatchRequest{
 		ID: w.sessionID, Keys: keys, StartRevision: w.resumeAfter + 1, WithPrevious: request.GetPrevKv(),
 		SkipPuts:    slices.Contains(request.GetFilters(), pb.WatchCreateRequest_NOPUT),
@@ -121,6 +130,28 @@ func (t *watchTable) createWatch(request *pb.WatchCreateRequest, head kv.Revisio
 		// A compaction between reading head and attaching must not end a watch from now.
 		Resume: w.requestedStart == 0 || isResumed && w.requestedStart >= t.compaction,
 	})
+}
+
+// getCreatedRevision returns the header revision of the response that confirms w. The npm package
+// resumes after that revision, and jetcd no earlier than at it. clientv3 keeps its start revision.
+func (t *watchTable) getCreatedRevision(w *watch, head kv.Revision) kv.Revision {
+	switch t.library {
+	case replication.LibraryClientv3:
+		return head
+	case replication.LibraryNode:
+		return w.resumeAfter
+	}
+	return min(head, w.resumeAfter)
+}
+
+func (t *watchTable) refuseWatch(request *pb.WatchCreateRequest, head kv.Revision, reason string) {
+	refusal := &pb.WatchResponse{Header: t.newHeader(head), WatchId: noWatchID, Created: true, Canceled: true, CancelReason: reason}
+	if t.library == replication.LibraryNode && request.GetStartRevision() == noResumePoint+1 {
+		// After a response that is both created and canceled, the npm package resumes none of its remaining watches.
+		refusal.WatchId, refusal.Created = t.allocateEtcdID(), false
+		t.responses = append(t.responses, &pb.WatchResponse{Header: t.newHeader(noResumePoint), WatchId: refusal.WatchId, Created: true})
+	}
+	t.responses = append(t.responses, refusal)
 }
 
 func (t *watchTable) findRefusalReason(request *pb.WatchCreateRequest, keys kv.KeyRange) string {
@@ -206,25 +237,41 @@ func (t *watchTable) handleUpdate(update *kv.Update) error {
 // addEvents keeps the fragments of one response adjacent, because clientv3 has one reassembly buffer per stream.
 func (t *watchTable) addEvents(w *watch, events []kv.Event) {
 	w.resumeAfter, w.sentEvents = events[len(events)-1].KV.ModRevision, true
-	t.head = max(t.head, w.resumeAfter)
-	// The header is not at head, because the npm client etcd3 resumes after it and more events may be pending.
-	header := t.newHeader(w.resumeAfter)
+	t.head, w.knownResumeAfter = max(t.head, w.resumeAfter), w.resumeAfter
 	for remaining := convertSlice(events, convertEvent); len(remaining) > 0; {
-		count := len(remaining)
-		if w.fragment {
-			count = countFragmentEvents(remaining)
+		// The header is not at head, because the npm client etcd3 resumes after it and more events may be pending.
+		count, revision := len(remaining), w.resumeAfter
+		switch {
+		case w.fragment:
+			count = countFragmentEvents(remaining, maxFragmentBytes)
+		case t.library == replication.LibraryNode && w.progressNotify:
+			count, revision = splitNodeResponse(remaining)
 		}
-		t.responses = append(t.responses, &pb.WatchResponse{Header: header, WatchId: w.etcdID, Events: remaining[:count], Fragment: count < len(remaining)})
+		t.responses = append(t.responses, &pb.WatchResponse{
+			Header: t.newHeader(revision), WatchId: w.etcdID, Events: remaining[:count], Fragment: w.fragment && count < len(remaining),
+		})
 		remaining = remaining[count:]
 	}
 }
 
-// countFragmentEvents returns how many of events fit in one fragment, and at least 1.
-func countFragmentEvents(events []*mvccpb.Event) int {
+// splitNodeResponse returns how many of events the next response to the npm package holds, and its header revision.
+// It splits a revision only if that alone exceeds maxNodeResponseBytes.
+func splitNodeResponse(events []*mvccpb.Event) (count int, revision kv.Revision) {
+	maxCount := countFragmentEvents(events, maxNodeResponseBytes)
+	for count = maxCount; count > 0; count-- {
+		if last := events[count-1].Kv.ModRevision; count == len(events) || last != events[count].Kv.ModRevision {
+			return count, kv.Revision(last)
+		}
+	}
+	return maxCount, noResumePoint
+}
+
+// countFragmentEvents returns how many of events fit in maxBytes, and at least 1.
+func countFragmentEvents(events []*mvccpb.Event, maxBytes int) int {
 	const maxTagAndLengthBytes = 5
 	size := 0
 	for i, event := range events {
-		if size += proto.Size(event) + maxTagAndLengthBytes; size > maxFragmentBytes && i > 0 {
+		if size += proto.Size(event) + maxTagAndLengthBytes; size > maxBytes && i > 0 {
 			return i
 		}
 	}
@@ -291,12 +338,13 @@ func (t *watchTable) hasOnlyNotifiedWatches() bool {
 // addResumePoints sends a progress response to each watch that asked for them, or to all if includesAll is true.
 // Without one, clientv3 resumes an idle watch at its last event, which may have been compacted, and a
 // watch without events at the revision of its creation, which repeats that revision's events.
+// It omits a resume point that the client has: clientv3 before 3.5.8 resumes at a progress revision, not after it.
 func (t *watchTable) addResumePoints(includesAll bool) {
 	for _, w := range t.bySessionID {
 		if w.caughtUp {
 			w.resumeAfter = max(w.resumeAfter, t.progress)
 		}
-		if (includesAll || w.progressNotify) && w.resumeAfter > 0 && w.resumeAfter <= t.head {
+		if (includesAll || w.progressNotify) && w.resumeAfter > w.knownResumeAfter && w.resumeAfter <= t.head {
 			t.responses = append(t.responses, &pb.WatchResponse{Header: t.newHeader(w.resumeAfter), WatchId: w.etcdID})
 		}
 	}

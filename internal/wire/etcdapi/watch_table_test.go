@@ -6,11 +6,14 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"pgregory.net/rapid"
 
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
 
-func newTestTable() *watchTable {
-	return newWatchTable(func(revision kv.Revision) *pb.ResponseHeader { return &pb.ResponseHeader{Revision: int64(revision)} })
+func newTestTable() *watchTable { return newLibraryTable(replication.LibraryClientv3) }
+
+func newLibraryTable(library replication.EtcdLibrary) *watchTable {
+	return newWatchTable(func(revision kv.Revision) *pb.ResponseHeader { return &pb.ResponseHeader{Revision: int64(revision)} }, library)
 }
 
 func newCreateRequest(start int64) *pb.WatchRequest {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync"
 
+	"golang.org/x/net/http2"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/peer"
 
@@ -28,6 +29,8 @@ type Connection struct {
 	calls    callCounts
 	server   *ServerLoad
 	writer   settingsWriter
+	// scanner belongs to the reader.
+	scanner acknowledgementScanner
 
 	mutex sync.Mutex
 	// undecodedCount counts the unary calls whose request is not decoded yet. undecodedBytes is charged for
@@ -37,7 +40,10 @@ type Connection struct {
 
 // NewConnection returns conn with its account. The caller closes both. The connections of one listener share server.
 func NewConnection(conn net.Conn, account *budget.Account, server *ServerLoad) *Connection {
-	return &Connection{Conn: conn, account: account, inFlight: semaphore.NewWeighted(maxInFlightBytes), server: server, writer: settingsWriter{output: conn}}
+	return &Connection{
+		Conn: conn, account: account, inFlight: semaphore.NewWeighted(maxInFlightBytes), server: server, writer: settingsWriter{output: conn},
+		scanner: acknowledgementScanner{skippedBytes: len(http2.ClientPreface)},
+	}
 }
 
 // Address is a peer.Peer.Addr that leads to a Connection.
@@ -53,8 +59,16 @@ func findConnection(ctx context.Context) *Connection {
 	return nil
 }
 
+// ScanInput follows the client's frames. The caller of NewConnection passes it the bytes that it has already read from conn.
+func (c *Connection) ScanInput(data []byte) {
+	for range c.scanner.countAcknowledgements(data) {
+		c.writer.recordAcknowledgement()
+	}
+}
+
 func (c *Connection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
+	c.ScanInput(buffer[:count])
 	if c.updateUndecoded(0, int64(count)) {
 		c.account.RecordProgress(count)
 	}

@@ -43,17 +43,21 @@ func TestCreditsBringAServerNearItsCapacity(t *testing.T) {
 
 func TestSettingsAreInsertedOnlyBetweenFramesAndHeaderBlocks(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var original, output bytes.Buffer
+		var original, output, deadlineReset bytes.Buffer
+		_ = http2.NewFramer(&deadlineReset, nil).WriteRSTStream(1, http2.ErrCodeCancel)
 		framer := http2.NewFramer(&original, nil)
 		for _, size := range rapid.SliceOf(rapid.IntRange(0, 300)).Draw(t, "sizes") {
 			payload := bytes.Repeat([]byte{1}, size+1)
 			_ = framer.WriteData(1, false, payload[1:])
 			_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: payload})
 			_ = framer.WriteContinuation(1, true, payload)
+			_ = framer.WriteRSTStream(1, http2.ErrCodeNo)
+			original.Write(deadlineReset.Bytes())
 		}
-		expected, writer, limit := bytes.Clone(original.Bytes()), settingsWriter{output: &output}, uint32(0)
+		expected, writer, limit := bytes.ReplaceAll(original.Bytes(), deadlineReset.Bytes(), nil), settingsWriter{output: &output}, uint32(0)
 		for original.Len() > 0 {
 			limit++
+			writer.unacknowledgedCount.Store(0)
 			writer.setStreamLimit(int64(limit))
 			_, _ = writer.Write(original.Next(rapid.IntRange(1, 400).Draw(t, "length")))
 		}
@@ -105,6 +109,36 @@ func TestLimitEndsOnceTheServerIsNotBusy(t *testing.T) {
 		c.beginCall()
 		if limit := readLastLimit(); limit != MaxStreamCount {
 			t.Fatalf("the limit on an idle server is %d, expected %d", limit, MaxStreamCount)
+		}
+	})
+}
+
+func TestSettingsWaitForAcknowledgements(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const streamCount, settingsFrameBytes = 4000, frameHeaderBytes + 6
+		var output bytes.Buffer
+		c := NewConnection(nil, nil, &ServerLoad{})
+		c.writer.output, c.calls.credit = &output, minCredit
+		for range streamCount {
+			c.addStreams(1)
+		}
+		if count := output.Len() / settingsFrameBytes; count != maxUnacknowledgedCount {
+			t.Fatalf("%d SETTINGS frames are unacknowledged, expected %d", count, maxUnacknowledgedCount)
+		}
+		output.Reset()
+		input := bytes.NewBufferString(http2.ClientPreface)
+		_ = http2.NewFramer(input, nil).WriteData(1, false, make([]byte, 100))
+		_ = http2.NewFramer(input, nil).WriteSettingsAck()
+		for input.Len() > 0 {
+			c.ScanInput(input.Next(5))
+		}
+		synctest.Wait()
+		frame, err := http2.NewFramer(nil, &output).ReadFrame()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if limit, _ := frame.(*http2.SettingsFrame).Value(http2.SettingMaxConcurrentStreams); limit != streamCount+minCredit {
+			t.Fatalf("the limit after an acknowledgement is %d, expected %d", limit, streamCount+minCredit)
 		}
 	})
 }
