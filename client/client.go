@@ -77,7 +77,7 @@ type Status struct {
 	ClusterIndex int
 	// Address is the endpoint of the active session.
 	Address string
-	// Serving is false while that node cannot keep watches current.
+	// Serving is false while that node cannot keep watches current, or has missed a heartbeat.
 	Serving bool
 	// Assignment names the cluster that the client's group should use.
 	Assignment kv.Assignment
@@ -180,7 +180,7 @@ func (c *Client) GetStatus() Status {
 	defer c.mutex.Unlock()
 	status := Status{ClusterIndex: -1, Assignment: c.router.GetAssignment(), Keyspace: c.router.GetKeyspace()}
 	if active := c.router.GetActive(); active != nil && !c.closed {
-		status.Cluster, status.ClusterIndex, status.Serving = active.Notice.Cluster, active.Cluster, active.Notice.Serving
+		status.Cluster, status.ClusterIndex, status.Serving = active.Notice.Cluster, active.Cluster, active.IsServing()
 		status.Address = c.config.Clusters[active.Cluster].Endpoints[active.Endpoint]
 	}
 	return status

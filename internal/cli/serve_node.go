@@ -157,7 +157,14 @@ func serveNode(ctx context.Context, options nodeOptions) error {
 		etcdClients.Run(ctx, node.GetDrainState)
 		return nil
 	}
-	return runTogether(ctx, node.Run, runDrain, func(ctx context.Context) error { return wire.Serve(ctx, options.version, listener, backend) })
+	measureOutages := func(ctx context.Context) error {
+		if backend.RegisterGRPC != nil {
+			etcdClients.MeasureOutages(ctx, node, node.IsServing)
+		}
+		<-ctx.Done()
+		return nil
+	}
+	return runTogether(ctx, node.Run, runDrain, measureOutages, func(ctx context.Context) error { return wire.Serve(ctx, options.version, listener, backend) })
 }
 
 func getMemberStatus(node *store.Node) etcdapi.MemberStatus {

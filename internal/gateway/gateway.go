@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -20,8 +21,7 @@ import (
 const (
 	// poolSize spreads the load over the nodes, and leaves enough on each connection to batch.
 	poolSize = 8
-	// outageTimeout is how long no client of the pool may be served before the gateway
-	// reports no leader. It outlasts a fallback to the other cluster.
+	// outageTimeout is the outage from which the gateway reports no leader. It outlasts a fallback to the other cluster.
 	outageTimeout = 3 * time.Second
 )
 
@@ -29,8 +29,6 @@ const (
 type Service struct {
 	pool                       []*client.Client
 	requestCount, sessionCount atomic.Uint64
-	// outageStart is when GetHealth first found no client served, or nil.
-	outageStart atomic.Pointer[time.Time]
 }
 
 // Connect returns a Service once each client of its pool has reached a node that holds data.
@@ -84,17 +82,14 @@ func (s *Service) Open(kv.Hello) (kv.Session, error) {
 	return newSession(s.pool[s.sessionCount.Add(1)%poolSize]), nil
 }
 
-// GetHealth returns the highest revision seen, and whether a cluster served the pool within outageTimeout.
-func (s *Service) GetHealth() (revision kv.Revision, available bool) {
+// getRevision returns the highest revision seen.
+func (s *Service) getRevision() (revision kv.Revision) {
 	for _, library := range s.pool {
 		revision = max(revision, library.GetFloor())
-		available = available || library.GetStatus().Serving
 	}
-	if available {
-		s.outageStart.Store(nil)
-		return revision, true
-	}
-	s.outageStart.CompareAndSwap(nil, new(time.Now()))
-	start := s.outageStart.Load()
-	return revision, start == nil || time.Since(*start) < outageTimeout
+	return revision
+}
+
+func (s *Service) isServing() bool {
+	return slices.ContainsFunc(s.pool, func(library *client.Client) bool { return library.GetStatus().Serving })
 }

@@ -58,19 +58,20 @@ func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net
 		},
 		GetStatus: func() etcdapi.MemberStatus {
 			keyspace := service.pool[0].GetStatus().Keyspace
-			revision, available := service.GetHealth()
+			revision := service.getRevision()
 			status := etcdapi.MemberStatus{Keyspace: keyspace, Term: 1, Revision: revision, AppliedIndex: uint64(revision), CommitIndex: uint64(revision)}
-			if available {
+			if etcdClients.GetOutage() < outageTimeout {
 				status.Leader = bridge.Name
 			}
 			return status
 		},
 	}
 	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
-	var queueOwner sync.WaitGroup
-	defer queueOwner.Wait()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
 	defer stopServing()
-	queueOwner.Go(func() { queue.Run(serveContext) })
+	tasks.Go(func() { queue.Run(serveContext) })
+	tasks.Go(func() { etcdClients.MeasureOutages(serveContext, service, service.isServing) })
 	defer context.AfterFunc(ctx, func() {
 		defer stopServing()
 		shutdownContext, cancel := context.WithTimeout(serveContext, shutdownTimeout)

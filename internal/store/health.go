@@ -81,3 +81,6 @@ func (h *healthState) fillStatus(v *view, status *replication.Status) {
 	h.judge.FillStatus(time.Now(), v.View, status)
 	status.WriteLatency = slices.Max(h.writeLatencies[:])
 }
+
+// IsServing reports what the node tells library clients in kv.Notice.Serving.
+func (n *Node) IsServing() bool { return n.getNoticeInputs(n.current.Load()).serving }

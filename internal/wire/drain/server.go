@@ -85,10 +85,11 @@ func (s *Server) serveConnection(ctx context.Context, conn net.Conn) {
 
 func (s *Server) newUnaryInterceptor(c *connection) grpc.UnaryServerInterceptor {
 	return func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-		if err := s.table.refuseIfUnusable(c, c.recordCall(ctx, info.FullMethod), info.FullMethod); err != nil {
+		library := c.recordCall(ctx, info.FullMethod)
+		if err := s.table.refuseIfUnusable(c, library, info.FullMethod); err != nil {
 			return nil, err
 		}
-		return handler(ctx, request)
+		return handler(context.WithValue(ctx, streamKey{}, &Stream{Library: library, table: s.table, connection: c}), request)
 	}
 }
 

@@ -38,7 +38,7 @@ type Stream struct {
 	isRedirected  bool
 }
 
-// GetStream returns the Stream of a handler's context. One that no Table tracks gets no signal.
+// GetStream returns the Stream of a handler's context. That of a unary call, or one that no Table tracks, gets no signal.
 func GetStream(ctx context.Context) *Stream {
 	if s, found := ctx.Value(streamKey{}).(*Stream); found {
 		return s

@@ -4,7 +4,7 @@
 // refuses no connection and fails no call. If the client's library is known to continue elsewhere, it closes
 // the connection gracefully, about once a minute, and keeps ending long-lived streams, which the client reopens
 // on the next of its endpoints. It only reports the clients of other libraries.
-// A node that can serve no call at all sends clientv3 to its other endpoints.
+// A server that can serve no call at all sends its clients to their other endpoints.
 package drain
 
 import (
@@ -37,6 +37,8 @@ type Table struct {
 
 	// isUnusable spares each call the mutex.
 	isUnusable atomic.Bool
+	// outageCheckCount counts the checks since the server last served or completed a request.
+	outageCheckCount atomic.Int64
 	// peerBusyAt is when a bridge last reported a busy server of the site.
 	peerBusyAt atomic.Pointer[time.Time]
 

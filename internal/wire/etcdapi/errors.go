@@ -36,7 +36,7 @@ var etcdErrors = map[kv.Code]error{
 
 // errNotServing makes clientv3 reopen a watch stream without telling the application,
 // which it does for any Unavailable status except "no leader".
-var errNotServing = status.Error(codes.Unavailable, "cutover: this node cannot keep watches current; reconnect to another")
+var errNotServing = status.Error(codes.Unavailable, "cutover: this server is cut off or behind; reconnect to another")
 
 // errDraining has the same effect as errNotServing.
 var errDraining = status.Error(codes.Unavailable, "cutover: this server is being drained; reconnect to another")

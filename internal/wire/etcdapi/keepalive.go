@@ -44,6 +44,11 @@ func (s *server) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 	if s.isMissingRequiredLeader(stream.Context()) {
 		return rpctypes.ErrGRPCNoLeader
 	}
+	drained := drain.GetStream(stream.Context())
+	outageTimeout := getStreamTimeout(drained.Library.CanMove())
+	if drained.GetOutage() >= outageTimeout {
+		return errNotServing
+	}
 	var group sync.WaitGroup
 	defer group.Wait()
 	ctx, cancel := context.WithCancelCause(stream.Context())
@@ -59,7 +64,6 @@ func (s *server) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 	var leaderless conditionTimer
 	var endErr error
 	var shortAnsweredAt time.Time
-	drained := drain.GetStream(ctx)
 	moveSignal, closeSignal := drained.GetMoveSignal(), drained.GetCloseSignal()
 	for queue != nil || len(inFlight) > 0 {
 		admitted, oldestDone := queue, chan struct{}(nil)
@@ -89,7 +93,7 @@ func (s *server) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 			if err := s.sendKeepaliveResponses(stream, inFlight[0]); err != nil {
 				return err
 			}
-			if slices.ContainsFunc(inFlight[0].response.Leases, hasShortTTL) {
+			if drained.RecordAnswer(); slices.ContainsFunc(inFlight[0].response.Leases, hasShortTTL) {
 				shortAnsweredAt = time.Now()
 			}
 			inFlight = inFlight[1:]
@@ -104,6 +108,9 @@ func (s *server) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 			moveSignal = drained.GetMoveSignal()
 			if leaderless.observeCondition(s.isMissingRequiredLeader(ctx), now) >= leaderlessTimeout {
 				return rpctypes.ErrGRPCNoLeader
+			}
+			if drained.GetOutage() >= outageTimeout {
+				return errNotServing
 			}
 		case <-ctx.Done():
 			return context.Cause(ctx)

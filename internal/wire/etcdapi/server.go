@@ -4,7 +4,6 @@ package etcdapi
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/url"
 	"slices"
@@ -18,6 +17,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 
+	"github.com/zorvanne/cutover/internal/wire/drain"
 	"github.com/zorvanne/cutover/internal/wire/grpcbudget"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -137,9 +137,13 @@ func (s *server) execute(ctx context.Context, request *kv.Request) (*kv.Response
 	if err := request.Validate(); err != nil {
 		return nil, convertError(err)
 	}
+	call := drain.GetStream(ctx)
+	if err := holdDuringOutage(ctx, call); err != nil {
+		return nil, err
+	}
 	// clientv3 repeats a read, a grant or a revocation after any timeout.
 	if !request.IsWrite() || request.Grant != nil || request.Revoke != nil {
-		return s.sendRequest(ctx, request)
+		return s.sendRequest(ctx, call, request)
 	}
 	// After DeadlineExceeded the npm package sends a write again, possibly with a new deadline, so a write times out before that.
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
@@ -147,16 +151,8 @@ func (s *server) execute(ctx context.Context, request *kv.Request) (*kv.Response
 		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-min(time.Until(deadline)/deadlineMarginDivisor, maxDeadlineMargin)))
 		defer cancel()
 	}
-	response, err := s.sendRequest(ctx, request)
+	response, err := s.sendRequest(ctx, call, request)
 	return response, preventWriteRetry(ctx, err)
-}
-
-func (s *server) sendRequest(ctx context.Context, request *kv.Request) (*kv.Response, error) {
-	response, err := grpcbudget.Do(ctx, request, s.service.Do)
-	if err != nil && ctx.Err() != nil && !errors.Is(err, kv.ErrOverloaded) {
-		return nil, rpctypes.ErrGRPCTimeout
-	}
-	return response, convertError(err)
 }
 
 // conditionTimer measures how long a condition has held without interruption.

@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// notServingTimeout is how long a watch stream stays on a node that cannot keep it current.
-	notServingTimeout = time.Second
+	// notServingTimeout is how long a stream stays on a server that cannot serve it.
+	notServingTimeout = drain.OutageTimeout
 	// finalNotServingTimeout replaces it for a client that may not reopen the stream. It outlasts
 	// any election or recovery, after which an error is better than a watch that is silently stale.
 	finalNotServingTimeout = 30 * time.Second
@@ -245,8 +245,8 @@ func (w *watchStream) handleTick(ctx context.Context, now time.Time) error {
 		return rpctypes.ErrGRPCNoLeader
 	}
 	// A require-leader stream waits for the election instead: reopening it now could end all its watches.
-	outage := w.notServing.observeCondition(!w.serving, now)
-	if !missingLeader && (outage > notServingTimeout && w.canResume() || outage > finalNotServingTimeout) {
+	outage := max(w.notServing.observeCondition(!w.serving, now), w.drain.GetOutage())
+	if !missingLeader && outage > 0 && outage >= getStreamTimeout(w.canResume()) {
 		return w.endStream(errNotServing)
 	}
 	if now.Sub(w.lastReport) >= kv.ReportInterval/2 {

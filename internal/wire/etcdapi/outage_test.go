@@ -1,0 +1,102 @@
+package etcdapi_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/internal/wire/drain"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// isolatableService answers no request that arrives while isIsolated is true.
+type isolatableService struct {
+	kv.Service
+	isIsolated atomic.Bool
+}
+
+func (s *isolatableService) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
+	if s.isIsolated.Load() {
+		return nil, waitForContextError(ctx)
+	}
+	return s.Service.Do(ctx, request)
+}
+
+func (s *isolatableService) isServing() bool { return !s.isIsolated.Load() }
+
+// serveWithOutages returns a client of a server that measures its outages, and that server's table.
+func serveWithOutages(t *testing.T, service kv.Service, isServing func() bool) (*fixture, *drain.Table) {
+	address, table := serveDrainable(t, service)
+	runUntilCleanup(t, func(ctx context.Context) error {
+		table.MeasureOutages(ctx, service, isServing)
+		return nil
+	})
+	client, err := clientv3.New(clientv3.Config{Endpoints: []string{address}, Logger: zap.NewNop()})
+	testsupport.RequireNoError(t, err)
+	t.Cleanup(func() { client.Close() })
+	return &fixture{Client: client, t: t, ctx: newContext(t)}, table
+}
+
+func TestCallsLeaveAServerWithAnOutage(t *testing.T) {
+	t.Parallel()
+	service := &isolatableService{Service: startNode(t)}
+	f, table := serveWithOutages(t, service, service.isServing)
+	isolatedAddress := f.Endpoints()[0]
+	healthyAddress, _ := serveDrainable(t, service.Service)
+	f.put("k", "")
+	f.SetEndpoints(isolatedAddress, healthyAddress)
+	service.isIsolated.Store(true)
+	for table.GetOutage() < drain.OutageTimeout {
+		f.get("k")
+	}
+	// The writes continue until the client has connected to the isolated server again.
+	version := int64(1)
+	for ; table.GetOutage() < 4*drain.OutageTimeout; version++ {
+		f.put("k", "")
+	}
+	service.isIsolated.Store(false)
+	f.SetEndpoints(isolatedAddress)
+	requireEqual(t, "version", f.get("k").Kvs[0].Version, version)
+}
+
+func TestNpmKeepalivesAndCallsLeaveAServerWithAnOutage(t *testing.T) {
+	t.Parallel()
+	service := &isolatableService{Service: startNode(t)}
+	f, _ := serveWithOutages(t, service, service.isServing)
+	connection := connectRaw(t, f.Endpoints()[0], grpc.WithUserAgent("grpc-node-js/1.9.0"))
+	stream, err := pb.NewLeaseClient(connection).LeaseKeepAlive(f.ctx)
+	testsupport.RequireNoError(t, err)
+	testsupport.RequireNoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(f.grant(60))}))
+	_, err = stream.Recv()
+	testsupport.RequireNoError(t, err)
+
+	service.isIsolated.Store(true)
+	_, err = stream.Recv()
+	requireEqual(t, "status code of the stream", status.Code(err), codes.Unavailable)
+	_, err = pb.NewKVClient(connection).Put(f.ctx, &pb.PutRequest{Key: []byte("k")})
+	requireEqual(t, "status code of the put", status.Code(err), codes.Unavailable)
+}
+
+func TestIdleServerThatOnlyForwardsHasNoLastingOutage(t *testing.T) {
+	t.Parallel()
+	f, table := serveWithOutages(t, startNode(t), func() bool { return false })
+	testsupport.WaitUntil(t, testTimeout, "an outage begins", func() bool { return table.GetOutage() > 0 })
+	previous := time.Duration(0)
+	testsupport.WaitUntil(t, testTimeout, "a probe ends the outage", func() bool {
+		outage := table.GetOutage()
+		hasEnded := outage < previous
+		previous = outage
+		return hasEnded
+	})
+	_, err := f.KeepAliveOnce(f.ctx, f.grant(60))
+	testsupport.RequireNoError(t, err)
+}
