@@ -39,6 +39,11 @@ func (l Lineage) With(branch Branch) Lineage {
 	return append(slices.Clip(l[max(0, len(l)+1-maxBranchCount):]), branch)
 }
 
+// Includes reports whether l holds the branch named id.
+func (l Lineage) Includes(id BranchID) bool {
+	return slices.ContainsFunc(l, func(branch Branch) bool { return branch.ID == id })
+}
+
 // findChild returns the branch that ends the one named parent.
 func (l Lineage) findChild(parent BranchID) (Branch, bool) {
 	if index := slices.IndexFunc(l, func(branch Branch) bool { return branch.Parent == parent }); index >= 0 {

@@ -43,6 +43,8 @@ type cluster struct {
 	electionEnd time.Duration
 	// isolated drops what the nodes send to the other cluster, and hidden their statuses to the orchestrator.
 	isolated, hidden bool
+	// controlDelay is added to every message between the nodes and the orchestrator.
+	controlDelay time.Duration
 }
 
 type logEntry struct {
@@ -244,10 +246,20 @@ type observer struct {
 	takenAt  [nodeCount]time.Duration
 }
 
-func (o *observer) poll() {
+func (o *observer) poll() { o.pollWithDelay(0) }
+
+// pollWithDelay receives each status after delay, which its age does not include.
+func (o *observer) pollWithDelay(delay time.Duration) {
 	for index, n := range o.cluster.nodes {
-		if !n.down && n.status != nil && !o.cluster.drawChance(o.cluster.faultRate) {
-			o.statuses[index], o.takenAt[index] = n.status, n.statusAt
+		if n.down || n.status == nil || o.cluster.drawChance(o.cluster.faultRate) {
+			continue
+		}
+		status, takenAt := n.status, n.statusAt+delay
+		receive := func() { o.statuses[index], o.takenAt[index] = status, takenAt }
+		if delay == 0 {
+			receive()
+		} else {
+			n.Schedule(delay, receive)
 		}
 	}
 }

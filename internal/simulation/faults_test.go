@@ -10,6 +10,7 @@ import (
 const (
 	faultPeriod      = 10 * time.Second
 	maxFaultDuration = 4 * time.Second
+	maxControlDelay  = 300 * time.Millisecond
 )
 
 // runFaults lets an operator issue random steps under random faults, and then heals the site.
@@ -58,7 +59,7 @@ func (s *site) heal() {
 	s.tracef("all faults end")
 	s.faultRate, s.isHealed = 0, true
 	for _, c := range []*cluster{s.source, s.target} {
-		c.isolated, c.hidden = false, false
+		c.isolated, c.hidden, c.controlDelay = false, false, 0
 		c.restartAll()
 	}
 	for _, b := range s.bridges {
@@ -96,6 +97,7 @@ func (s *site) injectFault() {
 		{"link cut", setLink(true), setLink(false)},
 		{"link cut on one side", func() { c.isolated = true }, func() { c.isolated = false }},
 		{"control partition", func() { c.hidden = true }, func() { c.hidden = false }},
+		{"slow control path", func() { c.controlDelay = s.drawDuration(maxControlDelay) }, func() { c.controlDelay = 0 }},
 		{"bridge crash", b.kill, func() { b.down = false }},
 		{"orchestrator crash", s.orchestrator.kill, s.orchestrator.restart},
 	})

@@ -71,7 +71,8 @@ func (o *orchestrator) submit(step core.Step) core.OperationID {
 func (o *orchestrator) observe() (observation core.Observation) {
 	for role, observer := range o.observers {
 		if !observer.cluster.hidden {
-			observer.poll()
+			// A status travels one way, and is then in use for the round trip of the next poll.
+			observer.pollWithDelay(3 * observer.cluster.controlDelay)
 		}
 		observation[role] = make([]core.NodeView, nodeCount)
 		for index, status := range observer.statuses {
@@ -132,7 +133,9 @@ func (o *orchestrator) sendCommand(command core.Command) {
 		}
 	}
 	o.startTimer(callTimeout, func() { addResult(core.Result{Err: kv.ErrUnavailable}) })
-	reply := func(result core.Result) { respond(func() { addResult(result) }) }
+	reply := func(result core.Result) {
+		c.delayControlMessage(func() { respond(func() { addResult(result) }) })
+	}
 	switch {
 	case c.hidden:
 	case command.Scan != nil:
@@ -140,7 +143,7 @@ func (o *orchestrator) sendCommand(command core.Command) {
 		n.receive(func() { n.scan(command.Scan.Revision, reply) })
 	default:
 		n := c.pickNode()
-		n.receive(func() {
+		execute := func() {
 			n.execute(command.Execute, func(err *kv.Error) {
 				if err != nil {
 					reply(core.Result{Err: err})
@@ -148,7 +151,16 @@ func (o *orchestrator) sendCommand(command core.Command) {
 					reply(core.Result{Status: n.buildStatus()})
 				}
 			})
-		})
+		}
+		c.delayControlMessage(func() { n.receive(execute) })
+	}
+}
+
+func (c *cluster) delayControlMessage(send func()) {
+	if c.controlDelay == 0 {
+		send()
+	} else {
+		c.Schedule(c.controlDelay, send)
 	}
 }
 

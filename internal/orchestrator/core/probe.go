@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/replication"
@@ -14,7 +15,12 @@ type probe struct {
 	// requestedAt is the latest tick that asked for status.
 	requestedAt time.Time
 	status      *replication.Status
+	// pendingIDs holds, oldest first, the commands that were sent after the one that status answers.
+	pendingIDs []CommandID
 }
+
+// maxPendingProbeCount bounds probe.pendingIDs. That many resends outlast the driver's timeout of a command.
+const maxPendingProbeCount = 64
 
 // probeCause is what a probed status must be newer than.
 type probeCause struct {
@@ -24,8 +30,8 @@ type probeCause struct {
 }
 
 func (p *probe) receiveResult(result Result, now time.Time) {
-	if p.inFlight && result.ID == p.id {
-		p.status = result.Status
+	if index := slices.Index(p.pendingIDs, result.ID); index >= 0 && result.Status != nil {
+		p.status, p.pendingIDs = result.Status, p.pendingIDs[index+1:]
 	}
 	p.sender.receiveResult(result, now)
 }
@@ -39,7 +45,10 @@ func (t *tick) probeCluster(cluster *clusterFacts, ballot replication.Ballot) *r
 		*p = probe{cause: cause}
 	}
 	if p.requestedAt = t.now; cluster.isHealthy() {
-		t.executeCommand(&p.sender, 0, repeatInterval, cluster, replication.Command{Ballot: ballot})
+		previousID := p.id
+		if t.executeCommand(&p.sender, 0, repeatInterval, cluster, replication.Command{Ballot: ballot}); p.id != previousID {
+			p.pendingIDs = append(p.pendingIDs[max(0, len(p.pendingIDs)+1-maxPendingProbeCount):], p.id)
+		}
 	}
 	return p.status
 }

@@ -98,12 +98,13 @@ func (t *tick) resumePrimary() {
 	canContinue := func(status *replication.Status) bool {
 		return t.isExpectedPrimary(t.primary, status) && (!status.Control.IsUnproven() || !t.isSeedPending())
 	}
+	isInDoubt := func(status *replication.Status) bool { return status.Control.IsUnproven() || !canContinue(status) }
 	latest := t.primary.latest
 	switch {
 	case !t.primary.isHealthy() || t.isPending(replication.Takeover) || !t.holdsCopy(t.primary, latest) || t.isRetired() && t.primary.getEpoch() > t.configuration.Epoch:
-	case (latest.Control.IsUnproven() || !canContinue(latest)) && t.standby.isHealthy() && t.isStandbyAhead(latest, t.standby.latest):
+	case isInDoubt(latest) && t.standby.isHealthy() && t.isStandbyAhead(latest, t.standby.latest):
 		primary, standby := t.probeCluster(t.primary, t.record.Ballot), t.probeCluster(t.standby, t.record.Ballot)
-		if primary != nil && standby != nil && t.isStandbyAhead(primary, standby) {
+		if primary != nil && standby != nil && isInDoubt(primary) && t.isStandbyAhead(primary, standby) && t.revokeAuthority(t.primary, primary) {
 			t.decideTakeover(t.standby, fmt.Sprintf("cluster %s is back at revision %d, as after a restore, and cluster %s holds its history up to revision %d",
 				t.primary.Name, primary.GetCopy().History.Position.Revision, t.standby.Name, standby.GetCopy().History.Position.Revision))
 		}
@@ -124,17 +125,6 @@ func (f *siteFacts) awaitsStandby() bool {
 	control := &f.primary.latest.Control
 	isSole := control.Configuration.Primary == f.primary.Name && control.Configuration.Mode != replication.ModeSync
 	return !f.standby.isHealthy() && !f.isStandalone() && f.record.Applied && !control.IsUsable() && !isSole
-}
-
-// isStandbyAhead reports whether standby holds all of primary's history and more.
-func (f *siteFacts) isStandbyAhead(primary, standby *replication.Status) bool {
-	return !f.isStandalone() && f.holdsCopy(f.standby, standby) &&
-		isComplete(standby, primary) && !isComplete(primary, standby)
-}
-
-// isComplete reports whether the cluster with status holds every change that the one with other may have released.
-func isComplete(status, other *replication.Status) bool {
-	return status.GetHistory().Contains(other.GetCopy().History)
 }
 
 // chooseCopy compares the clusters if neither is certain to hold every acknowledged write, and continues on the more complete one.
@@ -161,7 +151,7 @@ func (t *tick) chooseCopy() {
 	case chosen == t.target && t.record.Applied && t.isExpectedPrimary(t.target, target):
 		t.detachSource(reason)
 		t.next.Transition.Compared = target.GetCopy().History.Position
-	default:
+	case chosen == t.source && t.revokeAuthority(t.target, target), chosen == t.target && t.revokeAuthority(t.source, source):
 		t.decideTakeover(chosen, reason)
 		if chosen == t.source && isComplete(source, target) {
 			t.next.Transition.Compared = source.GetCopy().History.Position
@@ -180,25 +170,6 @@ func (f *siteFacts) isSourceSufficient() bool {
 		syncEpoch = transition.To.Epoch
 	}
 	return f.canForceRollback(syncEpoch) || f.isExpectedPrimary(f.source, f.source.latest) && !f.source.latest.Control.IsUnproven()
-}
-
-// compareCopies returns the cluster whose history contains the other's, or else the one at the later epoch. It returns nil if neither has a copy.
-func (f *siteFacts) compareCopies(source, target *replication.Status) *clusterFacts {
-	hasSourceCopy, hasTargetCopy := f.holdsCopy(f.source, source), f.holdsCopy(f.target, target)
-	isSourceComplete, isTargetComplete := isComplete(source, target), isComplete(target, source)
-	sourceEpoch, targetEpoch := source.Control.Configuration.Epoch, target.Control.Configuration.Epoch
-	prefersTarget := targetEpoch > sourceEpoch || targetEpoch == sourceEpoch && target.Control.Configuration.Primary == f.target.Name
-	switch {
-	case !hasSourceCopy && !hasTargetCopy:
-		return nil
-	case !hasTargetCopy:
-		return f.source
-	case !hasSourceCopy || target.Control.IsPrimary(f.target.Name):
-		return f.target
-	case isTargetComplete && !isSourceComplete, isTargetComplete == isSourceComplete && prefersTarget:
-		return f.target
-	}
-	return f.source
 }
 
 // decideTakeover makes cluster the sole primary, with whatever it holds.

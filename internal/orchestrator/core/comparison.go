@@ -1,0 +1,54 @@
+package core
+
+import (
+	"github.com/zorvanne/cutover/internal/replication"
+)
+
+// isStandbyAhead reports whether standby holds all of primary's history and more.
+func (f *siteFacts) isStandbyAhead(primary, standby *replication.Status) bool {
+	return !f.isStandalone() && f.holdsCopy(f.standby, standby) &&
+		isComplete(standby, primary) && !isComplete(primary, standby)
+}
+
+// isComplete reports whether the cluster with status holds every change that the one with other may have released.
+// Either status may be the older one.
+func isComplete(status, other *replication.Status) bool {
+	switch control := &status.Control; {
+	case control.IsUnproven() && control.ClaimsAuthority(status.Cluster) && other.Control.Lineage.Includes(control.Lineage.GetCurrent().ID):
+		// The cluster began that branch at its restart, so it has made whatever follows status.
+		return true
+	case other.Control.Configuration.Epoch > control.Configuration.Epoch:
+		// Each epoch begins with a change. Only this shows a forced rollback of release v0.1.0, which began no branch.
+		return !other.Control.HoldsCopy()
+	}
+	return status.GetHistory().Contains(other.GetCopy().History)
+}
+
+// compareCopies returns the cluster whose history contains the other's, or else the one at the later epoch. It returns nil if neither has a copy.
+func (f *siteFacts) compareCopies(source, target *replication.Status) *clusterFacts {
+	hasSourceCopy, hasTargetCopy := f.holdsCopy(f.source, source), f.holdsCopy(f.target, target)
+	isSourceComplete, isTargetComplete := isComplete(source, target), isComplete(target, source)
+	sourceEpoch, targetEpoch := source.Control.Configuration.Epoch, target.Control.Configuration.Epoch
+	prefersTarget := targetEpoch > sourceEpoch || targetEpoch == sourceEpoch && target.Control.Configuration.Primary == f.target.Name
+	switch {
+	case !hasSourceCopy && !hasTargetCopy:
+		return nil
+	case !hasTargetCopy:
+		return f.source
+	case !hasSourceCopy || target.Control.IsPrimary(f.target.Name):
+		return f.target
+	case isTargetComplete && !isSourceComplete, isTargetComplete == isSourceComplete && prefersTarget:
+		return f.target
+	}
+	return f.source
+}
+
+// revokeAuthority reports whether probed, a result of probeCluster, shows that cluster can make no further change. Until then it fences cluster.
+// An unproven primary is not enough: a Resume or an acknowledgement may be on its way to it.
+func (t *tick) revokeAuthority(cluster *clusterFacts, probed *replication.Status) bool {
+	if !probed.Control.ClaimsAuthority(cluster.Name) || t.isForeign(cluster, probed) {
+		return true
+	}
+	t.sendFence(cluster)
+	return false
+}
