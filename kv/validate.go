@@ -64,6 +64,9 @@ func (r *Request) Validate() error {
 	if fieldCount != 1 {
 		return NewError(CodeInvalidRequest, "request sets %d operations; exactly 1 is required", fieldCount)
 	}
+	if err := ValidateGroupName(r.Group); err != nil {
+		return err
+	}
 	if size := r.GetSize(); size > MaxRequestBytes {
 		return NewError(CodeRequestTooLarge, "request has %d bytes; the limit is %d", size, MaxRequestBytes)
 	}

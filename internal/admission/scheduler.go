@@ -40,6 +40,9 @@ var classWeights = [classCount]Cost{Write: 4, Read: 1, MonotonicRead: 1, Forward
 // MaxQueueDelay is the wait after which a request is shed. A forwarded one never is: its sender's slots bound their number.
 const MaxQueueDelay = 15 * time.Second
 
+// maxIdleGroupCount bounds the groups that are kept only for their ShedCount.
+const maxIdleGroupCount = 1024
+
 // Cost measures work in small requests.
 type Cost int64
 
@@ -293,7 +296,7 @@ func (s *Scheduler[T]) Sweep(now time.Time) (shed []*Ticket[T], fairDelay time.D
 			if s.usedGroupCount++; s.usedGroupCount == 1 || g.QueueDelay < fairDelay {
 				fairDelay = g.QueueDelay
 			}
-		case g.ShedCount == 0:
+		case g.ShedCount == 0 || len(s.groups) > maxIdleGroupCount:
 			delete(s.groups, name)
 		}
 		g.admittedDelay, g.isUsed = 0, false

@@ -166,3 +166,16 @@ func TestGreedyGroupKeepsTheSharedQueueShort(t *testing.T) {
 		t.Errorf("%d writes are running, expected a little over 256", count)
 	}
 }
+
+func TestIdleGroupsWithShedRequestsAreBounded(t *testing.T) {
+	var f fixture
+	for index := range 5000 {
+		f.Shed(f.addTickets(1, fmt.Sprint(index), Read, 1)[0])
+	}
+	for range 2 {
+		f.Sweep(f.now)
+	}
+	if count := len(f.ListLoads()); count == 0 || count > 1024 {
+		t.Errorf("%d idle groups are listed, expected 1 to 1024", count)
+	}
+}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,7 +32,9 @@ type batcher[I, R any] struct {
 }
 
 type round[I, R any] struct {
-	items []I
+	// items and callerCount are guarded by batcher.mutex.
+	items       []I
+	callerCount int
 	// done is closed once result and err are set.
 	done   chan struct{}
 	result R
@@ -52,8 +55,18 @@ func (b *batcher[I, R]) join(items ...I) (*round[I, R], int) {
 		wakeup.SendSignal(b.joined)
 	}
 	last := b.waiting[len(b.waiting)-1]
+	last.callerCount++
 	last.items = append(last.items, items...)
 	return last, len(last.items) - len(items)
+}
+
+// leaveRound ends one caller's wait for r. A round without callers frees its items, and is not executed.
+func (b *batcher[I, R]) leaveRound(r *round[I, R]) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if r.callerCount--; r.callerCount == 0 {
+		r.items = nil
+	}
 }
 
 // run starts rounds as the window admits them.
@@ -86,6 +99,8 @@ func (b *batcher[I, R]) run(ctx context.Context) {
 		b.mutex.Lock()
 		rounds := b.waiting
 		b.waiting = nil
+		// A call that fills a round by itself does not delay the ordinary ones.
+		slices.SortStableFunc(rounds, func(x, y *round[I, R]) int { return len(x.items)/maxRoundItemCount - len(y.items)/maxRoundItemCount })
 		b.mutex.Unlock()
 		inFlightCount, hasWork = inFlightCount+1, false
 		group.Go(func() { finished <- b.executeRounds(ctx, rounds) })
@@ -94,9 +109,16 @@ func (b *batcher[I, R]) run(ctx context.Context) {
 
 // executeRounds returns the duration of the last of rounds, or 0 if that failed.
 func (b *batcher[I, R]) executeRounds(ctx context.Context, rounds []*round[I, R]) (duration time.Duration) {
-	for _, r := range rounds {
+	for index, r := range rounds {
+		rounds[index] = nil
+		b.mutex.Lock()
+		items, isAbandoned := r.items, r.callerCount == 0
+		b.mutex.Unlock()
+		if isAbandoned {
+			continue
+		}
 		startedAt := time.Now()
-		r.result, r.err = b.execute(ctx, r.items)
+		r.result, r.err = b.execute(ctx, items)
 		if duration = time.Since(startedAt); r.err != nil {
 			duration = 0
 		}

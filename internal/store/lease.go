@@ -31,6 +31,7 @@ func (n *Node) renew(ctx context.Context, request *kv.RenewRequest) (*kv.Respons
 		round, first := n.renewals.join(renewals...)
 		select {
 		case <-ctx.Done():
+			n.renewals.leaveRound(round)
 			return nil, ctx.Err()
 		case <-round.done:
 		}

@@ -26,6 +26,10 @@ import (
 // maxBatchBytes bounds the events of one dispatch, and so the time that Hub.mutex is held.
 const maxBatchBytes = 128 << 10
 
+// Overlapping ranges multiply a batch. Past maxMatchCount matches in all, a group takes only
+// minGroupMatchCount, and the watches of one that has more read their events from history.
+const maxMatchCount, minGroupMatchCount = 1 << 20, 8
+
 // source is a store and the dispatcher's position in it.
 type source struct {
 	store *mvcc.Store
@@ -187,7 +191,7 @@ func (h *Hub) dispatchBatch() bool {
 			h.restart(current.store)
 			return true
 		}
-		h.deliverBatch()
+		h.deliverBatch(after)
 	}
 	current.dispatched.Store(int64(last))
 	// Streams are signalled last, so that their Progress covers the events that they poll.
@@ -197,22 +201,32 @@ func (h *Hub) dispatchBatch() bool {
 	return true
 }
 
-func (h *Hub) deliverBatch() {
+func (h *Hub) deliverBatch(after kv.Revision) {
+	matchCount := 0
 	for _, change := range h.batch {
 		h.index.visitMatches(change.GetKey(), func(g *group) {
 			if len(g.matches) == 0 {
 				h.matchedGroups = append(h.matchedGroups, g)
 			}
-			g.matches = append(g.matches, change)
+			if matchCount++; matchCount > maxMatchCount && len(g.matches) >= minGroupMatchCount {
+				g.omittedThrough = change.GetRevision()
+			} else {
+				g.matches = append(g.matches, change)
+			}
 		})
 	}
 	for _, g := range h.matchedGroups {
 		for _, w := range g.watches {
-			if w.stream.deliver(w, g.matches) {
+			if g.omittedThrough != 0 {
+				w.stream.deferToCatchUp(w, after, g.omittedThrough)
+			} else if w.stream.deliver(w, g.matches) {
 				h.readyStreams = append(h.readyStreams, w.stream)
 			}
 		}
-		g.matches = resetBuffer(g.matches)
+		if cap(g.matches) > minGroupMatchCount {
+			g.matches = nil
+		}
+		g.matches, g.omittedThrough = resetBuffer(g.matches), 0
 	}
 	h.batch, h.matchedGroups = resetBuffer(h.batch), resetBuffer(h.matchedGroups)
 }

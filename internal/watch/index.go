@@ -13,8 +13,10 @@ import (
 type group struct {
 	keys    kv.KeyRange
 	watches []*watch
-	// matches holds the group's changes in the batch being dispatched.
-	matches []mvcc.Change
+	// matches holds the group's changes in the batch being dispatched. If omittedThrough is
+	// not 0, there was no room for all of them, and it is the revision of the last.
+	matches        []mvcc.Change
+	omittedThrough kv.Revision
 
 	// The remaining fields place a range, but not a single key, in the interval tree.
 	left, right *group

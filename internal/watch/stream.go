@@ -158,6 +158,17 @@ func (s *Stream) deliver(w *watch, changes []mvcc.Change) bool {
 	return wasEmpty && len(s.outputs) > 0
 }
 
+// deferToCatchUp replaces deliver for the changes after the revision after, of which the last is at lastMatch.
+func (s *Stream) deferToCatchUp(w *watch, after, lastMatch kv.Revision) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if w.lastMatch = lastMatch; w.live {
+		s.suspend(w, after)
+		w.moveTo(&s.unscanned)
+		s.scheduleCatchUp()
+	}
+}
+
 func (s *Stream) cloneQueuedChanges() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
