@@ -105,7 +105,7 @@ func (l *Lease) GetDeadline() time.Time {
 
 // Err returns nil while the lease is valid. Otherwise it returns ErrLeaseLapsed, which
 // may pass; kv.ErrLeaseNotFound, if the lease has expired or was revoked; or ErrClosed.
-// It reads the clock, so unlike a channel it is correct immediately after a process pause.
+// It reads the clock, so unlike a channel it is correct immediately after a process pause or a suspend.
 func (l *Lease) Err() error {
 	l.client.mutex.Lock()
 	defer l.client.mutex.Unlock()
@@ -167,7 +167,7 @@ func (l *Lease) Abandon() {
 // checkValidity returns the value of Err, and ends the validity context unless that is nil.
 func (l *Lease) checkValidity(now time.Time) error {
 	err := l.err
-	if err == nil && !now.Before(l.deadline) {
+	if err == nil && l.clockSample.GetAge(now) >= l.deadline.Sub(l.clockSample.SentAt) {
 		err = ErrLeaseLapsed
 	}
 	if err != nil && l.validity != nil {
@@ -178,8 +178,8 @@ func (l *Lease) checkValidity(now time.Time) error {
 
 // extendValidity applies a grant or renewal that was sent at sentAt and that response confirms at now.
 func (l *Lease) extendValidity(response *kv.Response, sentAt, now time.Time) {
-	l.clockSample = kv.LeaseClockSample{Reading: response.LeaseClock, SentAt: sentAt}
 	hadLapsed := l.checkValidity(now) != nil
+	l.clockSample = kv.LeaseClockSample{Reading: response.LeaseClock, SentAt: sentAt}
 	l.deadline = sentAt.Add(l.ttl - max(l.ttl/driftMarginDivisor, minDriftMargin))
 	l.renewAt = sentAt.Add(l.getRenewalPeriod())
 	if hadLapsed {
@@ -197,9 +197,8 @@ func (l *Lease) end(err error) {
 		return
 	}
 	l.err = err
-	if delete(l.client.leases, l.id); len(l.client.leases) == 0 {
-		l.client.setRenewalStall(false)
-	}
+	delete(l.client.leases, l.id)
+	l.client.removeStalledLease(l)
 	if l.validity != nil {
 		l.endValidity(err)
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -110,12 +111,16 @@ func (c *Client) Range(ctx context.Context, keys kv.KeyRange, options ...ReadOpt
 // if the revision is compacted between two pages.
 func (c *Client) RangePages(ctx context.Context, keys kv.KeyRange, visit func(page []kv.KeyValue) error, options ...ReadOption) (kv.Revision, error) {
 	settings := applyReadOptions(options)
+	// overlapCount counts the visited keys that keys still includes, because the start after a very long key had to be cut.
+	var overlapCount int
+	emptyRequest := kv.Request{Group: c.config.Group, Op: kv.Op{Range: &kv.RangeRequest{Keys: kv.KeyRange{End: keys.End}}}}
+	maxStartBytes := kv.MaxRequestBytes - emptyRequest.GetSize()
 	for readCount := int64(0); ; {
 		limit := settings.pageSize
 		if settings.limit > 0 {
 			limit = min(limit, settings.limit-readCount)
 		}
-		page, revision, err := c.readPage(ctx, keys, limit, settings)
+		page, revision, err := c.readPage(ctx, keys, limit+int64(overlapCount), settings)
 		if errors.Is(err, kv.ErrReplyTooLarge) && limit > 1 {
 			settings.pageSize = max(1, limit/pageSizeDivisor)
 			continue
@@ -123,12 +128,16 @@ func (c *Client) RangePages(ctx context.Context, keys kv.KeyRange, visit func(pa
 		if err != nil {
 			return 0, err
 		}
-		if len(page.KVs) == 0 {
+		if len(page.KVs) <= overlapCount {
 			return revision, nil
 		}
-		keys.Key = append(slices.Clip(page.KVs[len(page.KVs)-1].Key), 0)
-		readCount += int64(len(page.KVs))
-		if err := visit(page.KVs); err != nil {
+		unvisited := page.KVs[overlapCount:]
+		start := append(slices.Clip(unvisited[len(unvisited)-1].Key), 0)
+		keys.Key = start[:min(len(start), maxStartBytes)]
+		startIndex, _ := slices.BinarySearchFunc(page.KVs, keys.Key, func(pair kv.KeyValue, key []byte) int { return bytes.Compare(pair.Key, key) })
+		overlapCount = len(page.KVs) - startIndex
+		readCount += int64(len(unvisited))
+		if err := visit(unvisited); err != nil {
 			return 0, err
 		}
 		if !page.More || readCount == settings.limit {

@@ -134,7 +134,10 @@ func (c *Client) renewLeases() {
 	defer c.mutex.Unlock()
 	// A node that is not Serving explains the timeout, and may still answer monotonic reads at their full rate.
 	active := c.router.GetActive()
-	c.setRenewalStall(errors.Is(err, context.DeadlineExceeded) && len(c.leases) > 0 && (active == nil || active.Notice.Serving))
+	isStalled := errors.Is(err, context.DeadlineExceeded) && (active == nil || active.Notice.Serving)
+	if !isStalled {
+		c.endRenewalStall()
+	}
 	now := time.Now()
 	for i, l := range due {
 		l.renewing = false
@@ -147,7 +150,10 @@ func (c *Client) renewLeases() {
 			l.end(result.Err)
 			continue
 		default:
-			l.renewAt = sentAt.Add(l.getRenewalPeriod() / 2)
+			l.renewAt = sentAt.Add(min(l.getRenewalPeriod()/2, minRenewalTimeout))
+			if isStalled {
+				c.addStalledLease(l)
+			}
 		}
 		c.scheduleRenewal(l.renewAt)
 	}

@@ -2,24 +2,38 @@ package client
 
 import "context"
 
-// renewalStall lasts from a renewal's timeout until another is answered. Meanwhile the client has one call of each
+// renewalStall lasts from a renewal's timeout until another is answered, or its leases have ended. Meanwhile the client has one call of each
 // kind in progress. On a saturated network, renewals would otherwise wait in the socket behind the whole backlog,
 // again on each new session, and the node's credit cannot prevent that: the requests never reach it. See journal/lease-deferral.md.
 type renewalStall struct {
 	// turns holds an element for each creditWindow that has a call in progress.
 	turns [windowCount]chan struct{}
 	ended chan struct{}
+	// leases holds those whose renewal has timed out. Each is renewed again at once.
+	leases map[*Lease]struct{}
 }
 
-// setRenewalStall needs the mutex.
-func (c *Client) setRenewalStall(isStalled bool) {
-	switch {
-	case isStalled && c.renewalStall == nil:
-		c.renewalStall = &renewalStall{ended: make(chan struct{})}
+// addStalledLease needs the mutex, as do removeStalledLease and endRenewalStall.
+func (c *Client) addStalledLease(l *Lease) {
+	if c.renewalStall == nil {
+		c.renewalStall = &renewalStall{ended: make(chan struct{}), leases: map[*Lease]struct{}{}}
 		for index := range c.renewalStall.turns {
 			c.renewalStall.turns[index] = make(chan struct{}, 1)
 		}
-	case !isStalled && c.renewalStall != nil:
+	}
+	c.renewalStall.leases[l] = struct{}{}
+}
+
+func (c *Client) removeStalledLease(l *Lease) {
+	if stall := c.renewalStall; stall != nil {
+		if delete(stall.leases, l); len(stall.leases) == 0 {
+			c.endRenewalStall()
+		}
+	}
+}
+
+func (c *Client) endRenewalStall() {
+	if c.renewalStall != nil {
 		close(c.renewalStall.ended)
 		c.renewalStall = nil
 	}

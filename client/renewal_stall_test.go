@@ -45,6 +45,9 @@ func TestRequestsYieldToARenewalThatHasTimedOut(t *testing.T) {
 				_, err := c.Do(ctx, &kv.Request{Op: kv.Op{Put: &kv.PutRequest{Key: []byte(key)}}})
 				return err
 			}
+			// This lease is not due during the test, and must not prolong the stall.
+			_, err := c.Grant(ctx, time.Hour)
+			testsupport.RequireNoError(t, err)
 			lease, err := c.Grant(ctx, time.Second)
 			testsupport.RequireNoError(t, err)
 			clienttest.WaitUntil(t, "a renewal has timed out", hasTimedOut.Load)

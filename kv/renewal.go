@@ -35,9 +35,14 @@ func (s LeaseClockSample) GetSendClock(now time.Time) time.Duration {
 	if s.Reading == 0 {
 		return 0
 	}
-	// The monotonic clock stops while the machine is suspended, and the wall clock may be set back.
-	elapsed := max(now.Sub(s.SentAt), now.Round(0).Sub(s.SentAt))
+	elapsed := s.GetAge(now)
 	return s.Reading + elapsed + elapsed/driftDivisor
+}
+
+// GetAge returns the time from SentAt to now, by whichever clock has advanced more:
+// the monotonic clock stops while the machine is suspended, and the wall clock may be set back.
+func (s LeaseClockSample) GetAge(now time.Time) time.Duration {
+	return max(now.Sub(s.SentAt), now.Round(0).Sub(s.SentAt))
 }
 
 // LeaseRenewal is the part of a RenewRequest that concerns one lease.

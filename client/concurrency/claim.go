@@ -6,10 +6,11 @@ package concurrency
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
+	"time"
 
 	"github.com/zorvanne/cutover/client"
+	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -20,56 +21,67 @@ var (
 	ErrNotHeld = errors.New("lock or leadership is not held")
 )
 
+// keyCheckInterval separates the reads of a held key while its watch fails, as at the limit of watches.
+const keyCheckInterval = time.Second
+
 // claim is one contender's state. Lock and Election share it.
 type claim struct {
 	lease  *client.Lease
 	client *client.Client
+	name   string
 	prefix kv.KeyRange
-	key    kv.KeyRange
 
 	mutex sync.Mutex
-	// token is the create revision of key while the claim is held, and otherwise 0.
-	token kv.Revision
+	// acquired is nil before an acquisition and after its release.
+	acquired *entry
 	// held ends when the claim is lost or released. It is nil before the first acquisition.
 	held    context.Context
 	endHold context.CancelCauseFunc
 }
 
 func newClaim(lease *client.Lease, name string) *claim {
-	return &claim{
-		lease:  lease,
-		client: lease.GetClient(),
-		prefix: kv.Prefix(name + "/"),
-		key:    kv.SingleKey(fmt.Sprintf("%s/%x", name, int64(lease.GetID()))),
+	return &claim{lease: lease, client: lease.GetClient(), name: name, prefix: kv.Prefix(name + "/")}
+}
+
+// getAcquisition returns the key and the token of the current acquisition, or NAME/LEASE and 0.
+func (c *claim) getAcquisition() (key kv.KeyRange, token kv.Revision) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.acquired == nil {
+		return kv.SingleKey(formatKey(c.lease, c.name, 0)), 0
 	}
+	return c.acquired.key, c.acquired.token
 }
 
 // FencingToken returns the create revision of the key, which is higher for each
 // later holder, or 0 before acquisition and after release. A resource must reject
 // a token that is lower than one that it has seen.
 func (c *claim) FencingToken() kv.Revision {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.token
+	_, token := c.getAcquisition()
+	return token
 }
 
-// GetKey returns the contender's key.
-func (c *claim) GetKey() string { return string(c.key.Key) }
+// GetKey returns the contender's key, NAME/LEASE. During an acquisition that had to
+// queue beside another contender with the same lease, the key has a suffix.
+func (c *claim) GetKey() string {
+	key, _ := c.getAcquisition()
+	return string(key.Key)
+}
 
 // GetGuard returns a compare that holds only while the current acquisition's key exists.
 // A transaction with it is fenced by the store itself.
 func (c *claim) GetGuard() kv.Compare {
-	token := c.FencingToken()
+	key, token := c.getAcquisition()
 	if token == 0 {
 		// A missing key has create revision 0; no key has a negative one.
 		token = -1
 	}
-	return compareCreateRevision(c.key, token)
+	return compareCreateRevision(key, token)
 }
 
-// Lost returns a channel that is closed when the current acquisition ends: on release,
-// or when the lease's validity lapses, which is before any other contender can win.
-// It is closed already if nothing is held.
+// Lost returns a channel that is closed when the current acquisition ends: on release;
+// when the lease's validity lapses, which is before any other contender can win; or when
+// the client learns that the key was deleted or lost in a restore. It is closed already if nothing is held.
 func (c *claim) Lost() <-chan struct{} { return c.getHold().Done() }
 
 // Err returns nil while the acquisition is valid, and otherwise ErrNotHeld or the
@@ -91,92 +103,65 @@ func (c *claim) getHold() context.Context {
 	return c.held
 }
 
-// beginHold records an acquisition. validity is the lease's, from a time at which the key existed.
-func (c *claim) beginHold(validity context.Context, token kv.Revision) {
+// beginHold records an acquisition. The key of e existed at revision, and validity is the lease's from a time at which it did.
+func (c *claim) beginHold(validity context.Context, e *entry, revision kv.Revision) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if token < c.token {
-		return
-	}
-	if c.held != nil {
+	// Of two acquisitions, the later was first in the queue, so the key of the earlier is gone.
+	if previous := c.acquired; previous != nil {
+		if e.token < previous.token {
+			e.release()
+			return
+		}
 		c.endHold(ErrNotHeld)
+		previous.release()
 	}
-	c.token = token
-	c.held, c.endHold = context.WithCancelCause(validity)
+	held, endHold := context.WithCancelCause(validity)
+	c.acquired, c.held, c.endHold = e, held, endHold
+	go func() {
+		c.waitForKeyLoss(held, e, revision)
+		// A lease that has lapsed during a pause of this process is the more exact cause.
+		_ = c.lease.Err()
+		endHold(ErrNotHeld)
+	}()
+}
+
+// waitForKeyLoss returns once the key of e, which existed at revision, is gone, or ctx has ended.
+// A restore that loses the key sends no event, but it ends the watch as compacted.
+func (c *claim) waitForKeyLoss(ctx context.Context, e *entry, revision kv.Revision) {
+	for ctx.Err() == nil {
+		err := receiveEvent(ctx, c.client, e.key, client.WatchOptions{StartRevision: revision + 1, SkipPuts: true})
+		if err == nil {
+			return
+		}
+		if !errors.Is(err, kv.ErrCompacted) && !wakeup.Sleep(ctx, keyCheckInterval) {
+			return
+		}
+		stored, readRevision, err := c.client.Get(ctx, string(e.key.Key), client.KeysOnly())
+		switch {
+		case err != nil:
+			wakeup.Sleep(ctx, keyCheckInterval)
+		case stored == nil || stored.CreateRevision != e.token:
+			return
+		default:
+			revision = readRevision
+		}
+	}
 }
 
 func (c *claim) releaseHold(ctx context.Context) (kv.Revision, error) {
 	c.mutex.Lock()
-	token := c.token
-	c.token = 0
-	if token != 0 {
+	e := c.acquired
+	if c.acquired = nil; e != nil {
 		c.endHold(ErrNotHeld)
 	}
 	c.mutex.Unlock()
-	if token == 0 {
+	if e == nil {
 		return 0, ErrNotHeld
 	}
-	result, revision, err := c.executeToCompletion(ctx, c.buildDelete(token), nil)
-	if err == nil && !result.Succeeded {
-		err = ErrNotHeld
+	outcome := e.leaveQueue(ctx)
+	if outcome.err == nil && !outcome.result.Succeeded {
+		outcome.err = ErrNotHeld
 	}
-	return revision, err
-}
-
-func (c *claim) buildDelete(token kv.Revision) *kv.TxnRequest {
-	return &kv.TxnRequest{If: []kv.Compare{compareCreateRevision(c.key, token)}, Then: []kv.Op{{Delete: &kv.DeleteRequest{Keys: c.key}}}}
-}
-
-// createKey writes the contender's key if absent has no key, and then executes extra.
-func (c *claim) createKey(ctx context.Context, absent kv.KeyRange, value []byte, extra ...kv.Op) (*kv.TxnResponse, kv.Revision, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, 0, err
-	}
-	txn := &kv.TxnRequest{
-		If:   []kv.Compare{compareCreateRevision(absent, 0)},
-		Then: append([]kv.Op{{Put: &kv.PutRequest{Key: c.key.Key, Value: value, Lease: c.lease.GetID()}}}, extra...),
-	}
-	return c.executeToCompletion(ctx, txn, c.deleteKey)
-}
-
-// deleteKey removes a key that no caller holds. It retries until the client is closed.
-func (c *claim) deleteKey(token kv.Revision) {
-	_, _, _ = c.client.Txn(context.Background(), c.buildDelete(token))
-}
-
-// executeToCompletion executes txn, and continues in the background if ctx ends first,
-// because a key that nobody owns would block every contender for as long as its lease is
-// renewed. If the transaction succeeds too late for the caller, undo gets its revision.
-func (c *claim) executeToCompletion(ctx context.Context, txn *kv.TxnRequest, undo func(kv.Revision)) (*kv.TxnResponse, kv.Revision, error) {
-	if ctx.Done() == nil {
-		return c.client.Txn(ctx, txn)
-	}
-	var (
-		result    *kv.TxnResponse
-		revision  kv.Revision
-		err       error
-		delivered = make(chan struct{})
-		abandoned = make(chan struct{})
-	)
-	go func() {
-		result, revision, err = c.client.Txn(context.WithoutCancel(ctx), txn)
-		select {
-		case delivered <- struct{}{}:
-		case <-abandoned:
-			if err == nil && result.Succeeded && undo != nil {
-				undo(revision)
-			}
-		}
-	}()
-	select {
-	case <-delivered:
-		return result, revision, err
-	case <-ctx.Done():
-		close(abandoned)
-		return nil, 0, fmt.Errorf("%w: %w", kv.ErrUnknownOutcome, ctx.Err())
-	}
-}
-
-func compareCreateRevision(keys kv.KeyRange, revision kv.Revision) kv.Compare {
-	return kv.Compare{Keys: keys, Field: kv.FieldCreateRevision, Operator: kv.Equal, Number: int64(revision)}
+	return outcome.revision, outcome.err
 }

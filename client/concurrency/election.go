@@ -29,9 +29,10 @@ func (e *Election) Campaign(ctx context.Context, value []byte) (kv.Revision, err
 
 // Proclaim replaces the leader's value. It returns ErrNotHeld if this candidate is not the leader.
 func (e *Election) Proclaim(ctx context.Context, value []byte) (kv.Revision, error) {
+	guard := e.GetGuard()
 	result, revision, err := e.client.Txn(ctx, &kv.TxnRequest{
-		If:   []kv.Compare{e.GetGuard()},
-		Then: []kv.Op{{Put: &kv.PutRequest{Key: e.key.Key, Value: value, Lease: e.lease.GetID()}}},
+		If:   []kv.Compare{guard},
+		Then: []kv.Op{{Put: &kv.PutRequest{Key: guard.Keys.Key, Value: value, Lease: e.lease.GetID()}}},
 	})
 	if err == nil && !result.Succeeded {
 		err = ErrNotHeld

@@ -25,15 +25,19 @@ func (l *Lock) Lock(ctx context.Context) (kv.Revision, error) { return l.acquire
 // revision of the conflict. If the lease's validity had lapsed when the reply arrived,
 // the lock is acquired but already lost: Err reports that, and Unlock frees it.
 func (l *Lock) TryLock(ctx context.Context) (kv.Revision, error) {
-	result, revision, err := l.createKey(ctx, l.prefix, nil)
+	e, err := reserveEntry(ctx, l.lease, l.name)
 	if err != nil {
 		return 0, err
 	}
-	if !result.Succeeded {
-		return revision, ErrLocked
+	created := e.enterQueue(ctx, l.prefix, nil)
+	if created.err != nil {
+		return 0, created.err
 	}
-	l.beginHold(l.lease.GetValidity(), revision)
-	return revision, nil
+	if !created.result.Succeeded {
+		return created.revision, ErrLocked
+	}
+	l.beginHold(l.lease.GetValidity(), e, e.token)
+	return e.token, nil
 }
 
 // Unlock releases the lock and returns the revision of the release. If the key was already

@@ -310,6 +310,7 @@ var restartCases = []restartCase{
 		forgetForcedRollback(moved)(r)
 		r.completeCommands("cancel")
 	}},
+	{name: "standalone source is restored while locks are held", state: standalone, isLossy: true, isDefault: true, inject: restoreWithHeldLocks},
 }
 
 // killWithRestart kills the processes of all the roles at once, and starts those of restarted again.

@@ -1,0 +1,190 @@
+package concurrency
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/zorvanne/cutover/client"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// entry is one key in the queue of contenders. From reserveEntry to release no other acquisition uses
+// that key, so if it exists without a known token, it has no owner and may be deleted.
+type entry struct {
+	lease *client.Lease
+	key   kv.KeyRange
+	// token is the create revision of key. It is set once, by createKey.
+	token kv.Revision
+
+	// isLeaving is true once the caller has given up the entry, whose deletion may still be in progress.
+	isLeaving atomic.Bool
+	// reservation ends with release or with the lease.
+	reservation context.Context
+	release     func()
+}
+
+type entryID struct {
+	lease *client.Lease
+	key   string
+}
+
+// reservedEntries maps an entryID to its *entry.
+var reservedEntries sync.Map
+
+// formatKey returns etcd's key NAME/LEASE for index 0, and NAME/LEASE-INDEX for the lease's further contenders.
+func formatKey(lease *client.Lease, name string, index int) string {
+	key := fmt.Sprintf("%s/%x", name, int64(lease.GetID()))
+	if index > 0 {
+		key = fmt.Sprintf("%s-%d", key, index)
+	}
+	return key
+}
+
+// reserveEntry reserves the first key that no contender uses. It waits for one that is being deleted,
+// so repeated attempts during an outage do not accumulate transactions in the background.
+func reserveEntry(ctx context.Context, lease *client.Lease, name string) (*entry, error) {
+	lifetime := lease.GetLifetime()
+	reservation, endReservation := context.WithCancel(lifetime)
+	e := &entry{lease: lease, reservation: reservation}
+	for index := 0; ctx.Err() == nil && lifetime.Err() == nil; {
+		id := entryID{lease, formatKey(lease, name, index)}
+		stored, isTaken := reservedEntries.LoadOrStore(id, e)
+		switch other := stored.(*entry); {
+		case !isTaken:
+			e.key, e.release = kv.SingleKey(id.key), func() {
+				reservedEntries.CompareAndDelete(id, e)
+				endReservation()
+			}
+			context.AfterFunc(reservation, e.release)
+			return e, nil
+		case other.isLeaving.Load():
+			select {
+			case <-other.reservation.Done():
+			case <-ctx.Done():
+			}
+		default:
+			index++
+		}
+	}
+	endReservation()
+	if lifetime.Err() != nil {
+		return nil, context.Cause(lifetime)
+	}
+	return nil, ctx.Err()
+}
+
+// createKey writes the key if absent has none, and then executes extra. If that fails, it releases e.
+// ctx ends only the repetition after an unknown outcome; a transaction always runs to completion.
+func (e *entry) createKey(ctx context.Context, absent kv.KeyRange, value []byte, extra []kv.Op) txnOutcome {
+	txn := &kv.TxnRequest{
+		If:   []kv.Compare{compareCreateRevision(absent, 0)},
+		Then: append([]kv.Op{{Put: &kv.PutRequest{Key: e.key.Key, Value: value, Lease: e.lease.GetID()}}}, extra...),
+		Else: []kv.Op{{Range: &kv.RangeRequest{Keys: e.key, CountOnly: true}}},
+	}
+	for {
+		outcome := e.executeTxn(txn)
+		if outcome.hasSucceeded() {
+			e.token = outcome.revision
+			return outcome
+		}
+		// An existing key is never adopted: after a restore, its create revision may be the token of a lost history.
+		mayExist := errors.Is(outcome.err, kv.ErrUnknownOutcome) || outcome.err == nil && outcome.result.Results[0].Range.Count > 0
+		if !mayExist || e.deleteOwnerlessKey() != nil || ctx.Err() != nil {
+			e.release()
+			return outcome
+		}
+	}
+}
+
+// enterQueue is createKey. If ctx ends first, it continues in the background and deletes the key again.
+func (e *entry) enterQueue(ctx context.Context, absent kv.KeyRange, value []byte, extra ...kv.Op) txnOutcome {
+	pending := startInBackground(func() txnOutcome { return e.createKey(ctx, absent, value, extra) })
+	outcome, isReceived := waitForOutcome(ctx, pending)
+	if !isReceived {
+		e.isLeaving.Store(true)
+		go func() {
+			if (<-pending).hasSucceeded() {
+				e.deleteKey()
+			}
+		}()
+	}
+	return outcome
+}
+
+// deleteKey deletes the key that createKey wrote, and releases e.
+func (e *entry) deleteKey() txnOutcome {
+	defer e.release()
+	outcome := e.executeTxn(e.buildDelete(e.token))
+	if errors.Is(outcome.err, kv.ErrUnknownOutcome) {
+		_ = e.deleteOwnerlessKey()
+	}
+	return outcome
+}
+
+// leaveQueue is deleteKey, but continues in the background if ctx ends first.
+func (e *entry) leaveQueue(ctx context.Context) txnOutcome {
+	e.isLeaving.Store(true)
+	outcome, _ := waitForOutcome(ctx, startInBackground(e.deleteKey))
+	return outcome
+}
+
+// deleteOwnerlessKey deletes the key whatever its create revision. It gives up if the lease ends, which deletes the key too.
+func (e *entry) deleteOwnerlessKey() error {
+	lifetime := e.lease.GetLifetime()
+	for {
+		stored, _, err := e.lease.GetClient().Get(lifetime, string(e.key.Key), client.KeysOnly())
+		if err != nil || stored == nil {
+			return err
+		}
+		// A lease that is valid after the read existed during it, so the key is not that of a later lease with the same ID.
+		if err := e.lease.WaitValid(lifetime); err != nil {
+			return err
+		}
+		if err := e.executeTxn(e.buildDelete(stored.CreateRevision)).err; !errors.Is(err, kv.ErrUnknownOutcome) {
+			return err
+		}
+	}
+}
+
+func (e *entry) buildDelete(token kv.Revision) *kv.TxnRequest {
+	return &kv.TxnRequest{If: []kv.Compare{compareCreateRevision(e.key, token)}, Then: []kv.Op{{Delete: &kv.DeleteRequest{Keys: e.key}}}}
+}
+
+// executeTxn retries until the client is closed, because a key that nobody owns
+// would block every contender for as long as its lease is renewed.
+func (e *entry) executeTxn(txn *kv.TxnRequest) (outcome txnOutcome) {
+	outcome.result, outcome.revision, outcome.err = e.lease.GetClient().Txn(context.Background(), txn)
+	return outcome
+}
+
+// txnOutcome holds the results of client.Txn.
+type txnOutcome struct {
+	result   *kv.TxnResponse
+	revision kv.Revision
+	err      error
+}
+
+func (o txnOutcome) hasSucceeded() bool { return o.err == nil && o.result.Succeeded }
+
+func startInBackground(execute func() txnOutcome) <-chan txnOutcome {
+	pending := make(chan txnOutcome, 1)
+	go func() { pending <- execute() }()
+	return pending
+}
+
+// waitForOutcome returns an unknown outcome and false if ctx ends first.
+func waitForOutcome(ctx context.Context, pending <-chan txnOutcome) (outcome txnOutcome, isReceived bool) {
+	select {
+	case outcome = <-pending:
+		return outcome, true
+	case <-ctx.Done():
+		return txnOutcome{err: fmt.Errorf("%w: %w", kv.ErrUnknownOutcome, ctx.Err())}, false
+	}
+}
+
+func compareCreateRevision(keys kv.KeyRange, revision kv.Revision) kv.Compare {
+	return kv.Compare{Keys: keys, Field: kv.FieldCreateRevision, Operator: kv.Equal, Number: int64(revision)}
+}

@@ -1,0 +1,159 @@
+package concurrency_test
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/zorvanne/cutover/client"
+	"github.com/zorvanne/cutover/client/concurrency"
+	"github.com/zorvanne/cutover/client/internal/clienttest"
+	"github.com/zorvanne/cutover/kv"
+)
+
+func (f fixture) receiveError(result <-chan error) error {
+	f.Helper()
+	select {
+	case err := <-result:
+		return err
+	case <-f.ctx.Done():
+		f.Fatal("Lock has not returned")
+		return nil
+	}
+}
+
+// discardNextReply executes the next write, calls onExecuted, and answers with an unknown outcome.
+func (f fixture) discardNextReply(onExecuted func()) {
+	var hasDiscarded atomic.Bool
+	f.site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute func() (*kv.Response, error)) (*kv.Response, error) {
+		response, err := execute()
+		if request.IsWrite() && !hasDiscarded.Swap(true) {
+			onExecuted()
+			return nil, kv.ErrUnknownOutcome
+		}
+		return response, err
+	})
+}
+
+func TestHoldEndsWithItsKey(t *testing.T) {
+	for name, hidesEvent := range map[string]bool{"deletion": false, "loss without an event": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			lease := f.grantLease(time.Hour)
+			lost, kept := concurrency.NewLock(lease, "lost"), concurrency.NewLock(lease, "kept")
+			setLagging := func(isLagging bool) {
+				f.site.SetFaults(clienttest.Source, clienttest.Faults{Lagging: isLagging})
+				f.site.SetFaults(clienttest.Target, clienttest.Faults{Lagging: isLagging})
+			}
+			setLagging(true)
+			f.requireRevision(kept.Lock(f.ctx))
+			f.requireRevision(lost.Lock(f.ctx))
+			f.site.Execute(&kv.Request{Op: kv.Op{Delete: &kv.DeleteRequest{Keys: kv.SingleKey(lost.GetKey())}}})
+			if hidesEvent {
+				f.site.Put("other", "1")
+				f.site.Execute(&kv.Request{Compact: &kv.CompactRequest{Revision: f.site.Put("other", "2")}})
+				f.site.TrimHistory()
+			}
+			setLagging(false)
+			clienttest.WaitUntil(t, "the hold has ended", func() bool { return lost.Err() != nil })
+			if !errors.Is(lost.Err(), concurrency.ErrNotHeld) || kept.Err() != nil {
+				t.Errorf("Err is %v for the lost key and %v for the other; expected ErrNotHeld and nil", lost.Err(), kept.Err())
+			}
+		})
+	}
+}
+
+func TestAcquisitionRepeatsAfterADiscardedReply(t *testing.T) {
+	f := newFixture(t)
+	lock := concurrency.NewLock(f.grantLease(time.Hour), "name")
+	for _, acquire := range []func(context.Context) (kv.Revision, error){lock.Lock, lock.TryLock} {
+		f.discardNextReply(func() {})
+		// The key is created, deleted, and created again.
+		expected := f.site.GetRevision() + 3
+		if token := f.requireRevision(acquire(f.ctx)); token != expected {
+			t.Errorf("token is %d, expected %d", token, expected)
+		}
+		f.requireRevision(lock.Unlock(f.ctx))
+	}
+}
+
+func TestCancelledAcquisitionWithADiscardedReplyIsUndone(t *testing.T) {
+	f := newFixture(t)
+	lock := concurrency.NewLock(f.grantLease(time.Hour), "name")
+	ctx, cancel := context.WithCancel(f.ctx)
+	f.discardNextReply(cancel)
+	if _, err := lock.Lock(ctx); !errors.Is(err, kv.ErrUnknownOutcome) {
+		t.Errorf("Lock returned %v, expected ErrUnknownOutcome", err)
+	}
+	f.waitForRevision(3)
+}
+
+func TestReleaseWithAnUnknownOutcomeIsRepeated(t *testing.T) {
+	f := newFixture(t)
+	lock := concurrency.NewLock(f.grantLease(time.Hour), "name")
+	token := f.requireRevision(lock.Lock(f.ctx))
+	var hasFailed atomic.Bool
+	f.site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, _ *kv.Request, execute func() (*kv.Response, error)) (*kv.Response, error) {
+		if !hasFailed.Swap(true) {
+			return nil, kv.ErrUnknownOutcome
+		}
+		return execute()
+	})
+	if _, err := lock.Unlock(f.ctx); f.site.GetRevision() != token+1 {
+		t.Errorf("Unlock returned %v and left its key", err)
+	}
+}
+
+func TestReleasedKeyThatARestoreRevivesIsReplaced(t *testing.T) {
+	f := newFixture(t)
+	lease := f.grantLease(time.Hour)
+	lock := concurrency.NewLock(lease, "name")
+	revived := f.requireRevision(lease.GetClient().PutWithLease(f.ctx, lock.GetKey(), nil, lease.GetID()))
+	if token := f.requireRevision(lock.TryLock(f.ctx)); token <= revived {
+		t.Errorf("token %d does not follow the revived key's revision %d", token, revived)
+	}
+}
+
+func TestLockFailsAtTheLeaseEndWithoutANode(t *testing.T) {
+	f := newFixture(t)
+	token := f.requireRevision(concurrency.NewLock(f.grantLease(time.Hour), "name").Lock(f.ctx))
+	lease := f.grantLease(time.Hour)
+	var isWaiting atomic.Bool
+	f.site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute func() (*kv.Response, error)) (*kv.Response, error) {
+		if request.IsWrite() && !isWaiting.Load() {
+			return execute()
+		}
+		isWaiting.Store(true)
+		return nil, kv.ErrUnavailable
+	})
+	result := startLocking(context.Background(), concurrency.NewLock(lease, "name"))
+	clienttest.WaitUntil(t, "the waiter reads its predecessor", isWaiting.Load)
+	lease.Abandon()
+	if err := f.receiveError(result); !errors.Is(err, client.ErrClosed) {
+		t.Errorf("Lock returned %v, expected ErrClosed", err)
+	}
+	f.site.SetInterceptor(nil)
+	f.waitForRevision(token + 2)
+}
+
+func TestWaitersThatShareALeaseKeepTheirArrivalOrder(t *testing.T) {
+	f := newFixture(t)
+	holder, sharedLease := concurrency.NewLock(f.grantLease(time.Hour), "name"), f.grantLease(time.Hour)
+	token := f.requireRevision(holder.Lock(f.ctx))
+	var waiters []*concurrency.Lock
+	var results []<-chan error
+	for index, lease := range []*client.Lease{sharedLease, sharedLease, sharedLease, f.grantLease(time.Hour)} {
+		waiters = append(waiters, concurrency.NewLock(lease, "name"))
+		results = append(results, startLocking(f.ctx, waiters[index]))
+		f.waitForRevision(token + kv.Revision(index+1))
+	}
+	for index, waiter := range waiters {
+		f.requireRevision(holder.Unlock(f.ctx))
+		if err := f.receiveError(results[index]); err != nil || waiter.FencingToken() != token+kv.Revision(index+1) {
+			t.Fatalf("waiter %d got token %d and error %v after token %d", index, waiter.FencingToken(), err, token)
+		}
+		holder = waiter
+	}
+}

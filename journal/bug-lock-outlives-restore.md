@@ -1,0 +1,20 @@
+# A lock that a restore lost had two holders without a time limit
+
+**Found by** a model tester of the client library, and a model reviewer.
+
+**Symptom.** A standalone source was restored from a backup that had a holder's lease but not its lock key. A second client acquired
+the lock, and two TTLs later `Err` was still nil for both.
+
+**Cause.** A hold depended only on its lease, whose renewals kept succeeding. The audit could not see it: it exempts holds with lost
+tokens, and held no lock across a restore.
+
+**Fix.** Each hold watches its key from the revision at which it last saw it. A deletion ends the hold. A restore ends the watch as
+compacted, and the holder then reads the key and compares its create revision with the token. Reading the key when a renewal shows a
+revision jump was rejected: it takes a third of the TTL, which may be an hour, and misses another client's deletion. No design
+closes the interval until the first holder has reconnected, because the restored store does not know of it. Stock clients run their
+own lock code.
+
+**Cost.** One watch and one goroutine for each held lock, and two session messages for each acquisition.
+
+**Test.** `TestHoldEndsWithItsKey` in `client/concurrency`, and the audit's default case `standalone source is restored while locks
+are held`.
