@@ -140,6 +140,8 @@ func (l *writeAheadLog) writeRecord(record *logRecord) error {
 	if uint64(len(frame)) > math.MaxUint32 {
 		return fmt.Errorf("record of %d bytes exceeds the limit of 4 GiB", len(frame))
 	}
+	frameSize := int64(len(frame))
+	frame = l.backend.appendEndMarker(frame, l.salt)
 	if cap(frame) <= maxRetainedBufferBytes {
 		l.buffer = frame
 	}
@@ -148,7 +150,7 @@ func (l *writeAheadLog) writeRecord(record *logRecord) error {
 			return err
 		}
 	}
-	l.size += int64(len(frame))
+	l.size += frameSize
 	return nil
 }
 

@@ -64,7 +64,7 @@ func mergeEntry(entries []*raftpb.Entry, entry *raftpb.Entry) []*raftpb.Entry {
 
 // replay reads the segments with the given ascending sequence numbers.
 func (l *writeAheadLog) replay(sequences []uint64) error {
-	var entries []*raftpb.Entry
+	recovered := &Log{HasSegments: len(sequences) > 0}
 	for i, sequence := range sequences {
 		path := l.getSegmentPath(sequence)
 		data, err := os.ReadFile(path)
@@ -77,13 +77,14 @@ func (l *writeAheadLog) replay(sequences []uint64) error {
 		}
 		if err == nil && i == len(sequences)-1 {
 			err = checkTail(l.backend, data, &contents)
+			recovered.IsEndDamaged = contents.header.HasEndMarker && !l.backend.startsWithEndMarker(data[contents.size:], contents.header.Salt)
 		}
 		if err != nil {
 			return fmt.Errorf("log segment %s: %w", path, err)
 		}
-		entries = l.replaySegment(entries, sequence, &contents)
+		l.replaySegment(recovered, sequence, &contents)
 	}
-	l.recovered = &Log{HardState: l.state.convertToRaft(), Entries: entries}
+	l.recovered, recovered.HardState = recovered, l.state.convertToRaft()
 	return nil
 }
 
@@ -97,9 +98,9 @@ func (l *writeAheadLog) checkContinuity(sequence uint64, header *segmentHeader) 
 	return nil
 }
 
-func (l *writeAheadLog) replaySegment(entries []*raftpb.Entry, sequence uint64, contents *segmentContents) []*raftpb.Entry {
+func (l *writeAheadLog) replaySegment(recovered *Log, sequence uint64, contents *segmentContents) {
 	if contents.header.Reset {
-		entries = nil
+		recovered.Entries, recovered.WriteTerms = nil, nil
 		l.markSegmentsObsolete()
 	}
 	l.state, l.size = contents.header.State, contents.size
@@ -109,10 +110,10 @@ func (l *writeAheadLog) replaySegment(entries []*raftpb.Entry, sequence uint64, 
 			l.state = *record.State
 		}
 		for i := range record.Entries {
-			entries = mergeEntry(entries, record.Entries[i].convertToRaft())
+			recovered.Entries = mergeEntry(recovered.Entries, record.Entries[i].convertToRaft())
+			recovered.WriteTerms = append(recovered.WriteTerms[:len(recovered.Entries)-1], l.state.Term)
 			current.maxIndex = max(current.maxIndex, record.Entries[i].Index)
 		}
 	}
 	l.segments = append(l.segments, current)
-	return entries
 }

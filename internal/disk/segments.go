@@ -85,10 +85,10 @@ func (l *writeAheadLog) startSegment(reset bool) error {
 	if len(l.sparePaths) == 0 {
 		l.sparePaths = append(l.sparePaths, l.newSparePath())
 	}
-	header := segmentHeader{Salt: rand.Uint64(), PreviousSize: l.size, Reset: reset, State: l.state}
+	header := segmentHeader{Salt: rand.Uint64(), PreviousSize: l.size, Reset: reset, State: l.state, HasEndMarker: true}
 	frame := l.backend.sealMessage(nil, &header, sequence)
 	path := l.getSegmentPath(sequence)
-	if err := installSegment(l.sparePaths[len(l.sparePaths)-1], path, frame); err != nil {
+	if err := installSegment(l.sparePaths[len(l.sparePaths)-1], path, l.backend.appendEndMarker(frame, header.Salt)); err != nil {
 		return err
 	}
 	l.sparePaths = l.sparePaths[:len(l.sparePaths)-1]
@@ -102,12 +102,24 @@ func (l *writeAheadLog) startSegment(reset bool) error {
 	if l.failure = MarkPermanent(errors.Join(err, SyncDirectory(l.directory))); l.failure != nil {
 		return l.failure
 	}
+	if len(l.segments) > 0 {
+		l.eraseEndMarker(sequence - 1)
+	}
 	if reset {
 		l.markSegmentsObsolete()
 	}
 	l.segments = append(l.segments, segment{sequence: sequence})
 	l.salt, l.size, l.syncedSize, l.recovered = header.Salt, int64(len(frame)), int64(len(frame)), nil
 	return nil
+}
+
+// eraseEndMarker makes the loss of a new segment detectable. sequence is that of the previous one, which has l.size valid bytes.
+// A failure or a power loss disables only that detection, so it neither syncs nor returns an error.
+func (l *writeAheadLog) eraseEndMarker(sequence uint64) {
+	if file, err := os.OpenFile(l.getSegmentPath(sequence), os.O_WRONLY, 0); err == nil {
+		_, _ = file.WriteAt(l.backend.startFrame(nil), l.size)
+		_ = file.Close()
+	}
 }
 
 func installSegment(sparePath, path string, headerFrame []byte) error {

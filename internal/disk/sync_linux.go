@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -8,7 +9,12 @@ import (
 
 // syncData makes the contents and size of file durable, but not its timestamps.
 func syncData(file *os.File) error {
-	if err := unix.Fdatasync(int(file.Fd())); err != nil {
+	err := unix.Fdatasync(int(file.Fd()))
+	for errors.Is(err, unix.EINTR) {
+		// The runtime's signals interrupt a sync on FUSE and network file systems. os.File.Sync repeats it too.
+		err = unix.Fdatasync(int(file.Fd()))
+	}
+	if err != nil {
 		return &os.PathError{Op: "fdatasync", Path: file.Name(), Err: err}
 	}
 	return nil

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"go.etcd.io/bbolt"
@@ -84,21 +83,17 @@ func TestDamagedPageHeadersNeverCrashTheProcess(t *testing.T) {
 	}
 }
 
-func TestDamagedMetaPageUndoesAtMostTheLastCommit(t *testing.T) {
+func TestDamagedMetaPageIsCorruption(t *testing.T) {
 	image, _ := newDatabaseImage(t)
-	var chunkCounts []int
-	for metaPage := range 2 {
-		directory, damaged := t.TempDir(), bytes.Clone(image)
-		clear(damaged[metaPage*pageSize:][:512])
-		testsupport.RequireNoError(t, os.WriteFile(filepath.Join(directory, "chunks.db"), damaged, 0o600))
-		blobs, err := openDatabase(directory)
-		testsupport.RequireNoError(t, err)
-		ids, err := blobs.ListChunks()
-		testsupport.RequireNoError(t, errors.Join(err, blobs.Close()))
-		chunkCounts = append(chunkCounts, len(ids))
-	}
-	// The last commit deleted one of two chunks.
-	if slices.Sort(chunkCounts); !slices.Equal(chunkCounts, []int{1, 2}) {
-		t.Fatalf("chunk counts = %v, expected [1 2]", chunkCounts)
+	directory := t.TempDir()
+	for metaPage := range metaPageCount {
+		for offset := metaOffset; offset < metaChecksumOffset+8; offset += 3 {
+			damaged := bytes.Clone(image)
+			damaged[metaPage*pageSize+offset] ^= 1
+			testsupport.RequireNoError(t, os.WriteFile(filepath.Join(directory, "chunks.db"), damaged, 0o600))
+			if err := useDatabase(t, directory); !errors.Is(err, disk.ErrCorrupt) {
+				t.Fatalf("meta page %d, offset %d: error = %v, expected ErrCorrupt", metaPage, offset, err)
+			}
+		}
 	}
 }
