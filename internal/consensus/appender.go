@@ -107,7 +107,9 @@ func (a *appender) run(ctx context.Context) error {
 func (a *appender) addTask(task appendTask) error {
 	message, entries := task.message, task.message.GetEntries()
 	isContiguous := len(entries) == 0 || len(a.entries) == 0 || entries[0].GetIndex() == a.entries[len(a.entries)-1].GetIndex()+1
-	if !isContiguous {
+	// After a restart, the term of a record decides whether its entries were accepted.
+	skipsTerm := len(a.entries) > 0 && message.GetTerm() > a.entries[0].GetTerm()+1
+	if !isContiguous || skipsTerm {
 		if err := a.write(); err != nil {
 			return err
 		}
@@ -132,11 +134,13 @@ func (a *appender) write() error {
 		if hook := a.node.tuning.beforeAppend; hook != nil {
 			hook()
 		}
-		if err := a.node.disk.AppendLog(a.state, a.entries, true); err != nil {
+		state := a.node.getStateToWrite(a.state)
+		if err := a.node.disk.AppendLog(state, a.entries, true); err != nil {
 			return err
 		}
-		if a.state != nil {
-			a.node.storage.setVote(a.state.GetTerm(), a.state.GetVote())
+		a.node.storage.setVote(state.GetTerm(), state.GetVote())
+		for _, entry := range a.entries {
+			a.node.storage.recordAcceptance(entry, state.GetTerm())
 		}
 		if len(a.entries) > 0 {
 			a.node.storage.setDurableEnd(getEntryID(a.entries[len(a.entries)-1]))

@@ -40,6 +40,8 @@ type applier struct {
 	slowEntries *slowStage
 
 	applied entryID
+	// freshStarts is checkpoint.freshStarts at applied.
+	freshStarts []entryID
 	// previous is the machine's last checkpoint or restore. It holds a reference.
 	previous checkpoint
 	// required was fetched after ErrCheckpointRequired. Entries are skipped up to
@@ -71,7 +73,7 @@ func newApplier(n *Node) *applier {
 		timer:       time.NewTimer(n.tuning.checkpointInterval),
 		written:     make(chan writeResult, 1),
 	}
-	a.applied = a.previous.id
+	a.applied, a.freshStarts = a.previous.id, a.previous.freshStarts
 	n.reads.advance(a.applied.Index)
 	a.scheduleCheckpoint()
 	return a
@@ -101,6 +103,7 @@ func (a *applier) run(ctx context.Context) error {
 			}
 		case <-a.node.checkpoints.requested:
 			a.isRequested = true
+		case <-a.node.recovery.finished:
 		case <-a.timer.C:
 			a.isRequested = a.isRequested || a.hasCommands
 			a.timer.Reset(a.node.tuning.checkpointInterval)
@@ -115,7 +118,8 @@ func (a *applier) run(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		isDue := a.isRequested || a.byteCount >= a.byteLimit
+		// After another crash, a checkpoint would pass as proof that its entries are certain.
+		isDue := (a.isRequested || a.byteCount >= a.byteLimit) && !a.node.recovery.isRestartPending()
 		if isDue && a.cancelWrite == nil && a.required == nil && a.applied.Index > 0 {
 			a.startCheckpoint(ctx)
 		}
@@ -156,6 +160,7 @@ func (a *applier) applyEntry(ctx context.Context, entry *raftpb.Entry) error {
 		err := a.executeCommands(entry)
 		a.slowEntries.recordDuration(time.Since(startedAt))
 		if err == nil {
+			a.freshStarts = appendFreshStart(a.freshStarts, a.applied, getEntryID(entry))
 			a.applied = getEntryID(entry)
 			a.byteCount += getEntrySize(entry)
 			a.node.reads.advance(a.applied.Index)
@@ -217,7 +222,7 @@ func (a *applier) restore(source checkpoint) error {
 		return fmt.Errorf("restore the checkpoint at index %d: %w", source.id.Index, err)
 	}
 	a.setPrevious(source)
-	a.applied, a.required = source.id, nil
+	a.applied, a.freshStarts, a.required = source.id, source.freshStarts, nil
 	a.scheduleCheckpoint()
 	a.node.reads.advance(a.applied.Index)
 	return nil
@@ -229,7 +234,7 @@ func (a *applier) setPrevious(next checkpoint) {
 }
 
 func (a *applier) startCheckpoint(ctx context.Context) {
-	write, id, previous := a.node.machine.Checkpoint(), a.applied, a.previous.root
+	write, id, freshStarts, previous := a.node.machine.Checkpoint(), a.applied, a.freshStarts, a.previous.root
 	a.scheduleCheckpoint()
 	ctx, a.cancelWrite = context.WithCancel(ctx)
 	go func() {
@@ -238,7 +243,7 @@ func (a *applier) startCheckpoint(ctx context.Context) {
 			a.written <- writeResult{err: fmt.Errorf("write the checkpoint at index %d: %w", id.Index, err)}
 			return
 		}
-		result := checkpoint{id: id, root: root}
+		result := checkpoint{id: id, root: root, freshStarts: freshStarts}
 		a.written <- writeResult{checkpoint: result, err: a.node.checkpoints.save(result)}
 	}()
 }

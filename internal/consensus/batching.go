@@ -68,7 +68,7 @@ func (a *followerAnswer) isDue(isWritingLog bool) bool {
 
 // advanceLeader starts a round if there is work and the window admits one.
 func (l *loop) advanceLeader(now time.Time) {
-	if !l.proposeDueRestart(now) {
+	if !l.proposeDueRestart() {
 		return
 	}
 	rounds, reads := &l.leaderRounds, &l.readRounds

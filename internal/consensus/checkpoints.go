@@ -12,6 +12,8 @@ import (
 type checkpoint struct {
 	id   entryID
 	root disk.Root
+	// freshStarts lists the first entry of each fresh term up to id. They show where lost histories fork from this one.
+	freshStarts []entryID
 }
 
 // savedCheckpoint is a checkpoint with the size of its chunks.

@@ -1,66 +1,111 @@
 package consensus
 
 import (
-	"math"
 	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
 )
 
-// findCommittedIndex returns the highest index that reports prove to be committed, in a cluster of size members,
-// if assumedCount further nodes held every entry. The commit index is not stored, so a restarted quorum
-// commits the whole log of its leader. In a backup, that may include entries that a later leader had replaced.
+// maxAcceptedCount bounds report.Accepted.
+const maxAcceptedCount = 16
+
+// A restarted quorum commits the whole log of its leader. In a backup, that may include entries that a later leader had replaced.
+// This file finds the last entry that was committed without an unproven node. Every history, also a lost one, holds that entry.
 //
-// An entry of term t is committed once a quorum holds it with terms of at most t+1. A leader of t+1 that
-// lacks it would have got a vote from one of them before that node received it, and only that leader could then send it.
-func findCommittedIndex(size int, reports []report, assumedCount int) (committedIndex uint64) {
-	for _, candidate := range reports {
-		entry, holderCount := candidate.Last, assumedCount
-		var owners []nodeID
-		for _, other := range reports {
-			owner := other.Identity.Owner
-			isHolder := other.Last.Term == entry.Term && other.Last.Index >= entry.Index && other.Term <= entry.Term+1
-			if isHolder && (owner == 0 || !slices.Contains(owners, owner)) {
-				holderCount, owners = holderCount+1, append(owners, owner)
+// A node accepts an entry of term t by writing it while its own term is at most t+1, and an entry that a quorum has accepted is committed.
+// A leader of t+1 that lacks it would have got a vote from one of them before that node wrote it, and only that leader could then send it.
+// Unproven nodes write only in fresh terms, so they accept nothing before the restart command, however often they restart.
+
+// recordAcceptance adds entry to report.Accepted if this node has accepted it. writeTerm is the term in which it became durable.
+func (s *logStorage) recordAcceptance(entry *raftpb.Entry, writeTerm uint64) {
+	id := getEntryID(entry)
+	if writeTerm > id.Term+1 {
+		return
+	}
+	if len(entry.GetData()) == 0 {
+		// The empty entry that starts a fresh term precedes the restart command.
+		if previousTerm, err := s.Term(id.Index - 1); err != nil || previousTerm > id.Term || isFreshStep(previousTerm, id.Term) {
+			return
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.accepted = append(slices.DeleteFunc(s.accepted, func(other entryID) bool { return other.Term == id.Term }), id)
+	s.accepted = slices.Delete(s.accepted, 0, max(len(s.accepted)-maxAcceptedCount, 0))
+}
+
+func (s *logStorage) listAccepted() []entryID {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(s.accepted)
+}
+
+// listAccepted returns the last entry of each recent term that the reporting node itself has accepted.
+func (r report) listAccepted() []entryID {
+	if !r.HasAcceptedField && r.Term <= r.Last.Term+1 && r.CommittedIndex == 0 {
+		return []entryID{r.Last}
+	}
+	return slices.DeleteFunc(slices.Clone(r.Accepted), func(id entryID) bool { return !r.Identity.CopiedEnd.isBefore(id) })
+}
+
+// findCommittedEntry returns the last entry that reports prove to be committed, in a cluster of size members,
+// if assumedCount further nodes had accepted every entry.
+func findCommittedEntry(size int, reports []report, assumedCount int) (committed entryID) {
+	for _, source := range reports {
+		committed = getLaterEntry(committed, source.Checkpoint)
+		for _, candidate := range source.listAccepted() {
+			if assumedCount+countAcceptors(reports, candidate) >= getQuorumSize(size) {
+				committed = getLaterEntry(committed, candidate)
 			}
 		}
-		if holderCount >= getQuorumSize(size) {
-			committedIndex = max(committedIndex, entry.Index)
-		}
 	}
-	return committedIndex
+	return committed
 }
 
-// findEarlierProof returns the lowest CommittedIndex of reports, or 0 if they have none. Once nodes have
-// joined, their elections change the terms and the logs, which then prove too little or too much.
-func findEarlierProof(reports []report) (committedIndex uint64) {
+// countAcceptors returns the number of distinct disks in reports that have accepted entry.
+func countAcceptors(reports []report, entry entryID) int {
+	var owners []nodeID
 	for _, other := range reports {
-		if other.CommittedIndex != 0 && (committedIndex == 0 || other.CommittedIndex < committedIndex) {
-			committedIndex = other.CommittedIndex
+		hasAccepted := slices.ContainsFunc(other.listAccepted(), func(id entryID) bool { return id.Term == entry.Term && id.Index >= entry.Index })
+		if owner := other.Identity.Owner; hasAccepted && (owner == 0 || !slices.Contains(owners, owner)) {
+			owners = append(owners, owner)
 		}
 	}
-	return committedIndex
+	return len(owners)
 }
 
-// recordProvenCommit notes commitIndex, if no unproven node can have contributed to it since the last restart command.
+func (s stamp) getCommittedEntry() entryID {
+	return entryID{Term: s.CommittedTerm, Index: s.CommittedIndex}
+}
+
+// recordProof raises the committed entry in this node's stamp to committed.
+func (r *replica) recordProof(committed entryID) {
+	committed = getLaterEntry(committed, r.own.getCommittedEntry())
+	r.own.CommittedTerm, r.own.CommittedIndex = committed.Term, committed.Index
+}
+
+// recordProvenCommit notes commitIndex, which this node has in term, unless it may precede a restart command that is due.
+// No command of the leader's own term does.
 func (r *replica) recordProvenCommit(term, commitIndex uint64, isRecovering bool) {
-	if !isRecovering || r.restart.term == term && commitIndex >= r.restart.index {
-		r.restart.provenIndex = commitIndex
+	commitTerm, err := r.storage.Term(commitIndex)
+	if err == nil && (!isRecovering || commitTerm == term && r.storage.hasCommands(commitIndex)) {
+		r.recordProof(entryID{Term: commitTerm, Index: commitIndex})
 	}
 }
 
-// getProvenIndex returns the last index that is known to have been committed before the restart that is due.
-// A late poll may have seen the restarted quorum commit more, so the lowest result counts.
+// getProvenIndex returns the last index of this node's log that any member knows to have been committed before the restart that is due.
 func (r *replica) getProvenIndex() uint64 {
-	polledIndex := uint64(math.MaxUint64)
-	if r.own.IsUnproven {
-		polledIndex = r.own.CommittedIndex
-	}
+	provenIndex := r.matchProof(r.own)
 	for _, seen := range r.seen {
-		if seen.IsUnproven {
-			polledIndex = min(polledIndex, seen.CommittedIndex)
-		}
+		provenIndex = max(provenIndex, r.matchProof(seen))
 	}
-	if polledIndex == math.MaxUint64 {
-		return r.restart.provenIndex
+	return provenIndex
+}
+
+// matchProof returns source.CommittedIndex, or 0 if this node's log has another entry there. A build of feature version 2 sends no term.
+func (r *replica) matchProof(source stamp) uint64 {
+	if term, err := r.storage.Term(source.CommittedIndex); err != nil || source.CommittedTerm != 0 && source.CommittedTerm != term {
+		return 0
 	}
-	return max(polledIndex, r.restart.provenIndex)
+	return source.CommittedIndex
 }

@@ -1,11 +1,48 @@
 package consensus
 
-import "testing"
+import (
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/zorvanne/cutover/internal/testsupport"
+)
+
+// logWrite extends a log through lastIndex with entries of entryTerm, while the node is in writeTerm. The first entry of a term is empty.
+type logWrite struct{ writeTerm, entryTerm, lastIndex uint64 }
+
+// buildReport returns the report of a restarted node whose log is the result of writes.
+func buildReport(t *testing.T, owner nodeID, writes ...logWrite) report {
+	var stored storedState
+	var last entryID
+	for _, write := range writes {
+		for stored.term = write.writeTerm; last.Index < write.lastIndex; last = (entryID{Term: write.entryTerm, Index: last.Index + 1}) {
+			entry := &raftpb.Entry{Term: new(write.entryTerm), Index: new(last.Index + 1)}
+			if last.Term == write.entryTerm {
+				entry.Data = []byte("command")
+			}
+			stored.entries, stored.writeTerms = append(stored.entries, entry), append(stored.writeTerms, write.writeTerm)
+		}
+	}
+	storage := newLogStorage(5, func() entryID { return entryID{} })
+	testsupport.RequireNoError(t, storage.load(stored))
+	return newReporter(1, identity{Instance: 1, IsComplete: true, Owner: owner}, storage).getReport()
+}
 
 func TestCommittedIndexNeedsAQuorumOfDistinctLogsInTheEntrysTerm(t *testing.T) {
+	const clockTerm = 1_800_000_000_000
 	newReport := func(owner nodeID, term, lastTerm, lastIndex uint64) report {
-		return report{Identity: identity{Owner: owner}, Term: term, Last: entryID{Term: lastTerm, Index: lastIndex}}
+		return buildReport(t, owner, logWrite{term, lastTerm, lastIndex})
 	}
+	// extendQuorum returns three logs that held index 7 in term 2, and then had writes.
+	extendQuorum := func(writes ...logWrite) (reports []report) {
+		for owner := range nodeID(3) {
+			reports = append(reports, buildReport(t, owner+1, append([]logWrite{{2, 2, 7}}, writes...)...))
+		}
+		return reports
+	}
+	joinedCopy := newReport(2, 2, 2, 9)
+	joinedCopy.Identity.CopiedEnd = joinedCopy.Last
 	for _, c := range []struct {
 		name         string
 		reports      []report
@@ -18,28 +55,19 @@ func TestCommittedIndexNeedsAQuorumOfDistinctLogsInTheEntrysTerm(t *testing.T) {
 		{"a copy that a later leader may have sent", []report{newReport(1, 4, 2, 9), newReport(2, 2, 2, 9), newReport(3, 2, 2, 9)}, 0, 0},
 		{"one index in two terms", []report{newReport(1, 3, 3, 9), newReport(2, 2, 2, 9), newReport(3, 2, 2, 9)}, 0, 0},
 		{"copies of one directory", []report{newReport(1, 2, 2, 9), newReport(1, 2, 2, 9), newReport(3, 2, 2, 9)}, 0, 0},
+		{"a copy that has joined under its own name", []report{newReport(1, 2, 2, 9), joinedCopy, newReport(3, 2, 2, 9)}, 0, 0},
 		{"directories without an owner", []report{newReport(0, 2, 2, 9), newReport(0, 2, 2, 9), newReport(0, 2, 2, 9)}, 0, 9},
+		{"a peer of feature version 2", []report{newReport(1, 2, 2, 9), newReport(2, 2, 2, 9), {Term: 2, Last: entryID{Term: 2, Index: 8}}}, 0, 8},
+		{"a checkpoint", []report{{Checkpoint: entryID{Term: 2, Index: 6}}}, 0, 6},
+		{"a crash after failed elections", extendQuorum(logWrite{5, 2, 7}), 0, 7},
+		{"a crash with a new leader's entry on one disk", append(extendQuorum()[:2], extendQuorum(logWrite{3, 3, 8})[2]), 0, 7},
+		{"a tail that an ordinary term has committed", extendQuorum(logWrite{4, 2, 9}, logWrite{4, 4, 10}), 0, 10},
+		{"a late poll during the fresh election", extendQuorum(logWrite{clockTerm, 2, 7}), 0, 7},
+		{"a late poll or a crash before the restart command", extendQuorum(logWrite{clockTerm, 2, 9}, logWrite{clockTerm, clockTerm, 10}), 0, 7},
+		{"a crash after the restart command", extendQuorum(logWrite{clockTerm, 2, 9}, logWrite{clockTerm, clockTerm, 11}), 0, 11},
 	} {
-		if actual := findCommittedIndex(5, c.reports, c.assumedCount); actual != c.expected {
+		if actual := findCommittedEntry(5, c.reports, c.assumedCount).Index; actual != c.expected {
 			t.Errorf("%s: the committed index is %d, expected %d", c.name, actual, c.expected)
-		}
-	}
-}
-
-func TestLatePollTakesTheProofOfAnEarlierOne(t *testing.T) {
-	const storedIndex, clockTerm = 3690, 1_800_000_000_000
-	newReport := func(owner nodeID, term uint64, last entryID, committedIndex uint64) report {
-		return report{Identity: identity{Instance: 1, IsComplete: true, Owner: owner}, Term: term, Last: last, CommittedIndex: committedIndex}
-	}
-	stored := entryID{Term: 2, Index: storedIndex}
-	for name, elected := range map[string]entryID{"in an election": stored, "after an election": {Term: clockTerm, Index: storedIndex + 2}} {
-		reports := []report{newReport(2, 2, stored, 0)}
-		for _, owner := range []nodeID{1, 3, 4} {
-			reports = append(reports, newReport(owner, clockTerm, elected, storedIndex))
-		}
-		decision, err := decideJoin(5, 5, newReport(5, 2, stored, 0), reports)
-		if err != nil || decision.committedIndex != storedIndex {
-			t.Errorf("%s: the committed index is %d with error %v, expected %d", name, decision.committedIndex, err, storedIndex)
 		}
 	}
 }

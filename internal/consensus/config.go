@@ -98,8 +98,8 @@ type State struct {
 	IsLeader bool
 	// Recovering is true from the start until the node has applied everything
 	// that was committed before it started. It must not answer clients until then.
-	// That includes a restart command, if the node is unproven. A node that hears from an
-	// unproven one is Recovering again, until a later read barrier has passed.
+	// That includes a restart command, if the node is unproven. A running node is Recovering again from before it
+	// applies an entry that an unproven one may have helped to commit, until a later read barrier has passed.
 	Recovering bool
 	// IsLagging is true from when the log lacks an entry that was committed a second ago, as after a
 	// partition, until the node has applied all such entries. Its reads and writes wait meanwhile.

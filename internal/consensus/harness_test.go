@@ -181,6 +181,8 @@ type testCluster struct {
 
 	// recordsRestarts sets Config.NewRestartCommand.
 	recordsRestarts bool
+	// firstProvenIndex is the argument of its first call.
+	firstProvenIndex atomic.Pointer[uint64]
 	// padsCheckpoints wraps each listMachine in a paddedMachine.
 	padsCheckpoints bool
 
@@ -323,7 +325,10 @@ func (c *testCluster) start(index int) *testProcess {
 		Dial: c.newDialer(node), Disk: store, Machine: process.machine, InitialCommand: node.initialCommand, Logger: logger, tuning: &nodeTuning,
 	}
 	if c.recordsRestarts {
-		config.NewRestartCommand = func(uint64) []byte { return binary.BigEndian.AppendUint64(nil, restartIDBit|c.lastID.Add(1)) }
+		config.NewRestartCommand = func(provenIndex uint64) []byte {
+			c.firstProvenIndex.CompareAndSwap(nil, &provenIndex)
+			return binary.BigEndian.AppendUint64(nil, restartIDBit|c.lastID.Add(1))
+		}
 	}
 	if c.padsCheckpoints {
 		config.Machine = paddedMachine{process.machine}

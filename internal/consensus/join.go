@@ -52,28 +52,43 @@ func (n *Node) joinCluster(ctx context.Context) (joinDecision, error) {
 		decision.identity.Instance = instanceID(generateID())
 		n.logger.Info("creating the cluster", "instance", decision.identity.Instance)
 	}
-	decision.isUnproven = decision.isUnproven && n.newRestartCommand != nil
 	n.reporter.canVouch.Store(decision.isCreation)
 	if decision.isUnproven {
-		n.reporter.committedIndex.Store(decision.committedIndex)
+		n.recovery.beginRestart()
+		n.reporter.committedIndex.Store(decision.committed.Index)
 	}
-	if err := n.updateIdentity(decision.identity); err != nil {
+	if err := n.prepareDisk(decision.identity); err != nil {
 		return joinDecision{}, err
-	}
-	if n.hasObsoleteLog {
-		if err := n.disk.ResetLog(); err != nil {
-			return joinDecision{}, err
-		}
 	}
 	if decision.term > 0 {
 		// A vote for itself keeps the node from voting again in this term.
-		state := &raftpb.HardState{Term: new(decision.term), Vote: new(uint64(n.members.self))}
+		state := n.getStateToWrite(&raftpb.HardState{Term: new(decision.term), Vote: new(uint64(n.members.self))})
 		if err := n.disk.AppendLog(state, nil, true); err != nil {
 			return joinDecision{}, fmt.Errorf("save term %d: %w", decision.term, err)
 		}
 		n.storage.setVote(state.GetTerm(), state.GetVote())
 	}
 	return decision, nil
+}
+
+// prepareDisk saves joined, and leaves a log that can be extended.
+func (n *Node) prepareDisk(joined identity) error {
+	if n.lacksLog {
+		// The log exists before the identity does, so a complete disk without one is corrupt.
+		if err := n.disk.ResetLog(); err != nil {
+			return err
+		}
+	}
+	if joined.Owner != 0 && joined.Owner != n.members.self {
+		// Until now Owner has shown that the entries are a copy.
+		_, joined.CopiedEnd = n.storage.getPosition()
+		joined.Owner = n.members.self
+	}
+	// This precedes any new segment, which hides a damaged end of the log.
+	if err := n.updateIdentity(joined); err != nil || !n.hasObsoleteLog {
+		return err
+	}
+	return n.disk.ResetLog()
 }
 
 // discardCorruptState drops the log and the checkpoint, but only after a poll
@@ -86,24 +101,26 @@ func (n *Node) discardCorruptState(ctx context.Context, instance instanceID) (jo
 		return joinDecision{}, err
 	}
 	n.logger.Error("the stored state is corrupt; the node will catch up from its peers", "error", n.corruption)
-	if err := saveIdentity(n.disk, damaged); err != nil {
+	if err := n.updateIdentity(damaged); err != nil {
 		return joinDecision{}, err
 	}
 	if err := n.disk.ResetLog(); err != nil {
 		return joinDecision{}, err
 	}
 	n.storage.dropAll()
+	n.storedCommitIndex = 0
 	return decision, n.checkpoints.drop()
 }
 
 // updateIdentity saves value before any peer can learn of it.
 func (n *Node) updateIdentity(value identity) error {
-	if value == n.reporter.getReport().Identity {
+	if value == n.savedIdentity {
 		return nil
 	}
 	if err := saveIdentity(n.disk, value); err != nil {
 		return err
 	}
+	n.savedIdentity = value
 	n.reporter.setIdentity(value)
 	return nil
 }
@@ -159,17 +176,21 @@ func (n *Node) pollPeers(ctx context.Context) (joinDecision, error) {
 		})
 	}
 	group.Wait()
-	return decideJoin(n.members.self, len(n.members.peers), n.reporter.getReport(), reports)
+	decision, err := decideJoin(n.members.self, len(n.members.peers), n.reporter.getReport(), reports)
+	decision.isUnproven = decision.isUnproven && n.newRestartCommand != nil
+	return decision, err
 }
 
 // recoveryState counts the events that each make a node Recovering until a later read barrier has passed.
 type recoveryState struct {
 	begunCount, finishedCount atomic.Uint64
-	begun                     chan struct{}
+	// restartCount is begunCount after the latest beginRestart.
+	restartCount    atomic.Uint64
+	begun, finished chan struct{}
 }
 
 func newRecoveryState() *recoveryState {
-	state := &recoveryState{begun: make(chan struct{}, 1)}
+	state := &recoveryState{begun: make(chan struct{}, 1), finished: make(chan struct{}, 1)}
 	state.begin()
 	return state
 }
@@ -179,18 +200,26 @@ func (s *recoveryState) begin() {
 	wakeup.SendSignal(s.begun)
 }
 
+// beginRestart begins a recovery that may end with a restart command. Calls are not concurrent.
+func (s *recoveryState) beginRestart() {
+	s.restartCount.Store(s.begunCount.Load() + 1)
+	s.begin()
+}
+
+// isRestartPending reports whether the node may have applied entries that a restart command is still to call uncertain.
+func (s *recoveryState) isRestartPending() bool {
+	return s.finishedCount.Load() < s.restartCount.Load()
+}
+
 func (s *recoveryState) isActive() bool { return s.finishedCount.Load() != s.begunCount.Load() }
 
 // runRecovery clears State.Recovering whenever the state machine has caught up, from when the log has reached the floor.
-func (n *Node) runRecovery(ctx context.Context, decision joinDecision, floorReached <-chan struct{}) error {
+func (n *Node) runRecovery(ctx context.Context, floorReached <-chan struct{}) error {
 	if err := n.waitForFloor(ctx, floorReached); err != nil {
 		return err
 	}
-	if !decision.isUnproven {
-		n.reporter.canVouch.Store(true)
-	}
 	complete := n.reporter.getReport().Identity
-	complete.IsComplete, complete.IsDamaged, complete.Owner = true, false, n.members.self
+	complete.IsComplete, complete.IsDamaged, complete.IsLogEndDamaged, complete.Owner = true, false, false, n.members.self
 	if err := n.updateIdentity(complete); err != nil {
 		return err
 	}
@@ -208,6 +237,7 @@ func (n *Node) runRecovery(ctx context.Context, decision joinDecision, floorReac
 		n.reporter.committedIndex.Store(0)
 		n.reporter.canVouch.Store(true)
 		n.recovery.finishedCount.Store(begunCount)
+		wakeup.SendSignal(n.recovery.finished)
 		if n.onRecovered != nil {
 			n.onRecovered()
 		}
@@ -231,7 +261,7 @@ func (n *Node) waitForFloor(ctx context.Context, floorReached <-chan struct{}) e
 		}
 		decision, err := n.pollPeers(ctx)
 		if err == nil && decision.identity.Instance == n.reporter.getReport().Identity.Instance {
-			n.inbox.push(event{floor: &decision.floor})
+			n.inbox.push(event{repoll: &decision})
 		}
 	}
 }

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -32,8 +31,8 @@ type event struct {
 	responses []*raftpb.Message
 	// fetched is the result of a request on loop.fetchRequests.
 	fetched *fetchResult
-	// floor is the result of a repeated poll.
-	floor *entryID
+	// repoll is the result of a repeated poll.
+	repoll *joinDecision
 	// isProven means that the node has passed its first read barrier.
 	isProven bool
 	// successor is the argument of TransferLeadership, with 0 for any peer.
@@ -107,7 +106,7 @@ func newLoop(n *Node, decision joinDecision, appender *appender, applier *applie
 		sent:          make([]sentMessages, len(n.members.peers)+1),
 	}
 	if !replica.isBehind {
-		close(l.floorReached)
+		l.announceFloor()
 	}
 	n.commitIndex.Store(n.checkpoints.getID().Index)
 	return l, nil
@@ -125,7 +124,7 @@ func (l *loop) run(ctx context.Context) error {
 		// live leader or quorum for dead.
 		events = l.node.inbox.take(events)
 		for _, event := range events {
-			if err := l.checkHistory(event.envelope); err != nil {
+			if err := l.checkHistory(event); err != nil {
 				return err
 			}
 			l.handleEvent(event)
@@ -179,10 +178,13 @@ func (l *loop) handleEvent(event event) {
 		l.handleEnvelope(event.from, event.envelope)
 	case event.fetched != nil:
 		l.handleFetchResult(event.fetched)
-	case event.floor != nil:
-		l.replica.floor = *event.floor
+	case event.repoll != nil:
+		if l.flush(); l.replica.replaceFloor(*event.repoll) {
+			l.startGeneration()
+			l.expectRestartCommand()
+		}
 	case event.isProven:
-		l.replica.own.IsUnproven, l.replica.own.CommittedIndex = false, 0
+		l.replica.own.IsUnproven = false
 	case event.successor != nil:
 		l.transferLeadership(*event.successor)
 	}
@@ -196,28 +198,31 @@ func (l *loop) handleEvent(event event) {
 	if l.replica.isBehind {
 		_, last := l.node.storage.getPosition()
 		if l.replica.checkFloor(last); !l.replica.isBehind {
-			close(l.floorReached)
+			l.announceFloor()
 		}
 	}
 }
 
-// checkHistory returns errAbandonedHistory if received, which may be nil, contradicts what this node has applied.
-func (l *loop) checkHistory(received *envelope) error {
-	if received == nil {
-		return nil
+// announceFloor follows the end of replica.isBehind.
+func (l *loop) announceFloor() {
+	if !l.replica.own.IsUnproven {
+		l.node.reporter.canVouch.Store(true)
 	}
-	applied := entryID{Index: l.node.reads.appliedIndex.Load()}
-	theirs := findAbandoningEntry(received, applied.Index, l.term)
-	if theirs.Term == 0 || theirs.Index > applied.Index {
-		return nil
+	close(l.floorReached)
+}
+
+// expectRestartCommand makes the node Recovering, because the next entries that it applies may be ones that a restart command will call uncertain.
+func (l *loop) expectRestartCommand() {
+	l.replica.recordProvenCommit(l.term, l.node.commitIndex.Load(), l.node.recovery.isActive())
+	l.node.recovery.beginRestart()
+}
+
+// checkTermStep precedes any commit in term, which has replaced l.term. A node that missed the fresh election itself sees the step when it returns.
+func (l *loop) checkTermStep(term uint64) {
+	commitTerm, _ := l.node.storage.Term(l.node.commitIndex.Load()) // 0 after an error, which is the safe value
+	if l.node.newRestartCommand != nil && isFreshStep(commitTerm, term) {
+		l.expectRestartCommand()
 	}
-	// The term is unavailable only while a newer checkpoint is replacing the state.
-	var err error
-	if applied.Term, err = l.node.storage.Term(applied.Index); err == nil && isHistoryAbandoned(applied, theirs) {
-		return fmt.Errorf("%w: it applied index %d in term %d, but the leader has index %d in term %d",
-			errAbandonedHistory, applied.Index, applied.Term, theirs.Index, theirs.Term)
-	}
-	return nil
 }
 
 func (l *loop) handleEnvelope(from nodeID, received *envelope) {
@@ -238,8 +243,7 @@ func (l *loop) handleEnvelope(from nodeID, received *envelope) {
 	if l.node.newRestartCommand != nil && l.replica.recordUnprovenStamp(received.Stamp) {
 		// The rounds in flight have a read index from before the restart command.
 		l.readRounds.restart()
-		l.replica.recordProvenCommit(l.term, l.node.commitIndex.Load(), l.node.recovery.isActive())
-		l.node.recovery.begin()
+		l.expectRestartCommand()
 	}
 	if from == l.leader {
 		l.isLeaderBusy = received.IsBusy
@@ -352,12 +356,12 @@ func (l *loop) advanceProposals(now time.Time) bool {
 }
 
 // proposeDueRestart appends a restart command if one is due. It reports whether other commands may follow.
-func (l *loop) proposeDueRestart(now time.Time) bool {
+func (l *loop) proposeDueRestart() bool {
 	if !l.replica.isRestartDue(l.term) {
 		return true
 	}
 	if !l.replica.isTermFresh(l.term) {
-		l.replica.campaignInFreshTerm(uint64(max(now.UnixMilli(), 0)))
+		l.replica.campaignInFreshTerm()
 		l.flush()
 		return false
 	}
@@ -402,6 +406,9 @@ func (l *loop) proposeBatch(batch [][]byte) bool {
 func (l *loop) flush() {
 	for l.replica.raft.HasReady() {
 		ready := l.replica.takeReady()
+		if ready.HardState != nil && l.term != 0 && ready.GetTerm() != l.term {
+			l.checkTermStep(ready.GetTerm())
+		}
 		hasCommitted := ready.HardState != nil && l.node.commitIndex.Swap(ready.GetCommit()) < ready.GetCommit()
 		if l.publishLeadership(ready); hasCommitted {
 			l.electionCount = 0

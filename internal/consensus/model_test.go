@@ -32,6 +32,7 @@ type modelDisk struct {
 	identity   identity
 	term, vote uint64
 	entries    []*raftpb.Entry
+	accepted   []entryID
 }
 
 // modelNode runs the production replica, reporter, logStorage and decideJoin.
@@ -108,13 +109,14 @@ func checkError(err error) {
 func (m *model) boot(node *modelNode, contents modelDisk) {
 	node.storage = newLogStorage(len(m.nodes), func() entryID { return entryID{} })
 	checkError(node.storage.load(storedState{term: contents.term, vote: contents.vote, entries: contents.entries}))
+	node.storage.accepted = slices.Clone(contents.accepted)
 	node.reporter = newReporter(bootID(m.generateID()), contents.identity, node.storage)
 	node.syncedEntries = slices.Clone(contents.entries)
 	node.replica, node.writes, node.reports = nil, nil, map[nodeID]report{}
 }
 
 func (node *modelNode) copyDisk() modelDisk {
-	return modelDisk{identity: node.reporter.identity, term: node.storage.term, vote: node.storage.vote, entries: slices.Clone(node.syncedEntries)}
+	return modelDisk{identity: node.reporter.identity, term: node.storage.term, vote: node.storage.vote, entries: slices.Clone(node.syncedEntries), accepted: node.storage.listAccepted()}
 }
 
 func (m *model) poll(node *modelNode, peer nodeID) {
@@ -151,7 +153,9 @@ func (m *model) join(node *modelNode, peers ...nodeID) {
 		decision.floor = entryID{}
 	}
 	if node.replica != nil {
-		node.replica.floor = decision.floor
+		if node.replica.replaceFloor(decision) {
+			m.startGeneration(node)
+		}
 		m.flush(node)
 		return
 	}
@@ -165,6 +169,7 @@ func (m *model) join(node *modelNode, peers ...nodeID) {
 	own := stamp{Boot: node.reporter.boot, Generation: m.generateID()}
 	node.replica, err = newReplica(node.id, node.storage, own, decision, slog.New(slog.DiscardHandler))
 	checkError(err)
+	node.replica.getClockTerm = m.generateID
 	m.flush(node)
 }
 
@@ -228,6 +233,9 @@ func (m *model) completeWrites(node *modelNode, count int) {
 		}
 		if entries := write.GetEntries(); len(entries) > 0 {
 			node.syncedEntries = append(node.syncedEntries[:entries[0].GetIndex()-1], entries...)
+			for _, entry := range entries {
+				node.storage.recordAcceptance(entry, node.storage.term)
+			}
 			node.storage.setDurableEnd(getEntryID(entries[len(entries)-1]))
 		}
 		m.recordPolls(node)
@@ -256,7 +264,7 @@ func (m *model) flush(node *modelNode) {
 	case node.replica.isTermFresh(term):
 		checkError(node.replica.proposeRestart(fmt.Append(nil, restartPrefix, m.generateID()), node.reporter.listPollers()))
 	default:
-		node.replica.campaignInFreshTerm(m.generateID())
+		node.replica.campaignInFreshTerm()
 	}
 	m.handleReady(node)
 }

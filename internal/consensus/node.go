@@ -32,8 +32,11 @@ type Node struct {
 	retentionLimit int64
 	// corruption is why the stored state is unusable, or nil.
 	corruption error
-	// hasObsoleteLog is storedState.hasObsoleteLog.
-	hasObsoleteLog bool
+	// hasObsoleteLog, lacksLog and storedCommitIndex are those of storedState.
+	hasObsoleteLog, lacksLog bool
+	storedCommitIndex        uint64
+	// savedIdentity is the identity on disk, or zero if that is unknown.
+	savedIdentity identity
 
 	storage      *logStorage
 	checkpoints  *checkpointStore
@@ -96,6 +99,7 @@ func Open(config Config) (*Node, error) {
 		n.logger = slog.Default()
 	}
 	stored, err := loadStoredState(n.disk)
+	n.savedIdentity = stored.identity
 	if errors.Is(err, disk.ErrCorrupt) {
 		n.corruption, stored = err, storedState{identity: identity{IsDamaged: true}}
 	} else if err != nil {
@@ -104,7 +108,8 @@ func Open(config Config) (*Node, error) {
 	if stored.lacksInitialCommand {
 		stored.identity.InitialCommand = string(config.InitialCommand)
 	}
-	n.hasObsoleteLog = stored.hasObsoleteLog
+	stored.identity.IsLogEndDamaged = stored.identity.IsLogEndDamaged || stored.isLogEndDamaged
+	n.hasObsoleteLog, n.lacksLog, n.storedCommitIndex = stored.hasObsoleteLog, stored.lacksLog, stored.commitIndex
 	n.checkpoints = newCheckpointStore(n.disk, stored.checkpoint)
 	n.storage = newLogStorage(len(members.peers), n.checkpoints.getID)
 	if err := n.storage.load(stored); err != nil {
@@ -131,6 +136,10 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.transport.acceptConnections(groupContext, group) })
 	group.Go(func() error { return n.serve(groupContext, group) })
 	err := group.Wait()
+	if errors.Is(err, errAbandonedHistory) {
+		// The stored commit index may lag by one write, and the next process must refuse too.
+		return errors.Join(err, n.disk.AppendLog(n.getStateToWrite(nil), nil, false))
+	}
 	if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
 		return nil
 	}
@@ -153,7 +162,7 @@ func (n *Node) serve(ctx context.Context, group *errgroup.Group) error {
 	group.Go(func() error { return n.incarnations.waitUntilSuperseded(ctx) })
 	group.Go(func() error { return appender.run(ctx) })
 	group.Go(func() error { return applier.run(ctx) })
-	group.Go(func() error { return n.runRecovery(ctx, decision, loop.floorReached) })
+	group.Go(func() error { return n.runRecovery(ctx, loop.floorReached) })
 	group.Go(func() error { return n.fetchSnapshots(ctx, loop.fetchRequests) })
 	return loop.run(ctx)
 }

@@ -72,6 +72,9 @@ func (l *loop) sendMessage(message *raftpb.Message) {
 
 func (l *loop) send(peer nodeID, lane purpose, outgoing envelope) {
 	outgoing.Stamp = l.replica.getStamp(peer, l.node.reporter.pollCount.Load())
+	if !l.node.recovery.isActive() {
+		outgoing.Stamp.CommittedTerm, outgoing.Stamp.CommittedIndex = 0, 0
+	}
 	outgoing.Incarnations = l.node.incarnations.list()
 	outgoing.IsBusy = l.node.proposals.isFull.Load()
 	l.node.transport.links[linkKey{peer, lane}].enqueue(outgoing)

@@ -120,6 +120,8 @@ type transferHeader struct {
 	SourceTerm uint64 `field:"2"`
 	Data       []byte `field:"3"`
 	ChunkCount uint64 `field:"4"`
+	// FreshStarts is checkpoint.freshStarts.
+	FreshStarts []entryID `field:"5"`
 }
 
 // getSize estimates the memory that a queued envelope holds.

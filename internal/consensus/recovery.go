@@ -25,6 +25,10 @@ type identity struct {
 	InitialCommand string `field:"4"`
 	// Owner is the node that last caught up on this disk, or 0. Copies of one directory have the same.
 	Owner nodeID `field:"5"`
+	// CopiedEnd is the end of the log when the disk last changed its Owner. This node has not accepted the entries up to it.
+	CopiedEnd entryID `field:"6"`
+	// IsLogEndDamaged is set from when disk.Log.IsEndDamaged is found until the log has caught up.
+	IsLogEndDamaged bool `field:"7"`
 }
 
 // report is a node's answer to a poll.
@@ -36,8 +40,15 @@ type report struct {
 	// CanVouch means that this process is proven, and that its log has reached the floor.
 	// The disk then holds everything that the node has ever acknowledged.
 	CanVouch bool `field:"6"`
-	// CommittedIndex is the joinDecision.committedIndex of a node that has joined and is still unproven, or 0.
+	// CommittedIndex is that of joinDecision.committed on a node that has joined and is still unproven, or 0.
+	// A build of feature version 2 takes it in place of its own proof.
 	CommittedIndex uint64 `field:"7"`
+	// Accepted lists the last accepted entry of each recent term; see recordAcceptance.
+	Accepted []entryID `field:"8"`
+	// HasAcceptedField is false in a report of feature version 2.
+	HasAcceptedField bool `field:"9"`
+	// Checkpoint is the last entry of the node's checkpoint.
+	Checkpoint entryID `field:"10"`
 }
 
 // joinDecision is how a restarted node may take part.
@@ -54,8 +65,8 @@ type joinDecision struct {
 	isUnproven bool
 	// boots lists the processes that answered.
 	boots []bootID
-	// committedIndex is the last index that the reports prove to be committed.
-	committedIndex uint64
+	// committed is the last entry that the reports prove to be committed.
+	committed entryID
 	// isProofIncomplete means that the peers that did not answer might prove a later one.
 	isProofIncomplete bool
 }
@@ -118,11 +129,14 @@ func decideJoin(self nodeID, size int, own report, reports []report) (joinDecisi
 	requiredCount := size - quorumSize + 1
 	decision.isCreation = isUnused && len(reports) == size-1
 	decision.isUnproven = voucherCount < requiredCount && !decision.isCreation
-	if decision.committedIndex = findEarlierProof(logs); decision.committedIndex == 0 {
-		decision.committedIndex = findCommittedIndex(size, logs, 0)
-		decision.isProofIncomplete = decision.isUnproven && findCommittedIndex(size, logs, size-1-len(reports)) > decision.committedIndex
-	}
+	decision.committed = findCommittedEntry(size, logs, 0)
+	decision.isProofIncomplete = decision.isUnproven && decision.committed.isBefore(findCommittedEntry(size, logs, size-1-len(reports)))
 	if completeCount >= requiredCount {
+		if count := countUndamaged(logs); count < requiredCount && len(reports) < size-1 {
+			// A peer that has not answered may hold the only copy of a committed entry.
+			return joinDecision{}, fmt.Errorf("%w: %d of %d answered; with this node's, %d logs have an undamaged end, and joining needs %d of those or every node",
+				errTooFewReports, len(reports), size-1, count, requiredCount)
+		}
 		return decision, nil
 	}
 	if len(reports) == size-1 {
@@ -151,6 +165,17 @@ func countComplete(reports []report, instance instanceID) int {
 	count := 0
 	for _, other := range reports {
 		if other.Identity.IsComplete && other.Identity.Instance == instance {
+			count++
+		}
+	}
+	return count
+}
+
+// countUndamaged returns the number of reports whose disks show no sign of lost entries.
+func countUndamaged(reports []report) int {
+	count := 0
+	for _, other := range reports {
+		if other.Identity.IsComplete && !other.Identity.IsLogEndDamaged {
 			count++
 		}
 	}
@@ -195,7 +220,10 @@ func (r *reporter) getReport() report {
 	defer r.mutex.Unlock()
 	canVouch := r.canVouch.Load() // before the log is read, so that the log has reached the floor
 	term, last := r.storage.getPosition()
-	return report{Identity: r.identity, Term: term, Last: last, Boot: r.boot, CanVouch: canVouch, CommittedIndex: r.committedIndex.Load()}
+	return report{
+		Identity: r.identity, Term: term, Last: last, Boot: r.boot, CanVouch: canVouch, CommittedIndex: r.committedIndex.Load(),
+		Accepted: r.storage.listAccepted(), HasAcceptedField: true, Checkpoint: r.storage.getCheckpointID(),
+	}
 }
 
 // listPollers returns the process of each peer that polled last.

@@ -41,8 +41,9 @@ type stamp struct {
 	Echo uint64 `field:"4"`
 	// IsUnproven means that the sender's disk may be old; see restartRecord.
 	IsUnproven bool `field:"5"`
-	// CommittedIndex is the joinDecision.committedIndex of an unproven sender.
+	// CommittedIndex and CommittedTerm name the last entry that a recovering sender knows to be in every history.
 	CommittedIndex uint64 `field:"6"`
+	CommittedTerm  uint64 `field:"7"`
 }
 
 // replica is a raft.RawNode that stays safe when nodes lose their disks. It does no I/O.
@@ -55,6 +56,10 @@ type replica struct {
 	// own is this node's stamp, without Echo; seen holds each peer's newest.
 	own  stamp
 	seen map[nodeID]stamp
+	// unprovenGeneration is the first generation whose stamps all had IsUnproven.
+	unprovenGeneration uint64
+	// getClockTerm returns the lower bound of a fresh term.
+	getClockTerm func() uint64
 
 	// floor is the most current log that the poll reported. While isBehind, this
 	// node's log may lack entries that it once acknowledged.
@@ -110,11 +115,10 @@ func newReplica(self nodeID, storage *logStorage, own stamp, decision joinDecisi
 		isIncomplete: !decision.identity.IsComplete,
 		liveness:     liveness{detectors: make([]failureDetector, storage.clusterSize+1)},
 		grants:       map[nodeID]*raftpb.Message{},
+		getClockTerm: getClockTerm,
 	}
-	r.own.IsUnproven, r.restart.polled = decision.isUnproven, decision.boots
-	if decision.isUnproven {
-		r.own.CommittedIndex = decision.committedIndex
-	}
+	r.own.IsUnproven, r.unprovenGeneration, r.restart.polled = decision.isUnproven, own.Generation, decision.boots
+	r.recordProof(decision.committed)
 	_, last := storage.getPosition()
 	r.checkFloor(last)
 	return r, nil
@@ -124,6 +128,23 @@ func newReplica(self nodeID, storage *logStorage, own stamp, decision joinDecisi
 // at last, has reached the floor.
 func (r *replica) checkFloor(last entryID) {
 	r.isBehind = r.isBehind && last.isBefore(r.floor)
+}
+
+// replaceFloor applies a repeated poll. A lower floor for which too few peers vouch may lack committed
+// entries, and makes the node unproven. If it returns true, that has happened, and the caller next calls startGeneration.
+func (r *replica) replaceFloor(decision joinDecision) (becameUnproven bool) {
+	if !r.isBehind {
+		return false
+	}
+	becameUnproven = decision.isUnproven && !r.own.IsUnproven && decision.floor.isBefore(r.floor)
+	if becameUnproven {
+		r.own.IsUnproven, r.unprovenGeneration = true, r.own.Generation+1
+	}
+	if r.floor = decision.floor; r.floor.isBefore(r.own.getCommittedEntry()) {
+		r.own.CommittedTerm, r.own.CommittedIndex = 0, 0
+	}
+	r.recordProof(decision.committed)
+	return becameUnproven
 }
 
 func (r *replica) canCampaign() bool { return !r.isBehind && !r.isStalled }
@@ -197,6 +218,10 @@ func (r *replica) stepPeer(message *raftpb.Message, echo uint64) {
 		if !isCurrent {
 			return
 		}
+	case raftpb.MsgApp:
+		if r.own.IsUnproven && (echo < r.unprovenGeneration || echo > r.own.Generation) {
+			return // The leader does not know yet that it needs a fresh term.
+		}
 	case raftpb.MsgHeartbeat:
 		if !isCurrent {
 			// The commit index may rest on what an earlier process acknowledged.
@@ -268,16 +293,26 @@ func (r *replica) step(message *raftpb.Message) {
 			delete(r.grants, voter)
 		}
 	}
-	if r.grants[r.self] != nil && len(r.grants) >= getQuorumSize(len(r.others)+1) {
-		for _, grant := range r.grants {
-			_ = r.raft.Step(grant)
-		}
+	if r.grants[r.self] == nil || len(r.grants) < getQuorumSize(len(r.others)+1) {
+		return
+	}
+	if r.needsFreshTerm(status.GetTerm()) {
+		// Raft would append an empty entry at once, in a term that a lost history may have used.
+		r.campaignInFreshTerm()
+		return
+	}
+	for _, grant := range r.grants {
+		_ = r.raft.Step(grant)
 	}
 }
 
 // admitOutgoing reports whether a message that Raft addressed to a peer may be sent.
 func (r *replica) admitOutgoing(message *raftpb.Message) bool {
 	switch message.GetType() {
+	case raftpb.MsgApp, raftpb.MsgSnap:
+		if r.needsFreshTerm(message.GetTerm()) {
+			return false
+		}
 	case raftpb.MsgPreVote:
 		return r.canCampaign()
 	case raftpb.MsgVote:

@@ -1,9 +1,9 @@
 package consensus
 
 import (
-	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -12,8 +12,15 @@ import (
 // unknownIndex is restartRecord.index between the proposal and the next Ready.
 const unknownIndex = math.MaxUint64
 
-var errAbandonedHistory = errors.New("this node has applied entries that its cluster has lost, most likely in a restore from a backup; " +
-	"its data directory may hold the only copy of those writes, so keep a copy, and start the node with an empty one")
+// maxOrdinaryTermStep is less than the distance from any term to the fresh one that follows it.
+const maxOrdinaryTermStep = 8
+
+// isFreshStep reports whether there may be a fresh term after previousTerm, up to nextTerm.
+func isFreshStep(previousTerm, nextTerm uint64) bool {
+	return nextTerm > previousTerm+maxOrdinaryTermStep
+}
+
+func getClockTerm() uint64 { return uint64(max(time.Now().UnixMilli(), 0)) }
 
 // restartRecord decides when a leader appends Config.NewRestartCommand.
 //
@@ -28,6 +35,9 @@ var errAbandonedHistory = errors.New("this node has applied entries that its clu
 // Each command gets a term of its own, taken from the clock, so that a history that old disks
 // have lost shares no later term with the new one. A node that still holds it is then never elected.
 // Raft replaces that node's lost entries, unless it has applied them; see isHistoryAbandoned.
+//
+// Before that fresh term, an unproven node makes nobody a leader and receives no entry. So every node sees
+// its term take a fresh step before it applies anything that an unproven node has helped to commit.
 type restartRecord struct {
 	// polled lists the processes that answered this node's poll.
 	polled []bootID
@@ -71,9 +81,14 @@ func (r *replica) isTermFresh(term uint64) bool {
 	return r.restart.freshTerm == term && r.restart.term != term
 }
 
-// campaignInFreshTerm makes a leader stand for election at once, in a term above clockTerm.
-func (r *replica) campaignInFreshTerm(clockTerm uint64) {
-	term := max(r.raft.BasicStatus().GetTerm()+1, clockTerm)
+// needsFreshTerm reports whether this node, which has won term, must call campaignInFreshTerm before it appends or sends any entry.
+func (r *replica) needsFreshTerm(term uint64) bool {
+	return r.isRestartDue(term) && !r.isTermFresh(term)
+}
+
+// campaignInFreshTerm makes the winner of a term stand for election at once, in a term above getClockTerm.
+func (r *replica) campaignInFreshTerm() {
+	term := max(r.raft.BasicStatus().GetTerm()+maxOrdinaryTermStep, r.getClockTerm())
 	r.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(r.self)), To: new(uint64(r.self)), Term: &term})
 	r.restart.freshTerm = term + 1
 	// The next quorum may lack the unproven node, and the command stays due nonetheless.
@@ -93,28 +108,6 @@ func (r *replica) proposeRestart(entry []byte, pollers []bootID) error {
 		record.covered = append(record.covered, seen.Boot)
 	}
 	return nil
-}
-
-// isHistoryAbandoned reports whether the current leader's log, which has the entry theirs, lacks the entry applied.
-// Terms never decrease along a log.
-func isHistoryAbandoned(applied, theirs entryID) bool {
-	return theirs.Index <= applied.Index && theirs.Term > applied.Term
-}
-
-// findAbandoningEntry returns the entry in a peer's envelope that is the most likely to satisfy isHistoryAbandoned
-// for a node that has applied appliedIndex in currentTerm, or a zero entryID.
-func findAbandoningEntry(received *envelope, appliedIndex, currentTerm uint64) entryID {
-	message := received.Message
-	switch {
-	case received.ReadReply != 0:
-		return entryID{Term: received.ReadTerm, Index: received.ReadIndex}
-	case message == nil || message.Term < currentTerm || message.Type != raftpb.MsgApp && message.Type != raftpb.MsgSnap:
-		return entryID{}
-	case message.Index >= appliedIndex || len(message.Entries) == 0:
-		return entryID{Term: message.LogTerm, Index: message.Index}
-	}
-	count := min(appliedIndex-message.Index, uint64(len(message.Entries)))
-	return entryID{Term: message.Entries[count-1].Term, Index: message.Index + count}
 }
 
 // takeReady returns Raft's pending output.

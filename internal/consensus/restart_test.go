@@ -142,9 +142,11 @@ func TestRunningMinorityRecordsRestoreOfMajority(t *testing.T) {
 // The last node misses a restore of the others. Both histories continue the same backup with an election.
 func TestNodeThatMissedARestoreNeverMixesHistories(t *testing.T) {
 	t.Parallel()
-	for _, state := range []string{"running", "checkpointed", "logged"} {
+	for _, state := range []string{"running", "checkpointed", "logged", "behind the trimmed log"} {
 		t.Run(state, func(t *testing.T) {
 			c := newRecordingCluster(t, 5)
+			isTrimmed := state == "behind the trimmed log"
+			isRunning := state == "running" || isTrimmed
 			c.startAll()
 			c.write(0, 1)
 			c.stopAll()
@@ -158,8 +160,11 @@ func TestNodeThatMissedARestoreNeverMixesHistories(t *testing.T) {
 				c.getProcess(4).RequestCheckpoint()
 				testsupport.WaitUntil(t, testTimeout, "the checkpoint is saved", func() bool { return c.getProcess(4).GetState().CheckpointIndex > 20 })
 			}
-			if c.nodes[4].isIsolated.Store(state == "running"); state != "running" {
+			if c.nodes[4].isIsolated.Store(isRunning); !isRunning {
 				c.stop(4)
+			}
+			if isTrimmed {
+				c.useSmallLimits()
 			}
 			for index, backup := range backups {
 				c.stop(index)
@@ -170,14 +175,22 @@ func TestNodeThatMissedARestoreNeverMixesHistories(t *testing.T) {
 			}
 			c.acknowledged = nil
 			c.write(0, 40)
-			if c.nodes[4].isIsolated.Store(false); state != "running" {
+			for index := 0; isTrimmed && index < len(backups); index++ {
+				testsupport.WaitUntil(t, testTimeout, "the log is trimmed past the lost entries", func() bool {
+					c.write(0, 1)
+					firstIndex, _ := c.getProcess(index).storage.FirstIndex()
+					return firstIndex > c.getProcess(4).GetState().AppliedIndex+1
+				})
+			}
+			if c.nodes[4].isIsolated.Store(false); !isRunning {
 				c.start(4)
 			}
-			if state != "logged" {
+			// A supervisor restarts the node, which must refuse again.
+			for attempt := range 3 {
 				if err := c.waitForFailure(4); !errors.Is(err, errAbandonedHistory) {
 					t.Fatalf("the node stopped with %v, expected errAbandonedHistory", err)
 				}
-				if state == "checkpointed" {
+				if attempt == 2 {
 					c.eraseDirectory(4)
 				}
 				c.start(4)

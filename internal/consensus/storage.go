@@ -21,6 +21,13 @@ func (id entryID) isBefore(other entryID) bool {
 	return id.Term < other.Term || id.Term == other.Term && id.Index < other.Index
 }
 
+func getLaterEntry(a, b entryID) entryID {
+	if a.isBefore(b) {
+		return b
+	}
+	return a
+}
+
 func getEntryID(entry *raftpb.Entry) entryID {
 	return entryID{Term: entry.GetTerm(), Index: entry.GetIndex()}
 }
@@ -57,6 +64,8 @@ type logStorage struct {
 	term  uint64
 	vote  uint64
 	last  entryID
+	// accepted is report.Accepted.
+	accepted []entryID
 }
 
 func newLogStorage(clusterSize int, getCheckpointID func() entryID) *logStorage {
@@ -78,11 +87,23 @@ func (s *logStorage) load(stored storedState) error {
 		}
 	}
 	s.setVote(stored.term, stored.vote)
-	return s.appendEntries(entries)
+	if err := s.appendEntries(entries); err != nil {
+		return err
+	}
+	for position, writeTerm := range stored.writeTerms {
+		s.recordAcceptance(stored.entries[position], writeTerm)
+	}
+	return nil
+}
+
+// hasCommands reports whether the entry at index, which is at most LastIndex, is in memory and not empty.
+func (s *logStorage) hasCommands(index uint64) bool {
+	entries, err := s.Entries(index, index+1, 0)
+	return err == nil && len(entries[0].GetData()) > 0
 }
 
 // InitialState reports the checkpoint as the commit index. The leader supplies
-// the rest, so a commit index never has to be written or trusted.
+// the rest, so Raft never trusts a stored commit index.
 func (s *logStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -26,6 +26,8 @@ type checkpointRecord struct {
 	Version uint32  `field:"1"`
 	ID      entryID `field:"2"`
 	Data    []byte  `field:"3"`
+	// FreshStarts is checkpoint.freshStarts.
+	FreshStarts []entryID `field:"4"`
 }
 
 // storedState is what a node finds on its disk.
@@ -37,6 +39,12 @@ type storedState struct {
 	term, vote          uint64
 	// entries are contiguous, and contain or directly follow the checkpoint's entry.
 	entries []*raftpb.Entry
+	// writeTerms is disk.Log.WriteTerms for entries.
+	writeTerms []uint64
+	// commitIndex is a lower bound on what an earlier process has committed. It does not exceed the last index of entries.
+	commitIndex uint64
+	// lacksLog means that the directory has no log segment, and isLogEndDamaged is disk.Log.IsEndDamaged.
+	lacksLog, isLogEndDamaged bool
 	// hasObsoleteLog means that the log on disk does not reach the checkpoint, and must be reset before it is extended.
 	hasObsoleteLog bool
 }
@@ -60,10 +68,15 @@ func loadStoredState(store *disk.Store) (storedState, error) {
 	base := checkpointData.ID
 	stored := storedState{
 		identity:   identityData.Identity,
-		checkpoint: checkpoint{id: base, root: disk.Root{Data: checkpointData.Data, Chunks: chunks}},
+		checkpoint: checkpoint{id: base, root: disk.Root{Data: checkpointData.Data, Chunks: chunks}, freshStarts: checkpointData.FreshStarts},
 		term:       log.HardState.GetTerm(),
 		vote:       log.HardState.GetVote(),
 		entries:    log.Entries,
+		writeTerms: log.WriteTerms,
+	}
+	stored.lacksLog, stored.isLogEndDamaged = !log.HasSegments, log.IsEndDamaged
+	if stored.lacksLog && stored.identity.IsComplete {
+		return storedState{}, fmt.Errorf("%w: the directory has an %q root but no log segment", disk.ErrCorrupt, identityRootName)
 	}
 	stored.lacksInitialCommand = stored.identity.Instance != 0 && !identityData.HasInitialCommandField
 	if stored.identity.Instance == 0 && (base.Index > 0 || len(log.Entries) > 0) {
@@ -78,9 +91,11 @@ func loadStoredState(store *disk.Store) (storedState, error) {
 	}
 	if firstIndex <= base.Index {
 		if position := base.Index - firstIndex; position >= uint64(len(log.Entries)) || getEntryID(log.Entries[position]) != base {
-			stored.entries, stored.hasObsoleteLog = nil, true
+			stored.entries, stored.writeTerms, stored.hasObsoleteLog = nil, nil, true
+			return stored, nil
 		}
 	}
+	stored.commitIndex = min(log.HardState.GetCommit(), log.Entries[len(log.Entries)-1].GetIndex())
 	return stored, nil
 }
 
@@ -112,7 +127,7 @@ func saveIdentity(store *disk.Store, value identity) error {
 }
 
 func saveCheckpoint(store *disk.Store, value checkpoint) error {
-	data := store.Format().Append(nil, &checkpointRecord{Version: recordVersion, ID: value.id, Data: value.root.Data})
+	data := store.Format().Append(nil, &checkpointRecord{Version: recordVersion, ID: value.id, Data: value.root.Data, FreshStarts: value.freshStarts})
 	if err := store.SaveRoot(checkpointRootName, disk.Root{Data: data, Chunks: value.root.Chunks}); err != nil {
 		return fmt.Errorf("save the checkpoint at index %d: %w", value.id.Index, err)
 	}

@@ -86,7 +86,7 @@ func (n *Node) fetchCheckpointFrom(ctx context.Context, source nodeID, request f
 		root.Chunks = append(root.Chunks, id)
 	}
 	logger.Info("fetched a checkpoint", "index", header.ID.Index, "duration", time.Since(startTime))
-	return &fetchedCheckpoint{checkpoint: checkpoint{id: header.ID, root: root}, sourceTerm: header.SourceTerm}, nil
+	return &fetchedCheckpoint{checkpoint: checkpoint{id: header.ID, root: root, freshStarts: header.FreshStarts}, sourceTerm: header.SourceTerm}, nil
 }
 
 func readTransferFrame(c *connection) (frame transferFrame, err error) {
@@ -114,10 +114,11 @@ func (n *Node) serveCheckpoint(ctx context.Context, c *connection, greeting hell
 	defer n.disk.Release(current.root.Chunks)
 	durableTerm, _ := n.storage.getPosition()
 	frame := transferFrame{Header: &transferHeader{
-		ID:         current.id,
-		SourceTerm: max(durableTerm, n.leadership.Load().term),
-		Data:       current.root.Data,
-		ChunkCount: uint64(len(current.root.Chunks)),
+		ID:          current.id,
+		SourceTerm:  max(durableTerm, n.leadership.Load().term),
+		Data:        current.root.Data,
+		FreshStarts: current.freshStarts,
+		ChunkCount:  uint64(len(current.root.Chunks)),
 	}}
 	for position := 0; ; position++ {
 		if writeTransferFrame(c, frame) != nil || position == len(current.root.Chunks) {
