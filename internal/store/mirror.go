@@ -38,7 +38,11 @@ func (n *Node) ReadChanges(ctx context.Context, request *replication.ReadChanges
 	}
 	for {
 		produced := n.produced.subscribe()
-		batch, err := serving.ReadChangePages(n.GetView(), *request, maxBatchBytes)
+		v, err := n.getRecoveredView()
+		if err != nil {
+			return nil, err
+		}
+		batch, err := serving.ReadChangePages(v.View, *request, maxBatchBytes)
 		if err != nil || len(batch.Changes) > 0 || time.Now().After(deadline) {
 			return batch, err
 		}
@@ -92,7 +96,10 @@ func (n *Node) ApplyChanges(ctx context.Context, batch *replication.ChangeBatch)
 	gapDeadline := time.Now().Add(maxGapWait)
 	for {
 		applied, advanced := n.released.subscribe(), n.intake.advanced.subscribe()
-		v := n.current.Load()
+		v, err := n.getRecoveredView()
+		if err != nil {
+			return nil, err
+		}
 		acknowledgement, err := v.GetAcknowledgement(batch.SeedID)
 		if err != nil || serving.HoldsBatch(v.View, batch) {
 			return acknowledgement, err

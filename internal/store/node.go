@@ -58,7 +58,7 @@ type Node struct {
 	peer    state.PeerState
 	endRole context.CancelFunc
 	current atomic.Pointer[view]
-	// released fires when the released position or the role changes, and produced
+	// released fires when the released position, the role or view.isRecovering changes, and produced
 	// when there are new changes for the other cluster.
 	released, produced signal
 	// releases fires like released, but only for the sequences that are released, unless the role changes.
@@ -95,6 +95,8 @@ type view struct {
 	*state.View
 	// role ends when the epoch, the phase, the link or IsPrimary changes.
 	role context.Context
+	// isRecovering means that the view may hold revisions that a restart command will call uncertain. Nothing in it may leave the node.
+	isRecovering bool
 }
 
 var (
@@ -178,9 +180,21 @@ func (n *Node) Forward(ctx context.Context, request *replication.ForwardRequest)
 // because of state that it has not replayed yet. The bridge then tries another node.
 func (n *Node) checkRecovered() error {
 	if raft := n.raft.GetState(); raft.Recovering || raft.IsLagging {
-		return kv.NewError(kv.CodeUnavailable, "node %s is catching up with its cluster", n.config.Name)
+		return n.newCatchingUpError()
 	}
 	return nil
+}
+
+// getRecoveredView returns the current view for a bridge's call, during which the node may have begun to recover.
+func (n *Node) getRecoveredView() (*view, error) {
+	if v := n.current.Load(); !v.isRecovering {
+		return v, nil
+	}
+	return nil, n.newCatchingUpError()
+}
+
+func (n *Node) newCatchingUpError() error {
+	return kv.NewError(kv.CodeUnavailable, "node %s is catching up with its cluster", n.config.Name)
 }
 
 // GetRaftState returns the node's position in its cluster's log.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/serving"
 	"github.com/zorvanne/cutover/internal/state"
+	"github.com/zorvanne/cutover/kv"
 )
 
 // errRoleChanged tells the caller to decide again where its request goes.
@@ -89,7 +90,7 @@ func (t *proposalTable) deliver(commands []state.Command, results []state.Result
 	}
 }
 
-// commit proposes command, which must be idempotent, until this node applies it.
+// commit proposes command, which must be idempotent, until this node applies it and is not recovering.
 // It returns errRoleChanged if abort is closed first.
 func (n *Node) commit(ctx context.Context, command state.Command, abort <-chan struct{}) (state.Result, error) {
 	waiter := newProposal()
@@ -112,7 +113,7 @@ func (n *Node) commit(ctx context.Context, command state.Command, abort <-chan s
 		}
 		select {
 		case applied := <-waiter.result:
-			return applied, nil
+			return applied, n.waitUntilRecovered(ctx)
 		case <-abort:
 			return state.Result{}, errRoleChanged
 		case <-ctx.Done():
@@ -134,15 +135,44 @@ func (n *Node) attemptProposal(ctx context.Context, p *proposal, command state.C
 	return n.raft.Propose(ctx, state.EncodeCommand(n.format, command))
 }
 
+// waitUntilRecovered returns once the current view is not view.isRecovering.
+func (n *Node) waitUntilRecovered(ctx context.Context) error {
+	for n.current.Load().isRecovering {
+		if changed := n.released.subscribe(); n.current.Load().isRecovering {
+			if err := waitForSignal(ctx, changed, 0); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// getRelease is GetRelease, but holds every result while the node is recovering.
+func (v *view) getRelease(result state.Result) state.Release {
+	if v.isRecovering {
+		return state.ReleasePending
+	}
+	return v.GetRelease(result)
+}
+
+// checkReplyIsCertain returns kv.CodeUnknownOutcome if request was executed at an uncertain revision.
+// A lost history may have given that number to another write, or as a fencing token, so no write is acknowledged with it.
+func (v *view) checkReplyIsCertain(request *kv.Request, response *kv.Response) error {
+	if request.Op == (kv.Op{}) || v.Keys.CheckCertain(response.Revision) == nil {
+		return nil
+	}
+	return kv.NewError(kv.CodeUnknownOutcome, "cluster %s restarted during the write, and its revision %d is uncertain; read the keys to learn the outcome", v.Name, response.Revision)
+}
+
 // waitUntilReleased waits until result may leave the cluster. It returns
 // errRoleChanged if it never will, because a forced rollback discarded it.
 func (n *Node) waitUntilReleased(ctx context.Context, result state.Result) error {
-	if n.current.Load().GetRelease(result) == state.ReleaseDone {
+	if n.current.Load().getRelease(result) == state.ReleaseDone {
 		return nil
 	}
 	for {
 		released := n.releases.subscribe(result.Sequence)
-		switch n.current.Load().GetRelease(result) {
+		switch n.current.Load().getRelease(result) {
 		case state.ReleaseDone:
 			return nil
 		case state.ReleaseAbandoned:

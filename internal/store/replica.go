@@ -119,7 +119,7 @@ func (n *Node) updatePeer(update func(*state.PeerState)) {
 // publishView makes the machine's state visible to requests. The caller holds n.mutex.
 func (n *Node) publishView() {
 	previous, next := n.current.Load(), &view{View: n.machine.GetView(n.peer)}
-	n.peer = next.Peer
+	n.peer, next.isRecovering = next.Peer, previous == nil || n.raft.GetState().Recovering
 	endPreviousRole := n.endRole
 	roleChanged := previous == nil || previous.GetRole() != next.GetRole()
 	if roleChanged {
@@ -135,8 +135,7 @@ func (n *Node) publishView() {
 	if previous != nil && next.Keys != previous.Keys {
 		n.hub.ReplaceStore(next.Keys)
 	}
-	// A recovering node may be applying entries that a restart command will declare uncertain.
-	if next.IsReady() && !n.raft.GetState().Recovering {
+	if next.IsReady() && !next.isRecovering {
 		n.hub.Advance(next.GetReleased().Revision, next.GetCompaction())
 	}
 	if previous == nil {
@@ -145,11 +144,11 @@ func (n *Node) publishView() {
 	if roleChanged {
 		endPreviousRole()
 	}
-	if roleChanged || next.GetReleased() != previous.GetReleased() {
+	if roleChanged || next.isRecovering != previous.isRecovering || next.GetReleased() != previous.GetReleased() {
 		n.released.fire()
 		n.releases.fire(next.GetReleased().Sequence)
 	}
-	if roleChanged || next.Local.Origin != previous.Local.Origin {
+	if roleChanged || next.isRecovering != previous.isRecovering || next.Local.Origin != previous.Local.Origin {
 		n.releases.fire(math.MaxUint64)
 	}
 	if next.Position != previous.Position && next.RetainedBytes > 0 {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -33,6 +34,9 @@ func (n *Node) runAttempt(ctx context.Context, v *view, attempt *serving.Attempt
 				return response, err
 			}
 		case serving.Read:
+			if latest.isRecovering {
+				return nil, cmp.Or(n.waitUntilRecovered(ctx), errRoleChanged)
+			}
 			return n.readReleased(ctx, latest, attempt.Request)
 		case serving.Fail:
 			return nil, step.Error

@@ -56,6 +56,9 @@ func (n *Node) writeLocally(ctx context.Context, v *view, request *kv.Request) (
 	if result.Error != nil {
 		return nil, result.Error
 	}
+	if err := n.current.Load().checkReplyIsCertain(request, result.Response); err != nil {
+		return nil, err
+	}
 	return result.Response, nil
 }
 
