@@ -170,6 +170,9 @@ func (n *Node) Confirm(ctx context.Context, _ *replication.Empty) (*replication.
 	if isBusy {
 		return &replication.Confirmation{IsBusy: true, Keyspace: v.Control.Link.Keyspace, Cluster: v.Name, Instance: n.getInstance()}, nil
 	}
+	if v.isRecovering {
+		return nil, n.newCatchingUpError()
+	}
 	confirmation := v.GetConfirmation()
 	confirmation.Cluster, confirmation.Instance = v.Name, n.getInstance()
 	confirmation.MaxDatabaseBytes = n.config.Space.getOwnLimit()
