@@ -11,9 +11,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/orchestrator"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/security/certs"
+	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -68,7 +70,14 @@ func takeOverStandalone(command *cobra.Command, migration *plan.Plan, site plan.
 	defer cancel()
 	observers, stop := startObservers(ctx, []plan.Site{site}, certs.NewSiteDialer(policy.Credentials, network.DialTCP, site))
 	defer stop()
-	role, takeover, err := core.NewStandaloneTakeover(site, observers[0].GetObservation(), name)
+	client := orchestrator.NewClient(migration, certs.NewDialer(policy.Credentials, network.DialTCP, migration))
+	defer client.Close()
+	index, leader, leaderErr := client.FindLeader(ctx)
+	role, takeover, err := core.NewStandaloneTakeover(time.Now(), site, observers[0].GetObservation(), name)
+	if err == nil && leaderErr == nil {
+		err = fmt.Errorf("replica %s at %s leads the orchestrator, which may have made the other cluster the primary, so omit --without-orchestrator",
+			leader.Name, migration.Orchestrators[index])
+	}
 	if err != nil {
 		return fmt.Errorf("recover refused: %w; nothing changed", err)
 	}
@@ -76,6 +85,7 @@ func takeOverStandalone(command *cobra.Command, migration *plan.Plan, site plan.
 	if err != nil {
 		return fmt.Errorf("cluster %s did not confirm the takeover: %w", name, err)
 	}
+	wakeup.Sleep(command.Context(), core.MinOverrideInterval) // The operator's next override must outrank this one.
 	printLine(command.OutOrStdout(), "%s: cluster %s is the standalone primary at epoch %d", site.Name, name, status.Control.Configuration.Epoch)
 	return nil
 }

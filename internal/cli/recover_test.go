@@ -28,6 +28,7 @@ func TestRecoverPrimaryEndsTheWaitForALostCluster(t *testing.T) {
 	startSource := f.restartTargetAlone(f.source)
 	f.waitForOutput(true, `ALERT +unproven: .*cutover recover --primary target,`, "status", f.planFlag)
 
+	f.requireOutput(false, "leads the orchestrator", "recover", "--primary=target", "--without-orchestrator", f.planFlag)
 	f.requireOutput(false, `clusters are source and target, not "other"`, "recover", "--primary=other", f.planFlag)
 	f.requireOutput(false, "cluster source has 0 of 5", "recover", "--primary=source", f.planFlag)
 	f.waitForOutput(true, "cluster target is the primary", "recover", "--primary=target", f.planFlag)

@@ -42,7 +42,7 @@ file: each step brings the plan with it.`,
 		}
 		config.Credentials = policy.Credentials
 		config.PeerDial = policy.Credentials.WrapDialer(network.NewDialer(network.ClassPeer), certs.Orchestrator)
-		if config.Listener, err = policy.Listen(network.ClassClient, *listen, security.ProtocolHTTP, certs.AnyOperator, certs.AnyMonitor); err != nil {
+		if config.Listener, err = policy.Listen(network.ClassClient, *listen, security.ProtocolHTTP, certs.AnyOperator, certs.AnyMonitor, certs.Orchestrator); err != nil {
 			return err
 		}
 		if config.PeerListener, err = policy.Listen(network.ClassPeer, (*peers)[config.Name], security.ProtocolGRPC, certs.Orchestrator); err != nil {

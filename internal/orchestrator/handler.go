@@ -4,10 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"mime"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/dashboard"
@@ -69,15 +67,15 @@ func (s *server) handleReplica(writer http.ResponseWriter, request *http.Request
 }
 
 func (s *server) handleStatus(writer http.ResponseWriter, _ *http.Request) {
-	sites := s.log.getSnapshot().Sites
+	state := s.log.getSnapshot()
 	status := Status{Leader: s.config.Name, Sites: []core.SiteStatus{}}
-	for _, name := range slices.Sorted(maps.Keys(sites)) {
+	for _, name := range state.ListActiveSites() {
 		var observation core.Observation
 		var progress core.Progress
 		if driver, found := s.getDriver(name); found {
 			observation, progress = driver.observer.GetObservation(), *driver.progress.Load()
 		}
-		site := sites[name]
+		site := state.Sites[name]
 		view := core.OrchestratorView{HasLeader: true, Orchestration: site.DescribeOrchestration(progress)}
 		status.Sites = append(status.Sites, core.DescribeSite(site.Site, site.Settings, observation, view))
 	}
@@ -134,15 +132,20 @@ func (s *server) handleSubmission(writer http.ResponseWriter, request *http.Requ
 	}
 
 	s.config.Logger.Info("received a step", "step", submission.Step.String(), "sites", submission.Sites, "id", submission.ID, "identity", origin.Identity, "client", origin.Address)
+	s.raiseLogFormat(request.Context())
+	refusals := s.reviewSubmission(request.Context(), submission)
 	ctx, cancel := context.WithTimeout(request.Context(), quorumTimeout)
 	defer cancel()
-	err = s.commitEntry(ctx, core.Entry{Origin: origin, Submission: &submission}, func(state core.State) bool {
+	err = s.commitEntry(ctx, core.Entry{Origin: origin, Submission: &submission, Refusals: refusals}, func(state core.State) bool {
 		_, found := state.Sites[submission.Sites[0]].FindProgress(submission.ID)
 		return found
 	})
 	if err != nil {
 		writeError(writer, http.StatusServiceUnavailable, "the submission was not committed in %s", quorumTimeout)
 		return
+	}
+	if submission.Step.Action == core.ActionPause {
+		s.waitUntilPauseIsStored(request.Context(), submission.Sites)
 	}
 	writeJSON(writer, http.StatusOK, struct{}{})
 }

@@ -15,7 +15,9 @@ import (
 
 const (
 	// logFormatVersion is the first byte of every log entry and checkpoint. JSON follows it.
-	logFormatVersion = 2
+	logFormatVersion = 3
+	// earlierLogFormatVersion is written until the log has a record of logFormatVersion; see core.State.HasEarlierRules.
+	earlierLogFormatVersion = 2
 	// releasedLogFormatVersion is that of v0.1.0, whose submissions have another meaning.
 	releasedLogFormatVersion = 1
 )
@@ -45,7 +47,7 @@ type decisionLog struct {
 
 func newDecisionLog(logger *slog.Logger) *decisionLog {
 	l := &decisionLog{logger: logger}
-	l.current.Store(&snapshot{replaced: make(chan struct{})})
+	l.current.Store(&snapshot{State: core.State{HasEarlierRules: true}, replaced: make(chan struct{})})
 	l.reachQuery.Store(&core.Reach{})
 	l.reachOffer.Store(&core.Reach{})
 	return l
@@ -57,9 +59,16 @@ func (l *decisionLog) publishState(state core.State) {
 	close(l.current.Swap(&snapshot{State: state, replaced: make(chan struct{})}).replaced)
 }
 
-func encodeRecord(value any) ([]byte, error) {
+func getLogFormat(state core.State) byte {
+	if state.HasEarlierRules {
+		return earlierLogFormatVersion
+	}
+	return logFormatVersion
+}
+
+func encodeRecord(format byte, value any) ([]byte, error) {
 	data, err := json.Marshal(value)
-	return append([]byte{logFormatVersion}, data...), err
+	return append([]byte{format}, data...), err
 }
 
 func decodeRecord(data []byte, value any) error {
@@ -74,6 +83,11 @@ func (l *decisionLog) Apply(index uint64, commands [][]byte) error {
 		var entry logEntry
 		if err := decodeRecord(command, &entry); err != nil {
 			return fmt.Errorf("decode entry %d: %w", index, err)
+		}
+		if state := l.getSnapshot().State; state.HasEarlierRules && command[0] == logFormatVersion {
+			l.logger.Info("raised the log's format; older builds are refused from now on", "format", logFormatVersion)
+			state.HasEarlierRules = false
+			l.publishState(state)
 		}
 		if entry.Reach != nil {
 			l.storeReach(entry.Reach)
@@ -118,7 +132,7 @@ func (l *decisionLog) logDecision(decision *core.Decision) {
 func (l *decisionLog) Checkpoint() func(context.Context, disk.Root) (disk.Root, error) {
 	state := l.getSnapshot().State
 	return func(context.Context, disk.Root) (disk.Root, error) {
-		data, err := encodeRecord(state)
+		data, err := encodeRecord(getLogFormat(state), state)
 		return disk.Root{Data: data}, err
 	}
 }
@@ -128,6 +142,7 @@ func (l *decisionLog) Restore(root disk.Root) error {
 	if err := decodeRecord(root.Data, &state); err != nil {
 		return fmt.Errorf("decode checkpoint: %w", err)
 	}
+	state.HasEarlierRules = root.Data[0] < logFormatVersion
 	l.publishState(state)
 	return nil
 }

@@ -1,6 +1,7 @@
 package orchestrator
 
 import (
+	"errors"
 	"log/slog"
 	"strings"
 	"testing"
@@ -49,8 +50,8 @@ func TestCheckpointKeepsARunningOperation(t *testing.T) {
 
 func TestUnknownFormatStopsTheReplica(t *testing.T) {
 	log := newDecisionLog(slog.New(slog.DiscardHandler))
-	if log.Apply(1, [][]byte{[]byte("\x03{}")}) == nil || log.Restore(disk.Root{Data: []byte("\x03{}")}) == nil {
-		t.Fatal("format 3 was accepted")
+	if log.Apply(1, [][]byte{[]byte("\x04{}")}) == nil || log.Restore(disk.Root{Data: []byte("\x04{}")}) == nil {
+		t.Fatal("format 4 was accepted")
 	}
 }
 
@@ -69,6 +70,24 @@ func TestReleasedSubmissionsKeepTheirMeaning(t *testing.T) {
 			t.Errorf("format %q: got %v and %v, expected %+v", format, *settings.Gates.MaxLeaseExpiryRate, *settings.BakeTime, expected)
 		}
 		checkRestoreEqualsState(t, log)
+	}
+}
+
+func TestEntriesKeepTheEarlierRulesUntilTheFormatIsRaised(t *testing.T) {
+	pause := "\x02" + strings.Replace(submissionEntry[1:], `"run"`, `"pause"`, 1)
+	otherTarget := "\x02" + strings.NewReplacer(`"id": "a"`, `"id": "b"`, `"new"`, `"other"`).Replace(submissionEntry[1:])
+	for format, expectsPause := range map[byte]bool{earlierLogFormatVersion: false, logFormatVersion: true} {
+		original, restored := newDecisionLog(slog.New(slog.DiscardHandler)), newDecisionLog(slog.New(slog.DiscardHandler))
+		if err := original.Apply(1, [][]byte{{format, '{', '}'}, []byte(pause)}); err != nil {
+			t.Fatal(err)
+		}
+		root, err := original.Checkpoint()(t.Context(), disk.Root{})
+		if err = errors.Join(err, restored.Restore(root), restored.Apply(2, [][]byte{[]byte(otherTarget)})); err != nil {
+			t.Fatal(err)
+		}
+		if isPaused := restored.getSnapshot().Sites["s"].Paused; isPaused != expectsPause || root.Data[0] != format {
+			t.Errorf("format %d: paused is %t after a checkpoint of format %d, expected %t", format, isPaused, root.Data[0], expectsPause)
+		}
 	}
 }
 

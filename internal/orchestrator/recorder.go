@@ -3,8 +3,6 @@ package orchestrator
 import (
 	"cmp"
 	"context"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -120,7 +118,7 @@ func (s *server) getRecordedObservations() map[string]core.Observation {
 // listRecordedSites returns the sites by name, with their timelines since start.
 func (s *server) listRecordedSites(start time.Time) []dashboard.Site {
 	var sites []dashboard.Site
-	for _, name := range slices.Sorted(maps.Keys(s.log.getSnapshot().Sites)) {
+	for _, name := range s.log.getSnapshot().ListActiveSites() {
 		value, _ := s.recorders.Load(name)
 		if recorder, found := value.(*siteRecorder); found {
 			recorder.mutex.Lock()

@@ -18,6 +18,7 @@ import (
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/security"
+	"github.com/zorvanne/cutover/internal/wakeup"
 )
 
 const (
@@ -66,7 +67,7 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("open the decision log: %w", err)
 	}
 	defer store.Close()
-	restart, err := encodeRecord(core.Entry{Restart: true})
+	restart, err := encodeRecord(earlierLogFormatVersion, core.Entry{Restart: true})
 	if err != nil {
 		return fmt.Errorf("encode the restart entry: %w", err)
 	}
@@ -89,6 +90,10 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return s.node.Run(ctx) })
 	group.Go(func() error {
 		s.runForEachSite(ctx, func(name string) { s.recordSite(ctx, name) })
+		return nil
+	})
+	group.Go(func() error {
+		wakeup.RunEvery(ctx, formatCheckInterval, func() { s.raiseLogFormat(ctx) })
 		return nil
 	})
 	group.Go(func() error {
@@ -175,7 +180,11 @@ func (s *server) getDriver(site string) (*siteDriver, bool) {
 
 // proposeEntry proposes entry once. It may be lost, so callers repeat it until they see its effect.
 func (s *server) proposeEntry(ctx context.Context, entry logEntry) {
-	data, err := encodeRecord(entry)
+	s.proposeRecord(ctx, getLogFormat(s.log.getSnapshot().State), entry)
+}
+
+func (s *server) proposeRecord(ctx context.Context, format byte, entry logEntry) {
+	data, err := encodeRecord(format, entry)
 	if err == nil {
 		err = s.node.Propose(ctx, data)
 	}

@@ -102,7 +102,7 @@ func (p topology) testListeners(t *testing.T) {
 		site.Bridges[0].SourceRelay:                {source},
 		site.Bridges[0].TargetRelay:                {target},
 		site.Bridges[0].Gateway:                    {client, orchestrator, operator, monitor},
-		p.Plan.Orchestrators[0]:                    {operator, monitor},
+		p.Plan.Orchestrators[0]:                    {operator, monitor, orchestrator},
 		p.getPeerAddress(testbed.RoleOrchestrator): {orchestrator},
 	}
 	for _, identity := range []string{client, bridge, source, target, orchestrator, operator, monitor, "client/other/default", "bridge/other/bridge-1", "node/other/source"} {

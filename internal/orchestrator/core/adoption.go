@@ -23,7 +23,7 @@ func (f *siteFacts) needsAdoption() bool {
 	for _, cluster := range []*clusterFacts{f.source, f.target} {
 		// An unproven cluster at a later epoch was restored from a history that has been abandoned since.
 		control := &cluster.latest.Control
-		if !f.isForeign(cluster, cluster.latest) && (control.Ballot > f.record.Ballot || control.IsUsable() && control.Configuration.Epoch > decided) {
+		if !f.isForeign(cluster, cluster.latest) && (control.Ballot > f.record.Ballot || control.RetiredEpoch > decided || control.IsUsable() && control.Configuration.Epoch > decided) {
 			return true
 		}
 	}
@@ -46,7 +46,7 @@ func (f *siteFacts) isSolePrimary(cluster *clusterFacts, status *replication.Sta
 
 // checkAdoption says why the site's current epoch cannot be determined, or returns nil if the clusters can tell.
 func (f *siteFacts) checkAdoption() *refusal {
-	if failed := f.checkNoLaterMigration(); failed != nil {
+	if failed := cmp.Or(f.source.checkSingleInstance(), f.target.checkSingleInstance(), f.checkPlanIsCurrent()); failed != nil {
 		return failed
 	}
 	if f.isSolePrimary(f.source, f.source.latest) && f.source.isHealthy() || f.isSolePrimary(f.target, f.target.latest) && f.target.isHealthy() {
@@ -60,6 +60,40 @@ func (f *siteFacts) checkAdoption() *refusal {
 	if observed := f.getObservedConfiguration(); f.record.Transition.To.Epoch == 0 && observed.Primary != f.source.Name && observed.Primary != f.target.Name {
 		return refuseTemporarily("check whether the plan swaps source and target; a new source needs `cutover init`",
 			"cluster %s is %s with primary %q, expected it to be the primary", f.source.Name, f.source.getPhase(), observed.Primary)
+	}
+	return nil
+}
+
+// getRecordedEpoch returns the highest epoch that an earlier plan's record or a retired cluster proves, or 0.
+func (f *siteFacts) getRecordedEpoch() (epoch replication.Epoch) {
+	if f.record.EarlierKeyspace == f.getKeyspace() {
+		epoch = f.record.EarlierEpoch
+	}
+	for _, cluster := range []*clusterFacts{f.source, f.target} {
+		if !f.isForeign(cluster, cluster.latest) {
+			epoch = max(epoch, cluster.latest.Control.RetiredEpoch)
+		}
+	}
+	return epoch
+}
+
+// checkPlanIsCurrent fails if the keyspace's primary may be a cluster that the plan lacks.
+func (f *siteFacts) checkPlanIsCurrent() *refusal {
+	if failed := f.checkNoLaterMigration(); failed != nil || !f.needsAdoption() {
+		return failed
+	}
+	describeRemedy := func(cluster *clusterFacts) string {
+		return "bring back that cluster, and run cutover resume --replace-plan with a plan that names it; only if it is lost for good, " + formatRecoverCommand(cluster.Name)
+	}
+	if recorded := f.getRecordedEpoch(); recorded > max(f.record.Transition.To.Epoch, f.getObservedConfiguration().Epoch) {
+		return refuseTemporarily(describeRemedy(f.source), "the site has reached epoch %d, and no cluster of this plan answers as the primary of that epoch", recorded)
+	}
+	for _, cluster := range []*clusterFacts{f.source, f.target} {
+		link, other := cluster.getLink(), f.getOtherCluster(cluster)
+		if f.holdsCopy(cluster, cluster.latest) && !cluster.latest.CanWriteAlone() && f.holdsCopy(other, other.latest) &&
+			other.getLink().SeedID < link.SeedID && link.CheckMember(other.Name, other.getInstance()) != nil {
+			return refuseTemporarily(describeRemedy(cluster), "cluster %s is linked to another cluster named %s than the one in this plan", cluster.Name, other.Name)
+		}
 	}
 	return nil
 }
@@ -109,7 +143,7 @@ func (t *tick) adoptClusters() {
 		t.adoptConfiguration(source.Control.Configuration, source, target)
 	case t.isSolePrimary(t.target, target):
 		t.adoptConfiguration(target.Control.Configuration, source, target)
-	case source != nil && target != nil:
+	case source != nil && target != nil && max(source.Control.RetiredEpoch, target.Control.RetiredEpoch) <= t.getRecordedEpoch():
 		t.adoptConfiguration(t.getNewestConfiguration(source, target), source, target)
 	}
 }
@@ -135,7 +169,9 @@ func (t *tick) adoptConfiguration(newest replication.Configuration, source, targ
 	t.next.MayLackRollback = t.next.Transition.To.Mode == replication.ModeSync && source != nil && !source.Control.IsUsable()
 	t.endAdoption()
 	t.decide(DecisionAdopt, "the clusters are at epoch %d (%s, %s)", newest.Epoch, newest.Primary, newest.Mode)
-	if operation := t.record.Operation; operation != nil && decided.Epoch != 0 && newest.Epoch > decided.Epoch && (operation.TaskStarted || operation.TaskIndex > 0) {
+	lacksStep, lacksEpoch := t.adoptLastStep(source, target, t.source.latest, t.target.latest), decided.Epoch != 0 && newest.Epoch > decided.Epoch
+	if operation := t.record.Operation; operation != nil &&
+		(operation.PredatesRestart && (lacksStep || lacksEpoch) || lacksEpoch && (operation.TaskStarted || operation.TaskIndex > 0)) {
 		t.endOperation(OutcomeInterrupted, "the orchestrator's log is older than the clusters, so this step may have ended or been undone since; next: "+commandStatus)
 	}
 }

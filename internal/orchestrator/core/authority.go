@@ -119,6 +119,8 @@ func (t *tick) runRetire() {
 func (t *tick) waitUntilSourceIsUnused() {
 	const note = "cluster %s is retired; stop its nodes, and the bridges unless their gateways have clients"
 	switch count := countEtcdConnections(t.source.fresh); {
+	case t.isSourceUnawareOfRetire() && t.measureCondition("retire fence", t.task.serial) < etcdCloseTimeout:
+		t.reportActivity("waiting for cluster %s to record its retire", t.source.Name)
 	case count == 0 && t.source.countIdleSessions() > 0 && t.measureCondition("idle sessions", t.task.serial) < idleCloseTimeout:
 		t.reportActivity("waiting for %d clients to close their idle sessions on cluster %s", t.source.countIdleSessions(), t.source.Name)
 	case count == 0:

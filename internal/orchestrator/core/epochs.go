@@ -72,7 +72,8 @@ func (t *tick) sendTransition() {
 }
 
 func (f *siteFacts) listMembers() []replication.Member {
-	source, target := replication.Member{Name: f.source.Name}, replication.Member{Name: f.target.Name}
+	source := replication.Member{Name: f.source.Name, Instance: f.record.Instances[RoleSource]}
+	target := replication.Member{Name: f.target.Name, Instance: f.record.Instances[RoleTarget]}
 	for _, bridge := range f.site.Bridges {
 		source.Relays = append(source.Relays, bridge.SourceRelay)
 		target.Relays = append(target.Relays, bridge.TargetRelay)

@@ -7,9 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/zorvanne/cutover/internal/headroom"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -22,7 +25,8 @@ const (
 // fakeCluster is five nodes that share one state. Its keyspace is a list of writes.
 type fakeCluster struct {
 	plan.Cluster
-	control replication.Control
+	control  replication.Control
+	instance replication.InstanceID
 	// log holds every change; a position is an index into it, plus one.
 	log []replication.Change
 	// acknowledgedCount is how much of log the standby is known to hold.
@@ -84,6 +88,10 @@ func (c *fakeCluster) applyChange(change replication.Change) {
 func (c *fakeCluster) executeCommand(command *replication.Command) error {
 	isPrimary, current := c.control.IsPrimary(c.Name), c.control.Configuration
 	switch transition, update, seed := command.Transition, command.Route, command.OpenLink; {
+	case command.Fence != nil:
+		if c.control.HoldsCopy() && command.Fence.Configuration == current {
+			c.control.Phase, c.control.Link.State, c.control.RetiredEpoch = replication.PhaseFenced, replication.LinkBroken, command.Fence.RetiredEpoch
+		}
 	case transition != nil && c.control.Phase == replication.PhaseReady && current.Epoch >= transition.To.Epoch:
 	case transition != nil && transition.Kind == replication.Promote && c.refusesPromote:
 		return kv.NewError(kv.CodeRefused, "the standby is far behind")
@@ -148,7 +156,7 @@ type fakeSite struct {
 
 func newFakeSite(site plan.Site, now time.Time) *fakeSite {
 	newCluster := func(cluster plan.Cluster) *fakeCluster {
-		return &fakeCluster{Cluster: cluster, term: 1, lastContact: now, behindSince: now, freeDiskBytes: 1 << 30}
+		return &fakeCluster{Cluster: cluster, instance: replication.InstanceID(xxh3.HashString(cluster.Endpoints[0])), term: 1, lastContact: now, behindSince: now, freeDiskBytes: 1 << 30}
 	}
 	s := &fakeSite{
 		Site: site, source: newCluster(site.Source), target: newCluster(site.Target), lastAcknowledged: now,
@@ -156,7 +164,7 @@ func newFakeSite(site plan.Site, now time.Time) *fakeSite {
 	}
 	s.source.control = replication.Control{
 		Phase: replication.PhaseReady, Routes: replication.NewRoutes(site.Source.Name, 1), Link: replication.Link{Keyspace: 7},
-		Configuration: replication.Configuration{Epoch: 1, Primary: site.Source.Name},
+		Configuration: replication.Configuration{Epoch: 1, Primary: site.Source.Name}, FeatureVersion: version.Current,
 	}
 	return s
 }
@@ -267,7 +275,7 @@ func (s *fakeSite) pollNodes(now time.Time, elapsed time.Duration, refresh bool)
 func (s *fakeSite) getStatus(c *fakeCluster, index int, now time.Time) *replication.Status {
 	position := replication.Position{Sequence: replication.Sequence(len(c.log)), Revision: kv.Revision(len(c.log) + 1)}
 	status := &replication.Status{
-		Cluster: c.Name, Node: fmt.Sprint("n", index), Version: c.Version.String(), Term: c.term,
+		Cluster: c.Name, Node: fmt.Sprint("n", index), Version: c.Version.String(), Term: c.term, Instance: c.instance, BuildVersion: version.Current,
 		IsLeader: index == c.leaderIndex && c.isAvailable(now), Serving: c.isAvailable(now),
 		Control: c.control, Position: position, Released: position,
 		Acknowledged:   replication.Position{Sequence: replication.Sequence(c.acknowledgedCount), Revision: kv.Revision(c.acknowledgedCount + 1)},

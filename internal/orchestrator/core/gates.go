@@ -29,6 +29,10 @@ type refusal struct {
 
 func (r *refusal) String() string { return r.reason + "; next: " + r.next }
 
+func (r *refusal) describeWithoutEffect() string {
+	return r.reason + "; nothing changed; next: " + r.next
+}
+
 func refuseTemporarily(next, format string, arguments ...any) *refusal {
 	return &refusal{reason: fmt.Sprintf(format, arguments...), next: next}
 }
@@ -197,7 +201,7 @@ func (f *siteFacts) checkIdentity() *refusal {
 			}
 		}
 	}
-	return nil
+	return cmp.Or(f.source.checkSingleInstance(), f.target.checkSingleInstance())
 }
 
 func (f *siteFacts) checkOwnership() *refusal {

@@ -125,6 +125,9 @@ func (t *tick) pauseIfUnhealthy(group string) bool {
 	operation := t.next.Operation
 	operation.Failure, operation.TaskStarted = failure, false
 	operation.TaskIndex++
+	if !t.state.HasEarlierRules {
+		t.next.StepSerial++ // No delayed admission may follow the move back.
+	}
 	operation.Tasks = append(slices.Clip(operation.Tasks[:operation.TaskIndex]), Task{Kind: taskMoveBack, Group: group})
 	t.next.LastRecovery = fmt.Sprintf("moved group %q back: %s", group, failure)
 	t.decide(DecisionAdvance, "%s", t.next.LastRecovery)

@@ -3,6 +3,7 @@ package core
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
@@ -80,6 +81,30 @@ func (f *siteFacts) checkSingleKeyspace() *refusal {
 	case f.source.acceptsWritesAlone() && f.target.acceptsWritesAlone():
 		return refuseTemporarily(commandStatus, "both clusters accept writes: %s is the primary of epoch %d, and %s of epoch %d",
 			f.source.Name, f.source.getEpoch(), f.target.Name, f.target.getEpoch())
+	}
+	return nil
+}
+
+// getInstance returns the instance of the nodes that have caught up with their cluster, or 0.
+func (c *clusterFacts) getInstance() (instance replication.InstanceID) {
+	for _, status := range c.fresh {
+		if !status.Recovering {
+			instance = max(instance, status.Instance)
+		}
+	}
+	return instance
+}
+
+// checkSingleInstance fails if the cluster's endpoints lead to two clusters of one name. A command could reach either.
+func (c *clusterFacts) checkSingleInstance() *refusal {
+	voters := slices.DeleteFunc(slices.Clone(c.views), func(view NodeView) bool {
+		return !c.isFresh(view) || view.Status.Recovering || view.Status.Instance == 0
+	})
+	for _, view := range voters {
+		if first := voters[0]; view.Status.Instance != first.Status.Instance {
+			return refuseTemporarily("correct the plan, then cutover preflight", "%s and %s belong to two different clusters named %s, with keyspaces %d and %d",
+				first.Address, view.Address, c.Name, first.Status.Control.Link.Keyspace, view.Status.Control.Link.Keyspace)
+		}
 	}
 	return nil
 }

@@ -86,6 +86,8 @@ func (f *siteFacts) findReseedReason() string {
 		return ""
 	case link.State == replication.LinkBroken:
 		return "the link is broken"
+	case link.CheckMember(f.standby.Name, f.standby.getInstance()) != nil:
+		return fmt.Sprintf("cluster %s has been replaced or emptied since seed %d was opened", f.standby.Name, link.SeedID)
 	case f.standby.getLink().SeedID > link.SeedID, hasSeed && !isInstalled && f.standby.getPhase() != replication.PhaseSeeding,
 		link.State == replication.LinkFollowing && !isInstalled:
 		return fmt.Sprintf("cluster %s is %s at seed %d, expected ready at seed %d", f.standby.Name, f.standby.getPhase(), f.standby.getLink().SeedID, link.SeedID)
@@ -107,6 +109,7 @@ func (f *siteFacts) findReseedReason() string {
 func (t *tick) decideSeed(reason string) {
 	t.next.Seed = max(t.record.Seed, t.source.getLink().SeedID, t.target.getLink().SeedID) + 1
 	t.next.SeedEpoch = t.configuration.Epoch
+	t.next.Instances = [2]replication.InstanceID{t.source.getInstance(), t.target.getInstance()}
 	t.decide(DecisionSeed, "seed %d: %s", t.next.Seed, reason)
 }
 

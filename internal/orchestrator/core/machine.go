@@ -78,6 +78,8 @@ type Machine struct {
 	// restartSenders, diskProbeSenders and probes are indexed by Role.
 	restartSenders, diskProbeSenders [2]sender
 	probes                           [2]probe
+	// So are fenceSenders and stepSenders.
+	fenceSenders, stepSenders [2]sender
 	// sharedStallAt is when the disks of both clusters were last seen stalled.
 	sharedStallAt time.Time
 	// ballot is that of the adoption in progress.
@@ -111,6 +113,8 @@ type tick struct {
 	durable SiteState
 	// electing is true if either cluster is electing a leader or has just done so.
 	electing bool
+	// failedGate is the one that blocks the operation, or nil.
+	failedGate *refusal
 
 	// next is the record to decide. Its Operation is a copy that may be modified.
 	next     Record
@@ -121,8 +125,13 @@ type tick struct {
 // Tick advances the machine. Call it every 20 to 50 ms, and after each result or commit.
 // It makes at most one decision, in the order of urgency.
 func (m *Machine) Tick(input Input) Output {
+	if input.State.Sites[m.siteName].IsInactive {
+		return Output{}
+	}
 	t := m.beginTick(input)
-	for _, stage := range []func(){t.adoptClusters, t.confirmTransition, t.reconcileClusters, t.compareDisks, t.recoverWrites, t.sendDecided, t.quarantineFork, t.maintainLink, t.advanceOperation} {
+	t.fenceOutdatedClusters()
+	t.sendLastStep()
+	for _, stage := range []func(){t.adoptClusters, t.confirmTransition, t.reconcileClusters, t.compareDisks, t.recoverWrites, t.sendDecided, t.quarantineFork, t.maintainLink, t.advanceOperation, t.recordSourceInstance} {
 		if stage(); t.hasDecided() {
 			break
 		}
@@ -157,6 +166,8 @@ func (m *Machine) beginTick(input Input) *tick {
 		for role := range m.probes {
 			m.probes[role].receiveResult(result, t.now)
 			m.diskProbeSenders[role].receiveResult(result, t.now)
+			m.fenceSenders[role].receiveResult(result, t.now)
+			m.stepSenders[role].receiveResult(result, t.now)
 		}
 		if m.verification != nil {
 			m.verification.receiveResult(result)
@@ -257,7 +268,7 @@ func (t *tick) executeCommand(s *sender, subject uint64, interval time.Duration,
 		interval = resendInterval
 	}
 	if t.now.Sub(s.sent) >= interval {
-		command.Ballot = max(command.Ballot, t.record.Ballot)
+		command.Ballot, command.LastStep = max(command.Ballot, t.record.Ballot), t.durable.getStepStamp()
 		s.id, s.inFlight, s.sent = t.sendCommand(Command{Cluster: cluster.role, Execute: &command}), true, t.now
 	}
 }

@@ -106,7 +106,12 @@ func (t *tick) completeMove(group string, destination *clusterFacts) {
 	} else if failed != nil {
 		uncounted = failed.reason
 	}
-	// An update of the step that this one interrupted may still change the route.
+	// An update of an earlier step may change the route until the primary has seen this one.
+	if t.lacksLastStep(t.primary) {
+		t.blockTask(refuseTemporarily(commandStatus, "cluster %s has not confirmed this step%s", t.primary.Name, t.stepSenders[t.primary.role].describeError()))
+		return
+	}
+	// Below feature version 3 the primary stores no step, and only this leader's own updates can be awaited.
 	if !t.record.Operation.TaskStarted && !t.routeSender.isQuiet(t.now) {
 		return
 	}

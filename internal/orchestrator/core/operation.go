@@ -66,14 +66,19 @@ type Operation struct {
 	// Followers are later submissions of the same step, which share the outcome.
 	Followers []OperationID `json:"followers,omitempty"`
 	Step      Step          `json:"step"`
-	// PreviousSite must finish this operation first. It is cleared once it has.
-	PreviousSite string `json:"previous_site,omitempty"`
-	Tasks        []Task `json:"tasks"`
-	TaskIndex    int    `json:"task_index"`
+	// PreviousSite, and the EarlierSites before it, must finish this operation first. Both are cleared once they have.
+	PreviousSite string   `json:"previous_site,omitempty"`
+	EarlierSites []string `json:"earlier_sites,omitempty"`
+	Tasks        []Task   `json:"tasks"`
+	TaskIndex    int      `json:"task_index"`
 	// TaskStarted is true once the current task has passed its gate,
 	// and HasEffect once any task has.
 	TaskStarted bool `json:"task_started,omitempty"`
 	HasEffect   bool `json:"has_effect,omitempty"`
+	// Changes says what the submission itself has changed. The operation then cannot end as refused.
+	Changes string `json:"changes,omitempty"`
+	// PredatesRestart is true if the orchestrator's quorum has restarted since the submission.
+	PredatesRestart bool `json:"predates_restart,omitempty"`
 	// Notes holds the result of each finished task.
 	Notes []string `json:"notes,omitempty"`
 	// Failure is set while the remaining tasks undo a move that a gate has stopped.
@@ -238,16 +243,19 @@ func (t *tick) runTask(task Task) {
 
 func (t *tick) waitForPreviousSite() {
 	operation := t.next.Operation
-	previous, _ := t.state.Sites[operation.PreviousSite].FindProgress(operation.ID)
-	switch previous.Outcome {
-	case OutcomeRunning:
-		t.reportActivity("waiting for site %s", operation.PreviousSite)
-	case OutcomeDone:
-		t.decide(DecisionAdvance, "site %s is done", operation.PreviousSite)
-		operation.PreviousSite = ""
-	default:
-		t.endOperation(OutcomeRefused, fmt.Sprintf("site %s did not finish, so this site was not started; next: cutover status", operation.PreviousSite))
+	// The previous site may have finished as the follower of another command, without waiting for its own predecessors.
+	for _, name := range append(slices.Clip(operation.EarlierSites), operation.PreviousSite) {
+		switch previous, found := t.state.Sites[name].FindProgress(operation.ID); {
+		case previous.Outcome == OutcomeRunning:
+			t.reportActivity("waiting for site %s", name)
+			return
+		case !found || previous.Outcome != OutcomeDone:
+			t.endOperation(OutcomeRefused, describeHaltedSequence(name))
+			return
+		}
 	}
+	t.decide(DecisionAdvance, "site %s is done", operation.PreviousSite)
+	operation.PreviousSite, operation.EarlierSites = "", nil
 }
 
 func (t *tick) waitForTransition() {
@@ -290,6 +298,7 @@ func (t *tick) finishTask(format string, arguments ...any) {
 
 // blockTask waits for a failing gate, and ends the operation if it keeps failing.
 func (t *tick) blockTask(failed *refusal) {
+	t.failedGate = failed
 	operation := t.record.Operation
 	timeout := gateTimeout
 	if operation.Step.getPriority() > 0 {
@@ -304,12 +313,18 @@ func (t *tick) blockTask(failed *refusal) {
 		t.reportActivity("%s: waiting because %s", task, failed.reason)
 	case operation.HasEffect:
 		t.endOperation(OutcomeInterrupted, strings.TrimPrefix(fmt.Sprintf("%s; stopped at %q: %s", operation.Failure, task, failed), "; "))
+	case operation.Changes != "":
+		t.endOperation(OutcomeRefused, failed.String())
 	default:
-		t.endOperation(OutcomeRefused, fmt.Sprintf("%s; nothing changed; next: %s", failed.reason, failed.next))
+		t.endOperation(OutcomeRefused, failed.describeWithoutEffect())
 	}
 }
 
+// endOperation reports a refusal as an interruption if the submission has changed something.
 func (t *tick) endOperation(outcome Outcome, message string) {
+	if running := t.record.Operation; outcome == OutcomeRefused && running.Changes != "" {
+		outcome, message = OutcomeInterrupted, running.Changes+", but "+message
+	}
 	t.decision.Outcome, t.decision.Message = outcome, message
 	if !t.hasDecided() {
 		t.decide(DecisionAdvance, "%s", outcome)

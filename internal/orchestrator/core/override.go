@@ -4,19 +4,36 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
 
-// overrideEpochStep exceeds the epochs that a log may have forgotten, so that an override outranks an unreachable cluster.
-const overrideEpochStep = 100
+const (
+	// overrideEpochStep exceeds the epochs that a log may have forgotten, so that an override outranks an unreachable cluster.
+	overrideEpochStep = 100
+	// An override's epoch is at least the seconds since overrideEpochOrigin, the start of 2026, so it also outranks an earlier
+	// override that nobody reports. maxClockEpoch keeps the group epochs that derive from it below replication.MaxReportedEpoch.
+	overrideEpochOrigin = 1_767_225_600
+	maxClockEpoch       = 1_000_000_000
+	// MinOverrideInterval is the time after which the clock gives an override of either cluster a higher epoch.
+	MinOverrideInterval = 2 * time.Second
+)
+
+// getOverrideEpoch returns the epoch of a takeover that is decided without knowing the site's current one.
+// The source's are even and the target's odd, so two of them never tie.
+func (f *siteFacts) getOverrideEpoch(now time.Time, cluster *clusterFacts) replication.Epoch {
+	highest := max(f.record.Transition.To.Epoch, f.source.getEpoch(), f.target.getEpoch(), f.getRecordedEpoch())
+	epoch := max(highest+overrideEpochStep, replication.Epoch(min(max(now.Unix()-overrideEpochOrigin, 0), maxClockEpoch)))
+	return epoch + (epoch+replication.Epoch(cluster.role))%2
+}
 
 // checkProof fails while writes wait for evidence that only a missing party or the operator can give.
 // Its next command is the override.
 func (f *siteFacts) checkProof() *refusal {
-	if failed := f.checkNoLaterMigration(); failed != nil && f.needsAdoption() {
+	if failed := f.checkPlanIsCurrent(); failed != nil && f.needsAdoption() {
 		return failed
 	}
 	// A site that has no record yet waits for nothing, unless its writes need both clusters.
@@ -84,7 +101,7 @@ func (f *statusFacts) checkVouching() *refusal {
 
 // NewStandaloneTakeover returns the override for a site without an orchestrator: the unproven cluster
 // named name leaves the migration as a standalone primary. It fails if the other cluster is seen to be the primary.
-func NewStandaloneTakeover(site plan.Site, observation Observation, name kv.ClusterName) (Role, *replication.Command, error) {
+func NewStandaloneTakeover(now time.Time, site plan.Site, observation Observation, name kv.ClusterName) (Role, *replication.Command, error) {
 	f := newSiteFacts(site, plan.Settings{}, Record{}, observation)
 	cluster, failed := f.findCluster(name)
 	if failed = cmp.Or(failed, cluster.checkHealth()); failed != nil {
@@ -96,7 +113,7 @@ func NewStandaloneTakeover(site plan.Site, observation Observation, name kv.Clus
 	case other.latest.Control.IsPrimary(other.Name):
 		return 0, nil, fmt.Errorf("cluster %s is running as the primary of epoch %d; stop its nodes first", other.Name, other.getEpoch())
 	}
-	to := replication.Configuration{Epoch: max(f.source.getEpoch(), f.target.getEpoch()) + overrideEpochStep, Primary: name}
+	to := replication.Configuration{Epoch: f.getOverrideEpoch(now, cluster), Primary: name}
 	return cluster.role, &replication.Command{Transition: &replication.Transition{Kind: replication.Takeover, From: cluster.getEpoch(), To: to}}, nil
 }
 
@@ -134,7 +151,8 @@ func (t *tick) runTakeover(name kv.ClusterName) {
 		t.decideTakeover(cluster, operatorReason)
 		if t.needsAdoption() {
 			t.raiseBallot()
-			t.next.Transition.To.Epoch += replication.Epoch(overrideEpochStep)
+			t.next.Transition.To.Epoch = t.getOverrideEpoch(t.now, cluster)
+			t.adoptLastStep(t.source.latest, t.target.latest)
 			t.endAdoption()
 			t.next.LastRecovery = fmt.Sprintf("takeover at epoch %d: %s", t.next.Transition.To.Epoch, operatorReason)
 		}

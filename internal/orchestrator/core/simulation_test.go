@@ -177,7 +177,12 @@ func (s *fakeSite) executeCommand(cluster *fakeCluster, command *replication.Com
 		return nil, kv.ErrRefused
 	}
 	cluster.control.Ballot = command.Ballot
-	if *command != (replication.Command{Ballot: command.Ballot}) {
+	if last := &cluster.control.LastStep; command.LastStep.Serial > last.Serial {
+		*last = command.LastStep
+	} else if command.LastStep.Serial < last.Serial && command.Route != nil {
+		return nil, kv.ErrRefused
+	}
+	if *command != (replication.Command{Ballot: command.Ballot, LastStep: command.LastStep}) {
 		if err := cluster.executeCommand(command); err != nil {
 			return nil, err
 		}
@@ -249,8 +254,12 @@ func (s *simulation) submitStep(text string) OperationID {
 	for _, site := range s.sites {
 		submission.Sites = append(submission.Sites, site.Name)
 	}
+	observations := map[string]Observation{}
+	for _, planned := range s.state.ListSitesToReview(submission) {
+		observations[planned.Name] = s.sites[slices.Index(submission.Sites, planned.Name)].views
+	}
 	var err error
-	if s.state, err = s.state.Apply(Entry{Submission: &submission}); err != nil {
+	if s.state, err = s.state.Apply(Entry{Submission: &submission, Refusals: s.state.ReviewSubmission(s.now, submission, observations)}); err != nil {
 		s.t.Fatalf("submit %s: %v", text, err)
 	}
 	return submission.ID

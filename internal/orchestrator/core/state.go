@@ -27,6 +27,8 @@ type State struct {
 	// Term is the latest term whose leader has claimed the log.
 	Term  Term                 `json:"term"`
 	Sites map[string]SiteState `json:"sites"`
+	// HasEarlierRules is true while a replica of feature version 2 may apply the log. Entries then have the effect that they have there.
+	HasEarlierRules bool `json:"-"`
 }
 
 // SiteState is the durable state of one site.
@@ -37,6 +39,8 @@ type SiteState struct {
 	Settings plan.Settings `json:"settings"`
 	Paused   bool          `json:"paused"`
 	Record   Record        `json:"record"`
+	// IsInactive is true if the site was renamed, or all of its steps were refused. Nothing is decided or sent for it.
+	IsInactive bool `json:"is_inactive,omitempty"`
 	// History holds the latest finished operations, oldest first.
 	History []Progress `json:"history"`
 	// Audit is in log order.
@@ -59,6 +63,15 @@ type Record struct {
 	MismatchedSeed replication.SeedID `json:"mismatched_seed"`
 	// Keyspace is the one that is being migrated, or 0 until the clusters' state has been adopted.
 	Keyspace kv.KeyspaceID `json:"keyspace,omitempty"`
+	// EarlierKeyspace had reached EarlierEpoch under the site's previous plan, so no lower epoch of it is adopted.
+	EarlierKeyspace kv.KeyspaceID     `json:"earlier_keyspace,omitempty"`
+	EarlierEpoch    replication.Epoch `json:"earlier_epoch,omitempty"`
+	// Instances holds, by Role, the clusters that Seed was decided for.
+	Instances [2]replication.InstanceID `json:"instances,omitzero"`
+	// StepSerial accompanies every command; see replication.StepStamp.
+	StepSerial uint64 `json:"step_serial,omitempty"`
+	// IsResumed is true from a resume until the next restart, pause or adoption. It outranks a pause that only the clusters know.
+	IsResumed bool `json:"is_resumed,omitempty"`
 	// IsUnproven is true from a restart of the orchestrator's quorum, whose disks may be old, until the next adoption.
 	IsUnproven bool `json:"is_unproven,omitempty"`
 	// Ballot accompanies every command. Each adoption raises it.
@@ -69,6 +82,17 @@ type Record struct {
 	// LastRecovery describes the latest automatic action.
 	LastRecovery string     `json:"last_recovery,omitempty"`
 	Operation    *Operation `json:"operation,omitempty"`
+}
+
+// getAppliedEpoch returns an epoch that the keyspace has certainly reached.
+func (r Record) getAppliedEpoch() replication.Epoch {
+	switch {
+	case r.Applied:
+		return r.Transition.To.Epoch
+	case r.Transition.Kind == replication.ForcedRollback:
+		return r.Transition.From - 1 // It may cancel a promote that was never executed.
+	}
+	return r.Transition.From
 }
 
 // DecisionKind labels a decision. Each transition has its own; see GetTransitionName.
@@ -98,18 +122,22 @@ type Decision struct {
 	Kind    DecisionKind `json:"kind"`
 	Reason  string       `json:"reason"`
 	Record  Record       `json:"record"`
+	// Pauses restores a pause that the log has lost.
+	Pauses bool `json:"pauses,omitempty"`
 	// Outcome, if set, ends the running operation with Message.
 	Outcome Outcome `json:"outcome,omitempty"`
 	Message string  `json:"message,omitempty"`
 }
 
-// Entry is one entry of the log. Exactly one field other than Origin is set.
+// Entry is one entry of the log. Exactly one field other than Origin and Refusals is set.
 type Entry struct {
 	Origin Origin `json:"origin,omitzero"`
 	// Claim is the first entry of a leader. Decisions of earlier terms fail after it.
 	Claim      Term        `json:"claim,omitempty"`
 	Submission *Submission `json:"submission,omitempty"`
 	Decision   *Decision   `json:"decision,omitempty"`
+	// Refusals holds, by site, why the leader refuses Submission; see ReviewSubmission.
+	Refusals map[string]string `json:"refusals,omitempty"`
 	// Restart records that the orchestrator's quorum has restarted, with too few running replicas to vouch for its disks.
 	Restart bool `json:"restart,omitempty"`
 }
@@ -121,7 +149,7 @@ var ErrStaleDecision = errors.New("the decision is stale")
 func (s State) Apply(entry Entry) (State, error) {
 	switch {
 	case entry.Submission != nil:
-		return s.applySubmission(*entry.Submission, entry.Origin)
+		return s.applySubmission(entry)
 	case entry.Decision != nil:
 		return s.applyDecision(*entry.Decision, entry.Origin)
 	case entry.Restart:
@@ -137,6 +165,11 @@ func (s State) applyRestart() State {
 		decided := site.Record.Transition.To
 		if isRetired := decided.Mode == replication.ModeStandalone && decided.Primary == site.Site.Target.Name; !isRetired || !site.Record.Applied {
 			site.Record.IsUnproven = true
+			site.Record.IsResumed = false
+			if running := site.Record.Operation; running != nil && !s.HasEarlierRules {
+				site.Record.Operation = new(*running)
+				site.Record.Operation.PredatesRestart = true
+			}
 			s = s.replaceSite(site)
 		}
 	}
@@ -159,7 +192,7 @@ func (s State) applyDecision(decision Decision, origin Origin) (State, error) {
 		site.endOperation(decision.Outcome, decision.Message)
 		decision.Record.Operation = nil
 	}
-	site.Record = decision.Record
+	site.Record, site.Paused = decision.Record, site.Paused || decision.Pauses
 	return s.replaceSite(site), nil
 }
 

@@ -1,9 +1,11 @@
 package core
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/kv"
@@ -62,9 +64,8 @@ func (s Submission) checkStructure() error {
 
 func (s Step) validate() error {
 	needsGroup := s.Action == ActionMove || s.Action == ActionRollback
-	isImmediate := s.Action == ActionPause || s.Action == ActionResume
 	switch {
-	case !isImmediate && len(listTasks(s, nil, plan.Settings{})) == 0 && !needsGroup:
+	case !s.isImmediate() && len(listTasks(s, nil, plan.Settings{})) == 0 && !needsGroup:
 		return fmt.Errorf("unknown action %q", s.Action)
 	case needsGroup && s.Group == "":
 		return fmt.Errorf("%s requires a group, or %q", s.Action, plan.AllGroups)
@@ -102,54 +103,113 @@ func (s Step) getPriority() int {
 	return 0
 }
 
-func (s State) applySubmission(submission Submission, origin Origin) (State, error) {
+// isStopping reports whether the step holds or undoes a migration. Such a step must not wait for the right plan file.
+func (s Step) isStopping() bool { return s.Action == ActionPause || s.getPriority() > 0 }
+
+// isImmediate reports whether the step has no tasks.
+func (s Step) isImmediate() bool { return s.Action == ActionPause || s.Action == ActionResume }
+
+func (s State) applySubmission(entry Entry) (State, error) {
+	submission := *entry.Submission
 	if err := submission.checkStructure(); err != nil {
 		return s, err
 	}
-	previousSite, conflict := "", s.findPlanConflict(submission)
-	for _, name := range submission.Sites {
-		site := s.Sites[name]
-		if _, found := site.FindProgress(submission.ID); !found {
-			planned, _ := submission.Plan.GetSite(name) // Validate found it.
-			switch {
-			case conflict == "":
-				site.submit(submission, planned, previousSite)
-			case site.Site.Name == "":
-				site.replacePlan(submission, planned)
-				fallthrough
-			default:
-				site.appendHistory(submission.ID, submission.Step, OutcomeRefused, conflict)
-			}
-			progress, _ := site.FindProgress(submission.ID) // submit recorded it.
-			site.appendAudit(origin, submission.Step.String(), progress.Outcome, progress.Message)
-			s = s.replaceSite(site)
+	conflict := s.findPlanConflict(submission)
+	for index, name := range submission.Sites {
+		if _, found := s.Sites[name].FindProgress(submission.ID); found {
+			continue
 		}
-		previousSite = name
+		site := s.Sites[name]
+		if s.HasEarlierRules {
+			site.submitByEarlierRules(submission, index, conflict)
+		} else {
+			s, site = s.submit(submission, index, cmp.Or(conflict, entry.Refusals[name]))
+		}
+		progress, _ := site.FindProgress(submission.ID) // Both branches record it.
+		if progress.Outcome == OutcomeRefused && !s.HasEarlierRules {
+			conflict = cmp.Or(conflict, describeHaltedSequence(name))
+		}
+		site.appendAudit(entry.Origin, submission.Step.String(), progress.Outcome, progress.Message)
+		s = s.replaceSite(site)
 	}
 	return s, nil
 }
 
-func (s *SiteState) submit(submission Submission, planned plan.Site, previousSite string) {
-	id, step, running := submission.ID, submission.Step, s.Record.Operation
-	if conflict := s.replacePlan(submission, planned); conflict != "" {
-		s.appendHistory(id, step, OutcomeRefused, conflict)
-		return
+func describeHaltedSequence(site string) string {
+	return fmt.Sprintf("site %s did not finish, so this site was not started; next: cutover status", site)
+}
+
+// submit returns the site at index after submission, and s without any site that it replaces.
+// If reason is not empty, or another check fails, only the site's history changes.
+func (s State) submit(submission Submission, index int, reason string) (State, SiteState) {
+	planned, _ := submission.Plan.GetSite(submission.Sites[index]) // checkStructure found it.
+	stored, isKnown := s.Sites[planned.Name]
+	if !isKnown {
+		stored = SiteState{Site: planned, Settings: submission.Plan.ApplyDefaults(), IsInactive: true}
 	}
-	switch {
-	case step.Action == ActionPause || step.Action == ActionResume:
+	next, site := s, stored
+	takesPlan, conflict := stored.checkPlan(submission, planned)
+	if takesPlan {
+		site.storePlan(submission, planned)
+		next, conflict = s.replaceRenamedSites(&site, submission.ReplacePlan)
+	}
+	if reason = cmp.Or(reason, conflict, site.checkStep(submission.Step)); reason != "" {
+		stored.appendHistory(submission.ID, submission.Step, OutcomeRefused, reason)
+		return s, stored
+	}
+	site.countStep(submission.Step)
+	site.startStep(submission, index)
+	if !submission.Step.isImmediate() {
+		operation := *site.Record.Operation
+		if operation.ID == submission.ID && index > 1 {
+			operation.EarlierSites = submission.Sites[:index-1]
+		}
+		operation.Changes = cmp.Or(operation.Changes, site.describeChanges(stored))
+		site.Record.Operation = &operation
+	}
+	return next, site
+}
+
+// describeChanges says what the submission of the running operation has changed since before, or returns "".
+func (s SiteState) describeChanges(before SiteState) string {
+	var changes []string
+	if running := before.Record.Operation; running != nil && running.ID != s.Record.Operation.ID {
+		changes = append(changes, fmt.Sprintf("%q was interrupted", running.Step))
+	}
+	if !before.isIdle() && len(before.getPlan().ListDifferences(s.getPlan())) > 0 {
+		changes = append(changes, "the running plan was replaced")
+	}
+	return strings.Join(changes, " and ")
+}
+
+// checkStep says why the site cannot take step now, or returns "".
+func (s SiteState) checkStep(step Step) string {
+	switch running := s.Record.Operation; {
+	case step.isImmediate() || running != nil && running.Step == step:
+	case running != nil && step.getPriority() <= running.Step.getPriority():
+		return fmt.Sprintf("%q is still running; next: cutover status --watch", running.Step)
+	case s.Paused && step.isForward():
+		return "the site is paused; next: cutover resume"
+	}
+	return ""
+}
+
+// startStep follows checkStep. index is that of the site in submission.
+func (s *SiteState) startStep(submission Submission, index int) {
+	switch id, step, running := submission.ID, submission.Step, s.Record.Operation; {
+	case step.isImmediate():
 		s.appendHistory(id, step, OutcomeDone, s.setPaused(step.Action == ActionPause))
 	case running != nil && running.Step == step:
 		followed := *running
 		kept := running.Followers[max(0, len(running.Followers)+1-maxFollowerCount):]
 		followed.Followers = append(slices.Clip(kept), id)
 		s.Record.Operation = &followed
-	case running != nil && step.getPriority() <= running.Step.getPriority():
-		s.appendHistory(id, step, OutcomeRefused, fmt.Sprintf("%q is still running; next: cutover status --watch", running.Step))
-	case s.Paused && step.isForward():
-		s.appendHistory(id, step, OutcomeRefused, "the site is paused; next: cutover resume")
 	default:
 		s.endOperation(OutcomeInterrupted, fmt.Sprintf("%q took over; next: cutover status", step))
-		s.Record.Operation = &Operation{ID: id, Step: step, PreviousSite: previousSite, Tasks: listTasks(step, s.Site.ListGroups(), s.Settings)}
+		s.Record.Operation = &Operation{ID: id, Step: step, Tasks: listTasks(step, s.Site.ListGroups(), s.Settings)}
+		if index > 0 {
+			s.Record.Operation.PreviousSite = submission.Sites[index-1]
+		}
 	}
 }
 
@@ -165,35 +225,4 @@ func (s *SiteState) setPaused(paused bool) string {
 		return "resumed"
 	}
 	return "already running: the site was not paused"
-}
-
-// getPrimaryCluster returns the one of site's clusters whose role the decided primary has.
-func (s SiteState) getPrimaryCluster(site plan.Site) plan.Cluster {
-	if s.Record.Transition.To.Primary == s.Site.Target.Name {
-		return site.Target
-	}
-	return site.Source
-}
-
-// namesOtherClusters reports whether planned describes another migration than the stored one.
-func (s SiteState) namesOtherClusters(planned plan.Site) bool {
-	stored := s.getPrimaryCluster(s.Site).Endpoints
-	return planned.Source.Name != s.Site.Source.Name || planned.Target.Name != s.Site.Target.Name ||
-		!slices.ContainsFunc(s.getPrimaryCluster(planned).Endpoints, func(address string) bool { return slices.Contains(stored, address) })
-}
-
-// replacePlan stores the submitted site and settings unless a running plan stays, or returns why it cannot.
-// A site with other clusters is a new migration, whose state is adopted afresh.
-func (s *SiteState) replacePlan(submission Submission, planned plan.Site) (conflict string) {
-	if s.namesOtherClusters(planned) {
-		if !s.isIdle() {
-			return fmt.Sprintf("site %s is migrating from %s to %s with its primary at %v, and this plan names other clusters; "+
-				"next: cutover retire or cutover cancel, with the earlier plan", s.Site.Name, s.Site.Source.Name, s.Site.Target.Name, s.getPrimaryCluster(s.Site).Endpoints)
-		}
-		s.Record, s.Paused = Record{}, false
-	}
-	if submission.ReplacePlan || s.isIdle() {
-		s.Site, s.Settings = planned, submission.Plan.ApplyDefaults()
-	}
-	return ""
 }

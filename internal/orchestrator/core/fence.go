@@ -1,0 +1,54 @@
+package core
+
+import (
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/version"
+)
+
+// fenceOutdatedClusters sends the fences that need no comparison of the clusters.
+func (t *tick) fenceOutdatedClusters() {
+	for _, cluster := range []*clusterFacts{t.source, t.target} {
+		isRetiring := cluster == t.source && t.isSourceUnawareOfRetire()
+		if !isRetiring && !t.predatesMigration(cluster) {
+			continue
+		}
+		fence := cluster.latest.Control.NewFence()
+		if isRetiring {
+			fence.RetiredEpoch = t.configuration.Epoch
+		}
+		t.executeCommand(&t.fenceSenders[cluster.role], 0, repeatInterval, cluster, replication.Command{Fence: fence})
+	}
+}
+
+// isSourceUnawareOfRetire reports whether the source's disks still say that it may take authority back.
+// The target closes the link as it executes the retire, so that change is never mirrored.
+func (f *siteFacts) isSourceUnawareOfRetire() bool {
+	control, epoch := &f.source.latest.Control, f.configuration.Epoch
+	return f.isRetired() && f.record.Applied && !f.needsAdoption() && f.source.isHealthy() && f.holdsCopy(f.source, f.source.latest) &&
+		control.Configuration.Epoch < epoch && control.Ballot <= f.record.Ballot &&
+		(control.Phase == replication.PhaseReady || control.GetFeatureVersion() >= version.Corrections && control.RetiredEpoch == 0)
+}
+
+// predatesMigration reports whether cluster resumes unaided at an epoch that the log has seen end, while reconcileClusters
+// does not act on it. Even an old log proves that, so this does not wait for an adoption.
+func (f *siteFacts) predatesMigration(cluster *clusterFacts) bool {
+	status := cluster.latest
+	if !status.CanWriteAlone() || status.Control.Configuration.Mode != replication.ModeStandalone ||
+		cluster.getEpoch() >= f.record.getAppliedEpoch() || f.isStandalone() && cluster == f.primary {
+		return false
+	}
+	if f.isForeign(cluster, status) {
+		// A backup of release v0.1.0 has no keyspace id, so it may not get the one that the site has now.
+		return status.Instance != 0 && status.Instance == f.record.Instances[cluster.role]
+	}
+	return f.needsAdoption()
+}
+
+// recordSourceInstance completes a record whose seed an earlier release has decided.
+func (t *tick) recordSourceInstance() {
+	if instance := t.source.latest.Instance; instance != 0 && t.record.Instances[RoleSource] == 0 && !t.state.HasEarlierRules &&
+		!t.needsAdoption() && t.source.getLink().SeedID != 0 && t.holdsCopy(t.source, t.source.latest) {
+		t.next.Instances[RoleSource] = instance
+		t.decide(DecisionAdvance, "cluster %s is instance %d", t.source.Name, instance)
+	}
+}

@@ -1,0 +1,77 @@
+package core
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/plan"
+)
+
+// ListSitesToReview returns the planned sites on which submission would end a step, replace the running plan or change the clusters.
+func (s State) ListSitesToReview(submission Submission) (sites []plan.Site) {
+	next, err := s.Apply(Entry{Submission: &submission})
+	if err != nil || s.HasEarlierRules {
+		return nil
+	}
+	for _, name := range submission.Sites {
+		before, after := s.Sites[name], next.Sites[name]
+		if !after.IsInactive && (before.hasOtherEndpoints(after.Site) || after.Record.Operation != nil && after.describeChanges(before) != "") {
+			sites = append(sites, after.Site)
+		}
+	}
+	return sites
+}
+
+func (s SiteState) hasOtherEndpoints(planned plan.Site) bool {
+	return s.IsInactive || !planned.Source.Equal(s.Site.Source) || !planned.Target.Equal(s.Site.Target)
+}
+
+// ReviewSubmission returns Entry.Refusals: the gates that submission would fail at once, after it had made its changes.
+// observations holds the sites of ListSitesToReview by name.
+func (s State) ReviewSubmission(now time.Time, submission Submission, observations map[string]Observation) map[string]string {
+	next, _ := s.Apply(Entry{Submission: &submission}) // ListSitesToReview lists no site after an error.
+	refusals := map[string]string{}
+	for name, observation := range observations {
+		site := next.Sites[name]
+		if site.IsInactive {
+			continue
+		}
+		if s.Sites[name].hasOtherEndpoints(site.Site) && (submission.ReplacePlan || !submission.Step.isStopping()) {
+			f := newSiteFacts(site.Site, site.Settings, site.Record, observation)
+			failed := f.checkIdentity()
+			if f.source.isHealthy() && f.target.isHealthy() && submission.Step.Action != ActionRecover {
+				failed = cmp.Or(failed, f.checkPlanIsCurrent())
+			}
+			if failed != nil {
+				refusals[name] = failed.describeWithoutEffect()
+				continue
+			}
+		}
+		if operation := site.Record.Operation; operation != nil && operation.ID == submission.ID && operation.Changes != "" {
+			refusals[name] = next.findFirstRefusal(now, site, observation)
+		}
+	}
+	return refusals
+}
+
+// findFirstRefusal runs the site's operation up to its first effect or wait, and sends nothing. It returns the message of a refusal, or "".
+func (s State) findFirstRefusal(now time.Time, site SiteState, observation Observation) string {
+	operation := *site.Record.Operation
+	operation.PreviousSite, operation.Changes = "", ""
+	site.Record.Operation = &operation
+	for range operation.Tasks {
+		t := NewMachine(site.Site.Name, s.Term).beginTick(Input{Now: now, State: s.replaceSite(site), Observation: observation})
+		if t.advanceOperation(); t.decision.Outcome == OutcomeRefused {
+			return t.decision.Message
+		}
+		// A step that stops another is accepted while it waits for a gate, and so is any step during an election.
+		if t.failedGate != nil && !operation.Step.isStopping() && !t.needsAdoption() && !t.isTransitionPending() && t.checkClusters() == nil {
+			return t.failedGate.describeWithoutEffect()
+		}
+		if !t.hasDecided() || t.decision.Outcome != "" || t.next.Operation.HasEffect {
+			break
+		}
+		site.Record = t.next
+	}
+	return ""
+}

@@ -1,0 +1,191 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// newSpareCluster returns an empty cluster with the target's name, on other machines.
+func (s *simulation) newSpareCluster() *fakeCluster {
+	return newFakeSite(newTestPlan(9).Sites[8], s.now).target
+}
+
+// planTarget makes the plan and the bridges name target, and returns the previous one.
+func (s *simulation) planTarget(target *fakeCluster) (previous *fakeCluster) {
+	previous, s.target, s.views = s.target, target, Observation{}
+	s.plan.Sites[0].Target, s.Target = target.Cluster, target.Cluster
+	s.replaceLeader()
+	return previous
+}
+
+func (s *simulation) restoreLog(backup State) {
+	s.state, s.queue = backup.applyRestart(), map[int][]func(){}
+	s.replaceLeader()
+}
+
+func TestNoPlanMakesARetiredSourceThePrimary(t *testing.T) {
+	for name, useEarlierPlan := range map[string]func(s *simulation, backup State){
+		"reviewed pause": func(s *simulation, _ State) {
+			s.pollNodes(s.now, 0, true)
+			s.expectOutcome(s.submitStep("pause"), OutcomeRefused, "has reached epoch 4")
+		},
+		"pause": func(s *simulation, _ State) { s.keepsPlan = true; s.runSteps("pause") },
+		"run": func(s *simulation, _ State) {
+			s.expectOutcome(s.submitStep("run"), OutcomeRefused, "has reached epoch 4")
+		},
+		"restored log": func(s *simulation, backup State) { s.restoreLog(backup) },
+		"empty log":    func(s *simulation, _ State) { s.eraseLog(); s.runSteps("resume") },
+		"unfenced source": func(s *simulation, _ State) {
+			s.source.control.Phase, s.source.control.RetiredEpoch = replication.PhaseReady, 0
+			s.runSteps("resume")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSimulation(t, 1)
+			s.runSteps("seed")
+			backup := s.state
+			replaced := s.planTarget(s.newSpareCluster())
+			s.runSteps("seed", "run --retire")
+			current := s.planTarget(replaced)
+			useEarlierPlan(s, backup)
+			if s.state.Sites[s.Name].Site.Target.Equal(current.Cluster) {
+				s.planTarget(current) // A driver polls the clusters of the stored plan.
+			}
+			s.runFor(time.Minute)
+			s.expectTransitions("attach promote retire")
+		})
+	}
+}
+
+func TestReplacedTargetDoesNotStandInForADetachedOne(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.plan.AsyncReverseMirror = true
+	s.runSteps("seed")
+	backup := s.state
+	replaced := s.planTarget(s.newSpareCluster())
+	s.runSteps("seed", "run")
+	s.planTarget(replaced)
+	s.restoreLog(backup)
+	s.runFor(time.Minute)
+	if record := s.getRecord(); !record.IsUnproven {
+		t.Errorf("the record is %+v, expected no adoption", record)
+	}
+	s.expectTransitions("attach promote detach")
+}
+
+func TestRefusedStepKeepsTheRunningPlan(t *testing.T) {
+	for first, refused := range map[string]string{"pause": "run", "resume": "move typo"} {
+		s := newSimulation(t, 1)
+		s.runSteps("run", first)
+		s.plan.AsyncReverseMirror = true
+		s.expectOutcome(s.submitStep(refused), OutcomeRefused)
+		s.runFor(5 * time.Second)
+		s.expectTransitions("attach promote")
+	}
+}
+
+func TestRefusedStepKeepsTheRunningStep(t *testing.T) {
+	s, id := newBakingSimulation(t, 1)
+	s.expectOutcome(s.submitStep("rollback typo"), OutcomeRefused, "nothing changed")
+	if progress, _ := s.state.Sites[s.Name].FindProgress(id); progress.Outcome != OutcomeRunning {
+		t.Fatalf("the run is %+v, expected it to continue", progress)
+	}
+	s.source.down = true
+	s.runFor(time.Second)
+	s.expectOutcome(s.submitStep("rollback billing"), OutcomeInterrupted, `"run" was interrupted, but cluster old has 0 of 5`)
+}
+
+func TestPauseOutlastsAPlanWithOtherClusters(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.plan.Sites[0].Target.Name = "draft"
+	s.runSteps("pause")
+	s.plan.Sites[0].Target.Name = s.Target.Name
+	s.expectOutcome(s.submitStep("run"), OutcomeRefused, "paused")
+}
+
+func TestStoppingStepsIgnoreAPlanWithOtherClusters(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.keepsPlan = true
+	s.runSteps("run")
+	s.plan.Sites[0].Target.Name = "third"
+	s.runSteps("pause", "rollback all")
+	s.expectTransitions("attach promote rollback")
+}
+
+func TestSiteWaitsForEveryEarlierSite(t *testing.T) {
+	s := newSimulation(t, 3)
+	sites := s.sites
+	s.sites, s.target.down = sites[1:2], true
+	s.submitStep("run")
+	s.sites = sites
+	if progress := s.waitForOutcome("site-3", s.submitStep("run")); progress.Outcome != OutcomeRefused {
+		t.Errorf("the third site is %+v, expected a refusal after the first has failed", progress)
+	}
+}
+
+func TestRenamedSiteIsDrivenUnderOneName(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.keepsPlan = true
+	rename := func(name string) { s.plan.Sites[0].Name, s.Name = name, name }
+	s.runSteps("seed")
+	rename("renamed")
+	s.expectOutcome(s.submitStep("run"), OutcomeRefused, "has the primary of site site-1")
+	rename("site-1")
+	s.runSteps("cancel", "pause")
+	rename("renamed")
+	s.expectOutcome(s.submitStep("run"), OutcomeRefused, "paused")
+	s.runSteps("resume", "run")
+	if output := s.machines["site-1"].Tick(Input{Now: s.now, State: s.state, Observation: s.views}); len(output.Commands) > 0 {
+		t.Errorf("the earlier name's machine sends %+v, expected nothing", output.Commands[0].Execute)
+	}
+}
+
+func TestEndpointsOfTwoClustersAreRefused(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.source.modifyStatus = func(status *replication.Status) {
+		if status.Node == "n1" {
+			status.Instance++
+		}
+	}
+	s.expectOutcome(s.submitStep("seed"), OutcomeRefused, "two different clusters named old")
+	if report := RunPreflight(s.Site, s.plan.Settings, s.views, Step{Action: ActionPreflight}); !report.HasFailed() || len(s.commands) > 0 {
+		t.Errorf("got report %+v and %d commands, expected a failure and none", report, len(s.commands))
+	}
+}
+
+func TestSourceFromBeforeTheMigrationIsFencedWithoutTheTarget(t *testing.T) {
+	// A backup of release v0.1.0 may get another keyspace id.
+	for _, keyspace := range []kv.KeyspaceID{7, 8} {
+		s := newSimulation(t, 1)
+		backup := s.source.control
+		backup.Link.Keyspace = keyspace
+		s.runSteps("run")
+		s.source.control, s.source.log, s.target.down, s.views = backup, nil, true, Observation{}
+		s.restoreLog(s.state)
+		s.runFor(replication.StandaloneResumeDelay)
+		if phase := s.source.control.Phase; phase != replication.PhaseFenced {
+			t.Errorf("the source with keyspace %d is %s, expected fenced", keyspace, phase)
+		}
+	}
+}
+
+func TestLaterOverrideOutranksAnEarlierOne(t *testing.T) {
+	now, previous := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), replication.Epoch(0)
+	for _, role := range []Role{RoleTarget, RoleSource, RoleTarget} {
+		s := newSimulation(t, 1)
+		s.runSteps("run")
+		s.getCluster(role).control.Restart.ID, s.getCluster(1-role).down, s.views = 1, true, Observation{}
+		s.pollNodes(s.now, 0, true)
+		_, command, err := NewStandaloneTakeover(now, s.Site, s.views, s.getCluster(role).Name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if epoch := command.Transition.To.Epoch; epoch <= previous {
+			t.Errorf("the override has epoch %d, expected one above %d", epoch, previous)
+		}
+		now, previous = now.Add(MinOverrideInterval), command.Transition.To.Epoch
+	}
+}

@@ -1,0 +1,68 @@
+package core
+
+import (
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/version"
+)
+
+// countStep counts an accepted step that holds, resumes or undoes others, and a record's first step. It precedes startStep.
+// Until an adoption the serial stays, so that a cluster with a higher one shows that the log is old.
+func (s *SiteState) countStep(step Step) {
+	isRepeated := false
+	if count := len(s.History); count > 0 && s.Record.Operation == nil && !step.isImmediate() {
+		isRepeated = s.History[count-1].Step == step && s.History[count-1].Outcome == OutcomeDone
+	}
+	if s.Record.Transition.To.Epoch > 0 && !s.Record.IsUnproven && !isRepeated && (step.isStopping() || step.isImmediate() || s.Record.StepSerial == 0) {
+		s.Record.StepSerial++
+	}
+	if step.isImmediate() {
+		s.Record.IsResumed = !s.Paused
+	}
+}
+
+func (s SiteState) getStepStamp() replication.StepStamp {
+	return replication.StepStamp{Serial: s.Record.StepSerial, IsPaused: s.Paused}
+}
+
+// canStoreStep reports whether cluster would store the stamp of a command.
+func (f *siteFacts) canStoreStep(cluster *clusterFacts) bool {
+	control := &cluster.latest.Control
+	return cluster.isHealthy() && f.holdsCopy(cluster, cluster.latest) && control.GetFeatureVersion() >= version.Corrections
+}
+
+func (f *siteFacts) lacksLastStep(cluster *clusterFacts) bool {
+	control := &cluster.latest.Control
+	return f.canStoreStep(cluster) && control.Ballot <= f.record.Ballot && control.LastStep.Serial < f.record.StepSerial
+}
+
+func (t *tick) sendLastStep() {
+	for _, cluster := range []*clusterFacts{t.source, t.target} {
+		if !t.needsAdoption() && t.lacksLastStep(cluster) {
+			t.executeCommand(&t.stepSenders[cluster.role], t.record.StepSerial, repeatInterval, cluster, replication.Command{})
+		}
+	}
+}
+
+// adoptLastStep continues after the latest step that statuses show, and reports whether the log lacks it. A status may be nil.
+func (t *tick) adoptLastStep(statuses ...*replication.Status) (isLogOlder bool) {
+	if t.state.HasEarlierRules {
+		return false
+	}
+	last := replication.StepStamp{Serial: t.record.StepSerial}
+	for _, status := range statuses {
+		if status != nil && status.Control.Link.Keyspace == t.getKeyspace() && status.Control.LastStep.Serial > last.Serial {
+			last = status.Control.LastStep
+		}
+	}
+	t.next.StepSerial, t.next.IsResumed, t.decision.Pauses = last.Serial+1, false, last.IsPaused && !t.record.IsResumed
+	return last.Serial > t.record.StepSerial
+}
+
+// IsPauseStored reports whether every cluster that could keep the site's pause does, or the site is no longer paused.
+func (s SiteState) IsPauseStored(observation Observation) bool {
+	f := newSiteFacts(s.Site, s.Settings, s.Record, observation)
+	lacksPause := func(cluster *clusterFacts) bool {
+		return f.canStoreStep(cluster) && (!cluster.latest.Control.LastStep.IsPaused || f.lacksLastStep(cluster))
+	}
+	return !s.Paused || !lacksPause(f.source) && !lacksPause(f.target)
+}

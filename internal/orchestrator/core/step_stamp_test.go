@@ -1,0 +1,66 @@
+package core
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestRestoredLogLearnsOfAPauseFromTheClusters(t *testing.T) {
+	for _, isResumedFirst := range []bool{false, true} {
+		s := newSimulation(t, 1)
+		s.runSteps("seed")
+		backup := s.state
+		s.runSteps("pause")
+		s.runUntil("the clusters hold the pause", func() bool { return s.state.Sites[s.Name].IsPauseStored(s.views) })
+		s.restoreLog(backup)
+		id := s.submitStep("promote")
+		if !isResumedFirst {
+			s.runFor(time.Minute)
+			s.expectTransitions("attach")
+		}
+		s.runSteps("resume")
+		s.expectOutcome(id, OutcomeDone)
+	}
+}
+
+func TestRestoredLogDoesNotRepeatAStepThatWasUndone(t *testing.T) {
+	for _, undo := range []string{"rollback billing", "cancel"} {
+		s := newSimulation(t, 1)
+		s.runSteps("seed")
+		id := s.submitStep("move billing")
+		backup := s.state
+		s.expectOutcome(id, OutcomeDone)
+		s.runSteps(undo)
+		s.restoreLog(backup)
+		s.expectOutcome(id, OutcomeInterrupted, "older than the clusters")
+		s.expectHome("billing", "old")
+	}
+}
+
+func TestOrdinaryRestartContinuesAStep(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.runSteps("seed", "pause", "resume")
+	id := s.submitStep("run")
+	for range 3 {
+		s.runFor(500 * time.Millisecond)
+		s.restoreLog(s.state)
+	}
+	s.expectOutcome(id, OutcomeDone)
+}
+
+func TestDelayedAdmissionDoesNotFollowARollback(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.runSteps("seed")
+	s.submitStep("move billing")
+	isAdmission := func(command Command) bool { return command.Execute != nil && command.Execute.Route != nil }
+	s.runUntil("an admission is sent", func() bool { return slices.ContainsFunc(s.commands, isAdmission) })
+	delayed := s.queue[s.tickCount+1]
+	clear(s.queue)
+	s.replaceLeader()
+	s.runSteps("rollback billing")
+	for _, deliver := range delayed {
+		deliver()
+	}
+	s.expectHome("billing", "old")
+}

@@ -1,0 +1,36 @@
+package orchestrator
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/orchestrator/core"
+	"github.com/zorvanne/cutover/internal/version"
+)
+
+const formatCheckInterval = 100 * time.Millisecond
+
+// raiseLogFormat makes the leader end the earlier rules once every replica's build knows the current ones.
+// A log with sites also waits for a cluster's feature version, until which any process may return to the older build.
+func (s *server) raiseLogFormat(ctx context.Context) {
+	if !s.log.getSnapshot().HasEarlierRules || s.node.GetSupportedVersion() < version.Corrections || !s.confirmLeadership(ctx) {
+		return
+	}
+	if len(s.log.getSnapshot().Sites) == 0 || s.hasUpgradedCluster() {
+		s.proposeRecord(ctx, logFormatVersion, logEntry{})
+		s.waitForState(ctx, reproposeInterval, func(state core.State) bool { return !state.HasEarlierRules })
+	}
+}
+
+func (s *server) hasUpgradedCluster() bool {
+	isUpgraded := func(view core.NodeView) bool {
+		return view.Status != nil && view.Status.Control.GetFeatureVersion() >= version.Corrections
+	}
+	for _, observation := range s.getRecordedObservations() {
+		if slices.ContainsFunc(slices.Concat(observation[:]...), isUpgraded) {
+			return true
+		}
+	}
+	return false
+}

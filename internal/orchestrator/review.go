@@ -1,0 +1,60 @@
+package orchestrator
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/orchestrator/core"
+	"github.com/zorvanne/cutover/internal/security/certs"
+	"github.com/zorvanne/cutover/internal/wakeup"
+)
+
+const (
+	// clusterTimeout bounds each of a submission's two waits for the clusters, which both fit within requestTimeout.
+	clusterTimeout     = 400 * time.Millisecond
+	pauseCheckInterval = 10 * time.Millisecond
+)
+
+// reviewSubmission returns core.Entry.Refusals. It polls the clusters that no driver observes yet.
+func (s *server) reviewSubmission(ctx context.Context, submission core.Submission) map[string]string {
+	ctx, cancel := context.WithTimeout(ctx, clusterTimeout)
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel()
+	state, observers := s.log.getSnapshot().State, map[string]*Observer{}
+	for _, site := range state.ListSitesToReview(submission) {
+		if driver, found := s.getDriver(site.Name); found && driver.site.Source.Equal(site.Source) && driver.site.Target.Equal(site.Target) {
+			observers[site.Name] = driver.observer
+			continue
+		}
+		observer := NewObserver(site, certs.NewSiteDialer(s.config.Credentials, s.config.ControlDial, site))
+		observers[site.Name] = observer
+		group.Go(func() { observer.Run(ctx) })
+	}
+	observations := map[string]core.Observation{}
+	for name, observer := range observers {
+		observer.WaitForAnswers(ctx)
+		observations[name] = observer.GetObservation()
+	}
+	return state.ReviewSubmission(time.Now(), submission, observations)
+}
+
+// waitUntilPauseIsStored lets a pause outlast the loss of this log, on the clusters that answer within clusterTimeout.
+func (s *server) waitUntilPauseIsStored(ctx context.Context, sites []string) {
+	ctx, cancel := context.WithTimeout(ctx, clusterTimeout)
+	defer cancel()
+	isStored := func(name string) bool {
+		driver, found := s.getDriver(name)
+		if !found {
+			return false
+		}
+		driver.observer.WaitForAnswers(ctx)
+		return s.log.getSnapshot().Sites[name].IsPauseStored(driver.observer.GetObservation())
+	}
+	for _, name := range sites {
+		for ctx.Err() == nil && !isStored(name) {
+			wakeup.Sleep(ctx, pauseCheckInterval)
+		}
+	}
+}
