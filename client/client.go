@@ -140,8 +140,8 @@ func New(ctx context.Context, config Config) (*Client, error) {
 // returns, and it must not be called from one.
 func (c *Client) Close() {
 	c.mutex.Lock()
-	var ended []*Watch
 	if !c.closed {
+		var ended []*Watch
 		c.closed = true
 		c.stepTimer.Stop()
 		if c.renewTimer != nil {
@@ -158,9 +158,10 @@ func (c *Client) Close() {
 			lease.end(ErrClosed)
 		}
 		c.changed.broadcast()
+		// A concurrent Close must wait for these callbacks too.
+		c.goroutines.Go(func() { notifyWatches(ended) })
 	}
 	c.mutex.Unlock()
-	notifyWatches(ended)
 	c.goroutines.Wait()
 }
 

@@ -73,6 +73,7 @@ func (c *Client) stepRouter(now time.Time) {
 	if c.closed {
 		return
 	}
+	c.reportArrivals()
 	c.reportCaughtUp()
 	for {
 		actions, stepAt := c.router.Step(now)
@@ -93,6 +94,15 @@ func (c *Client) stepRouter(now time.Time) {
 		}
 		c.stepAt = stepAt
 		return
+	}
+}
+
+func (c *Client) reportArrivals() {
+	for _, s := range c.sessions {
+		if s.connection != nil {
+			dataAt, replyFragmentAt := s.connection.GetArrivalTimes()
+			c.router.HandleArrivals(s.id, dataAt, replyFragmentAt)
+		}
 	}
 }
 

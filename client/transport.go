@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/wire"
@@ -14,6 +15,8 @@ type connection interface {
 	kv.Session
 	// DoUntil executes request. It returns context.Canceled if cancelled is closed first.
 	DoUntil(ctx context.Context, cancelled <-chan struct{}, request *kv.Request) (*kv.Response, error)
+	// GetArrivalTimes returns the arguments of route.Router.HandleArrivals.
+	GetArrivalTimes() (dataAt, replyFragmentAt time.Time)
 	// Done is closed when the connection has ended.
 	Done() <-chan struct{}
 }

@@ -88,6 +88,12 @@ func (c *Client) Watch(ctx context.Context, keys kv.KeyRange, options WatchOptio
 	if c.closed {
 		return nil, ErrClosed
 	}
+	// A node does not count a paused watch, so it would accept this one and end that one when it resumes.
+	if len(c.watches) >= kv.MaxWatchesPerClient && c.config.Group != kv.GatewayGroup {
+		w.err = kv.NewError(kv.CodeLimitExceeded, "client has %d watches; the limit is %d", len(c.watches), kv.MaxWatchesPerClient)
+		c.goroutines.Go(func() { notifyWatches([]*Watch{w}) })
+		return w, nil
+	}
 	c.watches[w] = struct{}{}
 	c.attachWatch(w)
 	return w, nil

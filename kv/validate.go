@@ -82,6 +82,9 @@ func (r *Request) Validate() error {
 	if err := r.Op.validate(MaxTxnOps); err != nil || r.Op.Txn == nil {
 		return err
 	}
+	if size := r.GetSize() + r.Op.getOptionSize(); size > maxEncodedOpBytes {
+		return NewError(CodeRequestTooLarge, "transaction has %d bytes with its numbers and flags; the limit is %d", size, maxEncodedOpBytes)
+	}
 	_, err := r.Op.Txn.collectWrites()
 	return err
 }

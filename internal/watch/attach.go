@@ -9,7 +9,7 @@ import (
 
 const (
 	// MaxWatchesPerStream is the most watches that a Stream holds at once.
-	MaxWatchesPerStream = 100_000
+	MaxWatchesPerStream = kv.MaxWatchesPerClient
 	// MaxWatchesPerNode is the most watches that a Hub holds at once. A watch counts
 	// once more for each bytesPerWatch in its keys, which bounds their memory too.
 	MaxWatchesPerNode = 2_000_000

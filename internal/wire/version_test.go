@@ -1,6 +1,7 @@
 package wire_test
 
 import (
+	"context"
 	"io"
 	"net"
 	"strings"
@@ -35,6 +36,21 @@ func TestFirstReleaseKeepsItsV1Sessions(t *testing.T) {
 	if frame, err := transport.ReadFrame(); err != nil || frame.Type != mux.FrameAccept || len(frame.Payload) != 0 {
 		t.Fatalf("frame = %+v, error = %v, expected FrameAccept without a payload", frame, err)
 	}
+}
+
+func TestFirstReleaseGetsARetriedCodeForAShedRequest(t *testing.T) {
+	service := newMockService()
+	service.do = func(context.Context, *kv.Request) (*kv.Response, error) { return nil, kv.ErrOverloaded }
+	transport := dialTransport(t, codec.V1, startServer(t, codec.V1, wire.Backend{Service: service}).address)
+	writeFrame(t, versionRemover{transport}, mux.Header{Type: mux.FrameOpen}, nil)
+	_, err := transport.ReadFrame()
+	testsupport.RequireNoError(t, err)
+	writeFrame(t, transport, mux.Header{Type: mux.FrameRequest, Method: mux.MethodDo, ID: 1}, codec.V1.Append(nil, newPut(nil)))
+	frame, err := transport.ReadFrame()
+	testsupport.RequireNoError(t, err)
+	refusal := new(kv.Error)
+	testsupport.RequireNoError(t, codec.V1.Unmarshal(frame.Payload, refusal))
+	requireCode(t, refusal, kv.CodeUnavailable)
 }
 
 func TestFirstReleaseCannotReplicate(t *testing.T) {

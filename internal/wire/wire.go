@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -99,6 +100,11 @@ func (c *Connection) Receive(ctx context.Context) (*kv.Update, error) { return c
 // ReceiveOrPark implements mux.ParkingSession.
 func (c *Connection) ReceiveOrPark(resume func()) (*kv.Update, error) {
 	return c.client.ReceiveOrPark(resume)
+}
+
+// GetArrivalTimes is that method of mux.Client.
+func (c *Connection) GetArrivalTimes() (dataAt, replyFragmentAt time.Time) {
+	return c.client.GetArrivalTimes()
 }
 
 // Close ends the session and fails its calls.

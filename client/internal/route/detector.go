@@ -77,6 +77,15 @@ func (r *Router) HandleMessage(now time.Time, id SessionID) {
 	}
 }
 
+// HandleArrivals records when a session last received a part of any message, and of an incomplete reply. A large message delays
+// the heartbeats behind it while it is transferred and decoded, and on another session it would start again.
+func (r *Router) HandleArrivals(id SessionID, dataAt, replyFragmentAt time.Time) {
+	if s := r.findSession(id); s != nil {
+		s.silent = s.silent && !dataAt.After(s.dataAt)
+		s.dataAt, s.replyFragmentAt = dataAt, replyFragmentAt
+	}
+}
+
 // recordDelay lets a punctual message shorten the timeouts, so that a past burst does not slow the next failover.
 func (s *Session) recordDelay(now time.Time, delay time.Duration) {
 	if delay < normalDelay/2 {
@@ -95,11 +104,11 @@ func (r *Router) probeSession(s *Session) {
 }
 
 func (r *Router) isSuspect(s *Session) bool {
-	return s.isProbed && r.hasPassed(s.probedAt.Add(responseTimeout+r.getMargin(s)))
+	return s.isProbed && r.hasPassed(getLater(s.probedAt, s.dataAt).Add(responseTimeout+r.getMargin(s)))
 }
 
 func (r *Router) isStalled(s *Session) bool {
-	return len(s.sendTimes) > 0 && r.hasPassed(s.sendTimes[0].Add(r.stallTimeout+2*r.getMargin(s)))
+	return len(s.sendTimes) > 0 && r.hasPassed(getLater(s.sendTimes[0], s.replyFragmentAt).Add(r.stallTimeout+2*r.getMargin(s)))
 }
 
 // detectFailures probes the quiet sessions that hold a request, and marks the silent ones.
@@ -119,10 +128,10 @@ func (r *Router) detectFailures() {
 		var deadline time.Time
 		switch {
 		case r.isAttached(s):
-			deadline = getLater(s.receivedAt, s.attachedAt).Add(s.flow.HeartbeatInterval + responseTimeout)
+			deadline = getLater(getLater(s.receivedAt, s.dataAt), s.attachedAt).Add(s.flow.HeartbeatInterval + responseTimeout)
 		case s.isProbed:
 			// A move to the cluster of a suspect session waits until that is replaced, which must not take IdleInterval.
-			deadline = s.probedAt.Add(suspectTimeout)
+			deadline = getLater(s.probedAt, s.dataAt).Add(suspectTimeout)
 		default:
 			deadline = s.receivedAt.Add(IdleInterval + kv.IdleHeartbeatInterval + responseTimeout)
 		}

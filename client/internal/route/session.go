@@ -50,6 +50,8 @@ type Session struct {
 	usedAt           time.Time
 	probedAt         time.Time
 	silentAt         time.Time
+	// dataAt and replyFragmentAt are those of HandleArrivals.
+	dataAt, replyFragmentAt time.Time
 	// stalledUntil keeps requests from returning at once to a node that has stalled one.
 	stalledUntil time.Time
 }

@@ -121,14 +121,14 @@ func (a *assembler) addFrame(frame Frame) (payload, bool, error) {
 }
 
 // readMessage returns the next complete message of transport. It calls onFrame, if set, for each frame.
-func (a *assembler) readMessage(transport Transport, onFrame func()) (Header, payload, error) {
+func (a *assembler) readMessage(transport Transport, onFrame func(Frame)) (Header, payload, error) {
 	for {
 		frame, err := transport.ReadFrame()
 		if err != nil {
 			return Header{}, payload{}, err
 		}
 		if onFrame != nil {
-			onFrame()
+			onFrame(frame)
 		}
 		if body, complete, err := a.addFrame(frame); complete || err != nil {
 			return frame.Header, body, err

@@ -41,6 +41,8 @@ type Client struct {
 	liveness    livenessPolicy
 	silentTicks atomic.Int32
 	pingQueued  atomic.Bool
+	// dataArrival and replyFragmentArrival hold the results of GetArrivalTimes.
+	dataArrival, replyFragmentArrival arrivalTime
 
 	mutex sync.Mutex
 	// calls holds each call until the server ends it, even if its caller has returned.
@@ -149,9 +151,8 @@ func (c *Client) runReader() {
 
 // readMessages returns nil if it has parked.
 func (c *Client) readMessages() error {
-	onFrame := func() { c.silentTicks.Store(0) }
 	for {
-		header, body, err := c.incoming.readMessage(c.transport, onFrame)
+		header, body, err := c.incoming.readMessage(c.transport, c.recordFrame)
 		if err == nil {
 			err = c.handleMessage(header, body)
 		}

@@ -412,5 +412,5 @@ func (c *serverConnection) encodeReply(header Header, response any, err error) m
 		err = kv.NewError(code, "a reply of %d bytes exceeds the connection's limit of %d unsent bytes", size, maxReplyBytes)
 	}
 	header.Type = FrameError
-	return encodeMessage(c.server.format, header, kv.ConvertError(err))
+	return encodeMessage(c.server.format, header, c.convertError(err))
 }

@@ -45,3 +45,12 @@ func (c *serverConnection) checkClientVersion(method Method) error {
 	}
 	return nil
 }
+
+// convertError gives a library client of release v0.1.0 a code that it knows. It takes any other as proof that no copy of a write had an effect.
+func (c *serverConnection) convertError(err error) *kv.Error {
+	converted := kv.ConvertError(err)
+	if c.clientVersion == 0 && converted.Code == kv.CodeOverloaded {
+		return &kv.Error{Code: kv.CodeUnavailable, Message: converted.Message}
+	}
+	return converted
+}

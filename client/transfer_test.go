@@ -1,0 +1,64 @@
+package client_test
+
+import (
+	"context"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/zorvanne/cutover/client"
+	"github.com/zorvanne/cutover/client/internal/clienttest"
+	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/kv"
+)
+
+const throttledBytesPerSecond = 200 << 10
+
+// throttledConnection reads at most throttledBytesPerSecond.
+type throttledConnection struct{ net.Conn }
+
+func (c throttledConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer[:min(len(buffer), 8<<10)])
+	time.Sleep(time.Duration(count) * time.Second / throttledBytesPerSecond)
+	return count, err
+}
+
+func TestMessageThatOutlastsTheTimeoutsArrives(t *testing.T) {
+	t.Parallel()
+	// The transfer outlasts the longest stall timeout, 6 s.
+	value := strings.Repeat("v", 7*throttledBytesPerSecond)
+	for name, receive := range map[string]func(context.Context, *client.Client) (*kv.KeyValue, error){
+		"reply": func(ctx context.Context, c *client.Client) (*kv.KeyValue, error) {
+			pair, _, err := c.Get(ctx, "key")
+			return pair, err
+		},
+		"update": func(ctx context.Context, c *client.Client) (*kv.KeyValue, error) {
+			watch, err := c.Watch(ctx, kv.SingleKey("key"), client.WatchOptions{StartRevision: 1})
+			if err != nil {
+				return nil, err
+			}
+			events, err := watch.Next(ctx)
+			if err != nil {
+				return nil, err
+			}
+			return &events[0].KV, nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			site := clienttest.StartSite(t)
+			site.Put("key", value)
+			config := site.GetConfig()
+			config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+				connection, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
+				return throttledConnection{connection}, err
+			}
+			pair, err := receive(clienttest.NewContext(t), clienttest.StartClient(t, config))
+			testsupport.RequireNoError(t, err)
+			if string(pair.Value) != value {
+				t.Errorf("received %d bytes, expected %d", len(pair.Value), len(value))
+			}
+		})
+	}
+}
