@@ -107,6 +107,8 @@ type Control struct {
 	RetiredEpoch Epoch `field:"15" json:"retired_epoch,omitempty"`
 	// LastStep is the latest that a command has carried.
 	LastStep StepStamp `field:"16" json:"last_step,omitzero"`
+	// Comparison is the result of the latest CompareCommand.
+	Comparison Comparison `field:"9" json:"comparison,omitzero"`
 }
 
 // RestartID identifies one restart of a cluster's quorum. It is not 0.
@@ -164,16 +166,25 @@ func (c *Control) NewFence() *FenceCommand {
 	return &FenceCommand{Configuration: c.Configuration, SeedID: c.Link.SeedID, Keyspace: c.Link.Keyspace}
 }
 
-// GetCopy describes the cluster, given its position and the last one that it is known to have released.
-func (c *Control) GetCopy(position, released Position) Copy {
-	lineage := c.Lineage
+// GetHistory returns all changes of the cluster, given the fingerprint after the last.
+func (c *Control) GetHistory(end Fingerprint) History {
+	return History{Lineage: c.Lineage, Position: end.Position, Digest: end.Digest, Comparison: c.Comparison}
+}
+
+// GetCopy describes the cluster, given its last change and the last position that it is known to have released.
+func (c *Control) GetCopy(end Fingerprint, released Position) Copy {
+	history := c.GetHistory(end)
 	if c.IsUnproven() {
-		position = c.Restart.Position
-		for len(lineage) > 0 && lineage.GetCurrent().Base.Sequence >= position.Sequence {
-			lineage = lineage[:len(lineage)-1]
+		history.Position = c.Restart.Position // A jump keeps the digest.
+		branchID := history.getBranchID()
+		for len(history.Lineage) > 0 && history.Lineage.GetCurrent().Base.Sequence >= history.Position.Sequence {
+			branchID, history.Lineage = history.Lineage.GetCurrent().Parent, history.Lineage[:len(history.Lineage)-1]
+		}
+		if branchID != history.getBranchID() {
+			history.DroppedBranch = branchID
 		}
 	}
-	return Copy{History: History{Lineage: lineage, Position: position}, Released: released}
+	return Copy{History: history, Released: released}
 }
 
 // GetFeatureVersion returns the version that the builds of both clusters and of the bridges all support. A field that a

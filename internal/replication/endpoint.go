@@ -85,7 +85,7 @@ type ForwardRequest struct {
 	Keyspace kv.KeyspaceID `field:"3"`
 }
 
-// Command changes a cluster's migration state. At most one field other than Ballot and LastStep is set.
+// Command changes a cluster's migration state. At most one field other than Ballot, LastStep and MinRevision is set.
 type Command struct {
 	// Transition is a no-op if the cluster has already reached its epoch.
 	// A Promote is refused unless a fresh round trip shows the standby close behind.
@@ -107,6 +107,10 @@ type Command struct {
 	Fence  *FenceCommand `field:"8"`
 	// Discard erases a fenced cluster whose copy ends at this position.
 	Discard *Position `field:"9"`
+	// Compare sets Control.Comparison.
+	Compare *CompareCommand `field:"11"`
+	// MinRevision may accompany Resume or Transition. It is the lowest revision that the jump must reach, whatever the node's clock.
+	MinRevision kv.Revision `field:"12"`
 	// Ballot may accompany any command. By itself it only yields a status that follows every earlier command.
 	Ballot Ballot `field:"10"`
 	// LastStep may accompany Ballot. A route update from before the cluster's Control.LastStep is refused.
@@ -159,6 +163,8 @@ type ChangeBatch struct {
 	Gated bool `field:"3"`
 	// Following holds the next batches, which share this one's round trip. Only ReadChanges sets it.
 	Following []ChangeBatch `field:"4"`
+	// Previous is the fingerprint that the first change continues, or zero if the other cluster has acknowledged it.
+	Previous Fingerprint `field:"5"`
 }
 
 // Acknowledgement states that a quorum of a cluster holds the changes up to Position.
@@ -370,11 +376,13 @@ func GetHeadroom(statuses []*Status) headroom.Reading {
 
 // GetHistory returns all changes that the node has applied.
 func (s *Status) GetHistory() History {
-	return History{Lineage: s.Control.Lineage, Position: s.Position}
+	return s.Control.GetHistory(Fingerprint{s.Position, s.Digest})
 }
 
 // GetCopy describes what erasing the node's cluster would discard.
-func (s *Status) GetCopy() Copy { return s.Control.GetCopy(s.Position, s.Released) }
+func (s *Status) GetCopy() Copy {
+	return s.Control.GetCopy(Fingerprint{s.Position, s.Digest}, s.Released)
+}
 
 // GetSeedCommand returns the command that begins or completes the seed of the primary that reported s.
 func (s *Status) GetSeedCommand() *SeedCommand {

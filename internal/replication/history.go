@@ -1,19 +1,25 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/zorvanne/cutover/kv"
 )
 
-// maxBranchCount bounds a Lineage. A copy that forked before its oldest branch shares no known position with it.
-const maxBranchCount = 32
+const (
+	// recentBranchCount is the number of latest branches that a Lineage always holds.
+	recentBranchCount = 32
+	// maxBranchCount bounds a Lineage. A copy on a branch that it has dropped counts as a fork.
+	maxBranchCount = 4 * recentBranchCount
+)
 
 // BranchID identifies a branch. It is the Unix time of its start in microseconds, or 0 for a keyspace's first branch.
 type BranchID uint64
 
 // Branch is a run of changes. A cluster starts a new one whenever another continuation of
 // its history may exist, so one sequence of one branch is the same change in every copy.
+// The exception is a backup's uncommitted log entries, which extend the old branch; see Comparison.
 type Branch struct {
 	ID     BranchID `field:"1" json:"id"`
 	Parent BranchID `field:"2" json:"parent"`
@@ -21,9 +27,14 @@ type Branch struct {
 	Base Position `field:"3" json:"base"`
 	// IsLossless is true if no change of another continuation of Base was released in sync mode.
 	IsLossless bool `field:"4" json:"is_lossless,omitempty"`
+	// BaseDigest is the digest at Base, if HasBaseDigest. These two and FirstUncertain are set from feature version 3 on.
+	BaseDigest    Digest `field:"5" json:"base_digest,omitempty"`
+	HasBaseDigest bool   `field:"6" json:"has_base_digest,omitempty"`
+	// FirstUncertain is that of the Gap with which the branch begins.
+	FirstUncertain kv.Revision `field:"7" json:"first_uncertain,omitempty"`
 }
 
-// Lineage holds the latest branches of a history, oldest first. It is never modified in place.
+// Lineage holds branches of a history, oldest first, and may omit any but the latest. It is never modified in place.
 type Lineage []Branch
 
 // GetCurrent returns the branch that the next change belongs to.
@@ -34,9 +45,22 @@ func (l Lineage) GetCurrent() Branch {
 	return l[len(l)-1]
 }
 
-// With returns a copy of l that continues with branch.
+// With returns a copy of l that continues with branch. A full lineage keeps its oldest
+// branches, because an absent standby is on the one that it last acknowledged, or shortly after it.
 func (l Lineage) With(branch Branch) Lineage {
-	return append(slices.Clip(l[max(0, len(l)+1-maxBranchCount):]), branch)
+	if len(l) < maxBranchCount {
+		return append(slices.Clip(l), branch)
+	}
+	index := len(l) - recentBranchCount
+	return slices.Concat(l[:index], l[index+1:], Lineage{branch})
+}
+
+// TrimBefore returns l without the branches that began before sequence, except the recent ones.
+func (l Lineage) TrimBefore(sequence Sequence) Lineage {
+	for len(l) > recentBranchCount && l[0].Base.Sequence < sequence {
+		l = l[1:]
+	}
+	return l
 }
 
 // Includes reports whether l holds the branch named id.
@@ -56,26 +80,34 @@ func (l Lineage) findChild(parent BranchID) (Branch, bool) {
 type History struct {
 	Lineage  Lineage  `field:"1"`
 	Position Position `field:"2"`
+	// Digest is the digest at Position.
+	Digest Digest `field:"3"`
+	// Comparison is that of the cluster's Control.
+	Comparison Comparison `field:"4"`
+	// DroppedBranch, unless 0, is the branch that holds or follows Position. Lineage has dropped it.
+	DroppedBranch BranchID `field:"5"`
 }
+
+func (h History) getBranchID() BranchID { return cmp.Or(h.DroppedBranch, h.Lineage.GetCurrent().ID) }
 
 // findEnd returns the last position of the branch named id in h.
 func (h History) findEnd(id BranchID) (Position, bool) {
-	if id == h.Lineage.GetCurrent().ID {
+	if id == h.getBranchID() {
 		return h.Position, true
 	}
 	child, found := h.Lineage.findChild(id)
 	return child.Base, found
 }
 
-// findFork returns the last position that h and other share, or a zero one, and the branch with which other continues there.
+// findFork returns the last position that h and other share according to their lineages, or a zero one.
+// continuation is the branch with which other leaves the branch of that position.
 func (h History) findFork(other History) (shared Position, continuation Branch) {
-	id, end := h.Lineage.GetCurrent().ID, h.Position
+	id, end := h.getBranchID(), h.Position
 	for index := len(h.Lineage) - 1; ; index-- {
 		if otherEnd, found := other.findEnd(id); found {
-			if otherEnd.Sequence > end.Sequence {
-				return end, Branch{}
+			if continuation, _ = other.Lineage.findChild(id); otherEnd.Sequence > end.Sequence {
+				return end, continuation
 			}
-			continuation, _ = other.Lineage.findChild(id)
 			return otherEnd, continuation
 		}
 		if index < 0 {
@@ -85,10 +117,10 @@ func (h History) findFork(other History) (shared Position, continuation Branch) 
 	}
 }
 
-// Contains reports whether other is a prefix of h.
+// Contains reports whether other is a prefix of h, as far as the lineages and the known digests show.
 func (h History) Contains(other History) bool {
-	shared, _ := other.findFork(h)
-	return shared.Sequence >= other.Position.Sequence
+	shared, continuation := other.findFork(h)
+	return shared.Sequence >= other.Position.Sequence && h.matchEnd(other, continuation) != MatchDifferent
 }
 
 // CanShareStream reports whether h can be a prefix, or a continuation, of a history that is at position of branch.
@@ -110,22 +142,31 @@ type Copy struct {
 
 // Loss is a range of released changes that only one copy holds.
 type Loss struct {
-	// After is the last position that the primary also holds.
-	After   Position `json:"after"`
-	Through Position `json:"through"`
+	// After is the last revision that the primary is known to hold too.
+	After   kv.Revision `json:"after"`
+	Through Position    `json:"through"`
 }
 
 // GetRevisions returns the range of revisions in l. If its changes took none, as lease grants do not, both are the one that they follow.
 func (l Loss) GetRevisions() (first, last kv.Revision) {
-	return min(l.After.Revision+1, l.Through.Revision), l.Through.Revision
+	return min(l.After+1, l.Through.Revision), l.Through.Revision
 }
 
-// FindLoss returns the changes of c that clients may have seen and that primary lacks, or false if there are none.
+// FindLoss returns the changes of c that clients may have seen and that primary is not known to hold, or false if there are none.
 func (c Copy) FindLoss(primary History) (Loss, bool) {
+	loss, found := c.FindLossByLineage(primary)
+	if shared, continuation := c.History.findFork(primary); found || !continuation.IsLossless && primary.matchEnd(c.History, continuation) != MatchEqual {
+		return Loss{After: primary.limitToCertain(c.History, shared.Revision, continuation), Through: c.History.Position}, true
+	}
+	return loss, false
+}
+
+// FindLossByLineage is FindLoss without the comparison of contents.
+func (c Copy) FindLossByLineage(primary History) (Loss, bool) {
 	shared, continuation := c.History.findFork(primary)
 	isContained := shared.Sequence >= c.History.Position.Sequence
-	if isContained || continuation.IsLossless && shared.Sequence >= c.Released.Sequence {
+	if isContained || continuation.IsLossless && continuation.Base == shared && shared.Sequence >= c.Released.Sequence {
 		return Loss{}, false
 	}
-	return Loss{After: shared, Through: c.History.Position}, true
+	return Loss{After: shared.Revision, Through: c.History.Position}, true
 }

@@ -31,6 +31,7 @@ func drawCopies(t *rapid.T, stepCount int) []modelCopy {
 		}
 		next.changes = append(slices.Clip(next.changes), step)
 		next.Position.Sequence++
+		next.Position.Revision++
 		copies = append(copies, next)
 	}
 	return copies
@@ -38,12 +39,12 @@ func drawCopies(t *rapid.T, stepCount int) []modelCopy {
 
 func TestLossIsExactlyWhatThePrimaryLacks(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		copies := drawCopies(t, maxBranchCount)
+		copies := drawCopies(t, recentBranchCount)
 		for _, standby := range copies {
 			for _, primary := range copies {
 				sharedCount := standby.countShared(primary)
 				loss, found := Copy{History: standby.History, Released: standby.Position}.FindLoss(primary.History)
-				if found != (sharedCount < len(standby.changes)) || found && loss.After.Sequence != Sequence(sharedCount) {
+				if found != (sharedCount < len(standby.changes)) || found && int(loss.After) != sharedCount {
 					t.Fatalf("the loss of %v against %v is %+v (%t), expected %d shared changes", standby.changes, primary.changes, loss, found, sharedCount)
 				}
 				if isPrefix := sharedCount == len(standby.changes); isPrefix && !standby.CanShareStream(primary.Lineage.GetCurrent(), primary.Position) {
@@ -54,16 +55,42 @@ func TestLossIsExactlyWhatThePrimaryLacks(t *testing.T) {
 	})
 }
 
-func TestCopyOlderThanTheLineageCountsAsLost(t *testing.T) {
-	old, primary := History{Position: Position{Sequence: 1}}, History{Position: Position{Sequence: 1}}
-	for index := range BranchID(maxBranchCount + 1) {
-		if !primary.Contains(old) {
-			t.Fatalf("after %d branches the primary does not contain its own past", index)
-		}
-		primary.Lineage = primary.Lineage.With(Branch{ID: index + 1, Parent: index, Base: primary.Position})
-		primary.Position.Sequence++
+// listRestarts returns the state of a primary after each of count restarts, from index 1 on.
+func listRestarts(count int) []History {
+	histories := []History{{Position: Position{Sequence: 1}}}
+	for index := range BranchID(count) {
+		next := histories[index]
+		next.Lineage = next.Lineage.With(Branch{ID: index + 1, Parent: index, Base: next.Position})
+		next.Position.Sequence++
+		histories = append(histories, next)
 	}
-	if _, found := (Copy{History: old, Released: old.Position}).FindLoss(primary); !found || len(primary.Lineage) != maxBranchCount {
-		t.Fatalf("the lineage has %d branches and the loss is found: %t; expected %d and true", len(primary.Lineage), found, maxBranchCount)
+	return histories
+}
+
+func TestOnlyACopyOnADroppedBranchCountsAsLost(t *testing.T) {
+	const restartCount = 2 * maxBranchCount
+	histories := listRestarts(restartCount)
+	full, trimmed := histories[restartCount], histories[restartCount]
+	trimmed.Lineage = full.Lineage.TrimBefore(full.Position.Sequence)
+	if len(full.Lineage) != maxBranchCount || len(trimmed.Lineage) != recentBranchCount {
+		t.Fatalf("the lineages have %d and %d branches, expected %d and %d", len(full.Lineage), len(trimmed.Lineage), maxBranchCount, recentBranchCount)
+	}
+	for index, old := range histories {
+		isRecent, isOldest := index >= restartCount-recentBranchCount, index < maxBranchCount-recentBranchCount
+		_, isLostInFull := Copy{History: old, Released: old.Position}.FindLoss(full)
+		_, isLostInTrimmed := Copy{History: old, Released: old.Position}.FindLoss(trimmed)
+		if isLostInFull == (isRecent || isOldest) || isLostInTrimmed == isRecent {
+			t.Errorf("the copy on branch %d counts as lost: %t in the full lineage, and %t in the trimmed one", index, isLostInFull, isLostInTrimmed)
+		}
+	}
+}
+
+func TestUnprovenCopyOnADroppedBranchIsNoPrefixOfAnotherBranch(t *testing.T) {
+	histories := listRestarts(2 * recentBranchCount)
+	proven, last := histories[1], histories[len(histories)-1]
+	control := Control{Lineage: last.Lineage.TrimBefore(last.Position.Sequence), Restart: Restart{ID: 1, Position: proven.Position}}
+	copied := control.GetCopy(last.getFingerprint(), proven.Position).History
+	if fork := (History{Position: Position{Sequence: 1000}}); fork.Contains(copied) || !last.Contains(copied) {
+		t.Errorf("%+v is a prefix of branch 0: %t, and of its own history: %t", copied, fork.Contains(copied), last.Contains(copied))
 	}
 }

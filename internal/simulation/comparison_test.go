@@ -1,10 +1,13 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
+	"github.com/zorvanne/cutover/internal/state"
+	"github.com/zorvanne/cutover/kv"
 )
 
 // restartQuorum restarts every node on its own disk, and waits until the restart is in the log.
@@ -41,5 +44,94 @@ func TestProbeThatIsSlowerThanItsResendCompletes(t *testing.T) {
 			s.restorePower()
 			s.requireWrites()
 		})
+	}
+}
+
+// commitWrites commits count puts that no client waits for.
+func (c *cluster) commitWrites(count int) {
+	for range count {
+		c.commit(c.newUnownedPut())
+	}
+}
+
+func (c *cluster) newUnownedPut() *state.Command {
+	writer := kv.WriterID(c.random.Uint64())
+	put := &kv.PutRequest{Key: []byte("unowned"), Value: fmt.Appendf(nil, "0/%d", writer)}
+	return &state.Command{Request: &kv.Request{ID: kv.RequestID{Writer: writer, Sequence: 1}, OldestPending: 1, Op: kv.Op{Put: put}}}
+}
+
+// longRestartCount exceeds the number of branches that a lineage holds.
+const longRestartCount = 140
+
+func TestRestartLoopKeepsAForcedRollback(t *testing.T) {
+	runSequence(t, func(s *site) {
+		s.requireSteps(core.ActionRun)
+		s.source.isolated, s.target.isolated, s.target.hidden = true, true, true
+		s.target.commitWrites(100)
+		s.runUntil("the source has taken over", func() bool { return s.orchestrator.getRecord().Applied && s.source.committed.IsAuthoritative() })
+		s.requireWrites()
+		s.orchestrator.kill()
+		for range longRestartCount {
+			s.source.restartQuorum()
+		}
+	})
+}
+
+func TestRestartLoopQuarantinesNoAbsentStandby(t *testing.T) {
+	runSequence(t, func(s *site) {
+		// The second migration starts with a full lineage.
+		for range 2 {
+			s.requireSteps(core.ActionSeed, core.ActionCancel)
+			for range longRestartCount {
+				s.source.restartQuorum()
+			}
+		}
+	})
+}
+
+// saveDisksWithTail returns a backup that ends with count puts which were never committed, as it is after its restart.
+func (c *cluster) saveDisksWithTail(count int) backup {
+	machine := c.saveCheckpoint(c.reference, len(c.log)).load(c)
+	for range count {
+		machine.Apply(c.newUnownedPut())
+	}
+	machine.Apply(&state.Command{Restart: &state.RestartCommand{FirstUncertain: c.committed.Position.Revision + 1}, UnixMicroseconds: c.getUnixMicroseconds()})
+	return backup{log: c.log[:len(c.log):len(c.log)], image: c.saveCheckpoint(machine, len(c.log))}
+}
+
+func TestUncommittedTailOfABackupReplacesNoWrite(t *testing.T) {
+	for _, action := range []core.Action{core.ActionSeed, core.ActionRun} {
+		for _, tailCount := range []int{2, 3, 20} {
+			t.Run(fmt.Sprint(action, " ", tailCount), func(t *testing.T) {
+				runSequence(t, func(s *site) {
+					s.requireSteps(action)
+					primary := s.getCluster(s.orchestrator.getRecord().Transition.To.Primary)
+					old := primary.saveDisksWithTail(tailCount)
+					primary.commitWrites(2)
+					s.runUntil("the standby holds every change", func() bool { return s.target.committed.Position == s.source.committed.Position })
+					s.cutPower()
+					s.replaceDisks(primary, old)
+					s.requireLossless()
+					primary.peer.restartAll()
+					s.RunFor(time.Second)
+					s.restorePower()
+					s.requireWrites()
+					if action == core.ActionSeed {
+						s.followAlertsToDiscard()
+					}
+				})
+			})
+		}
+	}
+}
+
+// followAlertsToDiscard erases the standby if it is quarantined.
+func (s *site) followAlertsToDiscard() {
+	s.RunFor(time.Second)
+	for _, alert := range s.listAlerts() {
+		step := core.Step{Action: core.ActionRecover}
+		if _, err := fmt.Sscanf(alert.Next, "cutover recover --discard %d-%d", &step.Discard.First, &step.Discard.Last); err == nil {
+			s.requireStep(step)
+		}
 	}
 }

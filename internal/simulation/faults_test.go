@@ -17,6 +17,9 @@ const (
 func (s *site) runFaults() {
 	s.faultRate = drawElement(s.scheduler, []float64{0, 0.005, 0.03})
 	s.allowsLoss = s.drawChance(0.4)
+	if s.drawChance(0.2) {
+		s.upgradeTime = s.drawDuration(2 * faultPeriod)
+	}
 	s.orchestrator.submit(core.Step{Action: core.ActionSeed})
 	// Transitions are short, so random times alone would rarely hit one.
 	s.orchestrator.onTransition = func() {

@@ -8,6 +8,7 @@ import (
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/serving"
 	"github.com/zorvanne/cutover/internal/state"
+	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -230,6 +231,9 @@ func (n *node) runPeriodicTasks() {
 	if acknowledgement := serving.GetAcknowledgementToLog(n.view, n.isLeader()); acknowledgement != nil {
 		n.propose(&state.Command{Acknowledge: acknowledgement})
 	}
+	if control := &n.view.Control; n.Now >= n.upgradeTime && n.isLeader() && n.view.IsPrimary() && control.GetFeatureVersion() < version.Current {
+		n.propose(&state.Command{Upgrade: &state.Upgrade{Version: version.Current, SeedID: control.Link.SeedID}})
+	}
 	n.tickLeaseClock()
 	if n.drawChance(0.05) {
 		n.view.Keys.Trim(n.view.GetTrimLimit())
@@ -265,7 +269,7 @@ func (n *node) tickLeaseClock() {
 func (n *node) buildStatus() *replication.Status {
 	status := &replication.Status{
 		Node: n.address, Version: n.Version.String(), IsLeader: n.isLeader(), Term: n.term, Recovering: n.recovering,
-		FreeDiskBytes: 1 << 30, Staged: n.staged.progress,
+		BuildVersion: version.Current, FreeDiskBytes: 1 << 30, Staged: n.staged.progress,
 	}
 	n.health.FillStatus(n.GetTime(), n.view, status)
 	if n.leader != n {

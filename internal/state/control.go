@@ -29,7 +29,10 @@ func (m *Machine) applyControl(logged *Command) *kv.Error {
 	case command.CompleteSeed != nil:
 		return checkLink(m.name, &m.control, command.CompleteSeed.Link.SeedID)
 	case command.Resume != 0:
+		m.repeatShortJump(logged)
 		m.resume(command.Resume)
+	case command.Compare != nil:
+		m.compareCopy(command.Compare)
 	case command.Fence != nil:
 		m.fence(command.Fence)
 	case command.Discard != nil:
@@ -53,7 +56,7 @@ func (m *Machine) applyTransition(logged *Command) *kv.Error {
 	isLossless := isSyncStandby || transition.Compared == m.getCopy().History.Position
 	if transition.Kind == replication.Detach && transition.Compared != (replication.Position{}) {
 		// The source has restarted. It may have lost a forced rollback that the orchestrator has forgotten too.
-		m.jumpRevision(logged.UnixMicroseconds, false, 0)
+		m.jumpRevision(m.getJumpTime(logged), false, 0)
 	}
 	if isTakeover || !m.control.IsPrimary(m.name) {
 		// The other cluster may hold changes that this one will number differently, so it is cut off until it is seeded again.
@@ -62,7 +65,7 @@ func (m *Machine) applyTransition(logged *Command) *kv.Error {
 		m.control.Routes = m.control.Routes.Reset(m.name, transition.To.Epoch)
 		if !logged.isUnversioned {
 			// The other cluster's unreleased revisions are skipped too, since a later Takeover there would release them.
-			m.jumpRevision(logged.UnixMicroseconds, isLossless, 0)
+			m.jumpRevision(m.getJumpTime(logged), isLossless, 0)
 		}
 	}
 	m.emit(&replication.Change{Configuration: &transition.To})
@@ -159,7 +162,7 @@ func (m *Machine) beginSeed(command *replication.SeedCommand, isUnversioned bool
 		return kv.NewError(kv.CodeRefused, "seed %d comes from epoch %d, but cluster %s is at epoch %d with primary %s",
 			link.SeedID, command.Configuration.Epoch, m.name, own.Epoch, own.Primary)
 	}
-	if loss, found := m.getCopy().FindLoss(command.History); found && !isUnversioned {
+	if loss, found := m.findLoss(command.History); found && !isUnversioned {
 		first, last := loss.GetRevisions()
 		return kv.NewError(kv.CodeRefused, "seed %d would erase revisions %d to %d, which only cluster %s holds", link.SeedID, first, last, m.name)
 	}

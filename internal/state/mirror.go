@@ -25,6 +25,9 @@ func (m *Machine) applyMirror(batch *replication.ChangeBatch) *kv.Error {
 		if branch := m.control.Lineage.GetCurrent().ID; change.Branch != branch {
 			return kv.NewError(kv.CodeRefused, "change %d continues branch %d, but cluster %s is on branch %d", change.Position.Sequence, change.Branch, m.name, branch)
 		}
+		if err := m.checkPrevious(batch.GetPrevious(i)); err != nil {
+			return err
+		}
 		// The other cluster made this change, so it holds all of ours.
 		m.local.Gated = false
 		if !m.applyMirroredChange(change) {
@@ -86,6 +89,7 @@ func (m *Machine) applyAcknowledgement(acknowledgement *replication.Acknowledgem
 func (m *Machine) acknowledge(position replication.Position) {
 	m.local.Acknowledged = maxPosition(m.local.Acknowledged, position)
 	m.retained.dropThrough(m.local.Acknowledged.Sequence)
+	m.control.Lineage = m.control.Lineage.TrimBefore(m.local.Acknowledged.Sequence)
 }
 
 func (m *Machine) closeLink(state replication.LinkState) {
@@ -132,11 +136,15 @@ func (l *changeLog) dropThrough(sequence replication.Sequence) {
 
 // holdsChange reports whether the log has a change with position and digest.
 func (l *changeLog) holdsChange(position replication.Position, digest replication.Digest) bool {
-	if len(l.changes) == 0 || position.Sequence < l.changes[0].Position.Sequence {
-		return false
+	fingerprint, found := l.findFingerprint(position.Sequence)
+	return found && fingerprint == replication.Fingerprint{Position: position, Digest: digest}
+}
+
+func (l *changeLog) findFingerprint(sequence replication.Sequence) (replication.Fingerprint, bool) {
+	if len(l.changes) == 0 || sequence < l.changes[0].Position.Sequence || sequence > l.changes[len(l.changes)-1].Position.Sequence {
+		return replication.Fingerprint{}, false
 	}
-	index := position.Sequence - l.changes[0].Position.Sequence
-	return index < replication.Sequence(len(l.changes)) && l.changes[index].Position == position && l.changes[index].Digest == digest
+	return l.changes[sequence-l.changes[0].Position.Sequence].GetFingerprint(), true
 }
 
 // getPage returns about maxBytes of the changes that follow after.

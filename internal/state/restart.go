@@ -79,7 +79,7 @@ func (m *Machine) getCopy() replication.Copy {
 	if m.local.Gated {
 		released = maxPosition(m.local.GateFloor, m.local.Acknowledged)
 	}
-	return m.control.GetCopy(m.position, released)
+	return m.control.GetCopy(m.getFingerprint(), released)
 }
 
 // discard erases a copy that cannot serve, if it still ends at the position that the operator was shown.

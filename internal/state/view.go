@@ -236,7 +236,8 @@ func (v *View) ReadChanges(request *replication.ReadChangesRequest, maxBytes int
 	if err := checkLink(v.Name, &v.Control, request.SeedID); err != nil {
 		return nil, err
 	}
-	return &replication.ChangeBatch{SeedID: request.SeedID, Changes: v.retained.getPage(request.After, maxBytes), Gated: v.Local.Gated}, nil
+	previous, _ := v.retained.findFingerprint(request.After)
+	return &replication.ChangeBatch{SeedID: request.SeedID, Changes: v.retained.getPage(request.After, maxBytes), Gated: v.Local.Gated, Previous: previous}, nil
 }
 
 // GetReadSequence returns the sequence that must be released here before a

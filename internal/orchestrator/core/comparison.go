@@ -17,9 +17,11 @@ func isComplete(status, other *replication.Status) bool {
 	case control.IsUnproven() && control.ClaimsAuthority(status.Cluster) && other.Control.Lineage.Includes(control.Lineage.GetCurrent().ID):
 		// The cluster began that branch at its restart, so it has made whatever follows status.
 		return true
-	case other.Control.Configuration.Epoch > control.Configuration.Epoch:
+	case other.IsTailRefutedBy(status):
+		return true
+	case other.Control.HoldsCopy() && other.Control.Configuration.Epoch > control.Configuration.Epoch:
 		// Each epoch begins with a change. Only this shows a forced rollback of release v0.1.0, which began no branch.
-		return !other.Control.HoldsCopy()
+		return false
 	}
 	return status.GetHistory().Contains(other.GetCopy().History)
 }
@@ -51,4 +53,31 @@ func (t *tick) revokeAuthority(cluster *clusterFacts, probed *replication.Status
 	}
 	t.sendFence(cluster)
 	return false
+}
+
+// requestComparisons has each cluster compare the other's copy with its own history, wherever the lineages are no proof.
+func (t *tick) requestComparisons() {
+	for _, cluster := range []*clusterFacts{t.source, t.target} {
+		if command := t.getCompareCommand(cluster, cluster.latest, t.getOtherCluster(cluster).latest); command != nil {
+			t.executeCommand(&t.probes[cluster.role].comparisonSender, 0, repeatInterval, cluster, replication.Command{Compare: command})
+		}
+	}
+}
+
+// getCompareCommand returns the comparison that cluster has yet to make, given its status and the other cluster's, or nil.
+func (f *siteFacts) getCompareCommand(cluster *clusterFacts, status, other *replication.Status) *replication.CompareCommand {
+	if !f.source.isHealthy() || !f.target.isHealthy() || f.isForeign(cluster, status) || f.isForeign(f.getOtherCluster(cluster), other) {
+		return nil
+	}
+	return status.GetCompareCommand(other)
+}
+
+// awaitsComparison reports whether either cluster has restarted, and has yet to compare the other's copy. status is that of cluster.
+// One comparison is enough for a copy that advances, because the mirror checks each further change.
+func (f *siteFacts) awaitsComparison(cluster *clusterFacts, status, other *replication.Status) bool {
+	isDue := func(cluster *clusterFacts, status, other *replication.Status) bool {
+		control := &status.Control
+		return control.IsUnproven() && control.Comparison.RestartID != control.Restart.ID && f.getCompareCommand(cluster, status, other) != nil
+	}
+	return isDue(cluster, status, other) || isDue(f.getOtherCluster(cluster), other, status)
 }

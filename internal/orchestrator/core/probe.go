@@ -17,6 +17,8 @@ type probe struct {
 	status      *replication.Status
 	// pendingIDs holds, oldest first, the commands that were sent after the one that status answers.
 	pendingIDs []CommandID
+	// comparisonSender sends the cluster's CompareCommand, whose result a later status shows.
+	comparisonSender sender
 }
 
 // maxPendingProbeCount bounds probe.pendingIDs. That many resends outlast the driver's timeout of a command.
@@ -27,6 +29,8 @@ type probeCause struct {
 	version  uint64
 	ballot   replication.Ballot
 	restarts [2]replication.RestartID
+	// otherBranch is the other cluster's, so the probed lineage lacks it only after a fork.
+	otherBranch replication.BranchID
 }
 
 func (p *probe) receiveResult(result Result, now time.Time) {
@@ -34,13 +38,15 @@ func (p *probe) receiveResult(result Result, now time.Time) {
 		p.status, p.pendingIDs = result.Status, p.pendingIDs[index+1:]
 	}
 	p.sender.receiveResult(result, now)
+	p.comparisonSender.receiveResult(result, now)
 }
 
 // probeCluster returns a status of cluster that is newer than the site's record and than
 // each restart seen so far, or nil until there is one. The cluster has then accepted ballot.
 func (t *tick) probeCluster(cluster *clusterFacts, ballot replication.Ballot) *replication.Status {
 	p := &t.probes[cluster.role]
-	cause := probeCause{t.durable.Version, ballot, [2]replication.RestartID{t.source.latest.Control.Restart.ID, t.target.latest.Control.Restart.ID}}
+	cause := probeCause{t.durable.Version, ballot, [2]replication.RestartID{t.source.latest.Control.Restart.ID, t.target.latest.Control.Restart.ID},
+		t.getOtherCluster(cluster).latest.Control.Lineage.GetCurrent().ID}
 	if cause != p.cause || t.now.Sub(p.requestedAt) > t.elapsed || !cluster.isHealthy() {
 		*p = probe{cause: cause}
 	}

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -22,13 +23,23 @@ func getRevisionRange(loss replication.Loss) RevisionRange {
 }
 
 // findLoss returns the released changes that the standby holds and the primary lacks.
-func (f *siteFacts) findLoss() (replication.Loss, bool) {
-	if f.primary.latest.Control.Configuration != f.configuration || !f.holdsCopy(f.primary, f.primary.latest) || f.isForeign(f.standby, f.standby.latest) {
+func (f *siteFacts) findLoss() (replication.Loss, bool) { return f.findLossAgainst(f.primary.latest) }
+
+func (f *siteFacts) findLossAgainst(primary *replication.Status) (replication.Loss, bool) {
+	if primary.Control.Configuration != f.configuration || !f.holdsCopy(f.primary, primary) || f.isForeign(f.standby, f.standby.latest) {
 		return replication.Loss{}, false
 	}
 	// The primary's status may be the older one, so its current branch counts as unbounded.
-	primary := replication.History{Lineage: f.primary.latest.Control.Lineage, Position: replication.Position{Sequence: math.MaxUint64}}
-	return f.standby.latest.GetCopy().FindLoss(primary)
+	history := primary.GetHistory()
+	history.Position.Sequence = math.MaxUint64
+	return f.standby.latest.GetCopy().FindLoss(history)
+}
+
+// isLossFinal reports whether no later status can withdraw a result of findLoss. A node that replays its log shows
+// an earlier lineage, and a standby that is not fenced may be on a later branch than the primary's status.
+func (f *siteFacts) isLossFinal() bool {
+	primary, standby := f.primary.latest, f.standby.latest
+	return standby.Control.Phase != replication.PhaseReady && !primary.Recovering && !standby.Recovering && f.getCompareCommand(f.primary, primary, standby) == nil
 }
 
 // checkQuarantine fails while a seed would erase the only copy of a released change.
@@ -38,14 +49,15 @@ func (f *siteFacts) checkQuarantine() *refusal {
 		return nil
 	}
 	revisions := getRevisionRange(loss)
+	if !f.isLossFinal() {
+		return refuseTemporarily(commandStatus, "the primary %s is not yet known to hold revisions %s of cluster %s", f.primary.Name, revisions, f.standby.Name)
+	}
 	next := fmt.Sprintf("cutover recover --discard %s, which erases them; or %s, which continues from them and quarantines cluster %s",
 		revisions, formatRecoverCommand(f.standby.Name), f.primary.Name)
-	failed := refuseTemporarily(next, "cluster %s is quarantined: it holds the changes of revisions %s, which the primary %s lacks", f.standby.Name, revisions, f.primary.Name)
-	failed.permanent = f.standby.getPhase() != replication.PhaseReady
-	return failed
+	return refusePermanently(next, "cluster %s is quarantined: it holds the changes of revisions %s, which the primary %s lacks", f.standby.Name, revisions, f.primary.Name)
 }
 
-// checkQuarantineIsFinal ignores a fork until the standby is fenced, since statuses of different ages can suggest one.
+// checkQuarantineIsFinal ignores a fork that statuses of different ages may only suggest.
 func (f *siteFacts) checkQuarantineIsFinal() *refusal {
 	if failed := f.checkQuarantine(); failed != nil && failed.permanent {
 		return failed
@@ -59,13 +71,23 @@ func (t *tick) quarantineFork() {
 	switch {
 	case !found || t.needsAdoption() || !t.record.Applied || t.checkClusters() != nil:
 	case t.standby.getPhase() == replication.PhaseReady:
-		if t.measureCondition("fork", 0) >= reseedDelay {
-			t.sendFence(t.standby)
+		if t.measureCondition("fork", 0) < reseedDelay {
+			return
 		}
-	case loss.Through.Revision > t.primary.latest.Position.Revision && t.configuration.Mode != replication.ModeSync && loss.Through.Revision < kv.Revision(t.now.UnixMicro()):
-		// Clients that used the fork would refuse the primary, and its fencing tokens would be too low. A jump reaches the clock.
+		if primary := t.probeCluster(t.primary, t.record.Ballot); primary != nil && primary.GetCompareCommand(t.standby.latest) == nil {
+			if _, isForked := t.findLossAgainst(primary); isForked {
+				t.sendFence(t.standby)
+			}
+		}
+	case loss.Through.Revision > t.primary.latest.Position.Revision && t.configuration.Mode != replication.ModeSync && t.canJumpPast(loss.Through.Revision):
+		// Clients that used the fork would refuse the primary, and its fencing tokens would be too low.
 		t.decideTakeover(t.primary, fmt.Sprintf("cluster %s must jump past revision %d of the quarantined cluster %s", t.primary.Name, loss.Through.Revision, t.standby.Name))
 	}
+}
+
+// canJumpPast reports whether a jump of the primary would end above revision. Before feature version 3 it reaches only the clock.
+func (t *tick) canJumpPast(revision kv.Revision) bool {
+	return t.primary.latest.Control.GetFeatureVersion() >= version.Corrections || revision < kv.Revision(t.now.UnixMicro())
 }
 
 // runDiscard erases a quarantined standby if revisions are exactly those that only it holds.
@@ -78,7 +100,7 @@ func (t *tick) runDiscard(revisions RevisionRange) {
 		t.finishTask("revisions %s are discarded from cluster %s", revisions, t.standby.Name)
 	case !found:
 		t.blockTask(refusePermanently("cutover status", "cluster %s is not quarantined", t.standby.Name))
-	case getRevisionRange(loss) != revisions || t.standby.getPhase() == replication.PhaseReady:
+	case getRevisionRange(loss) != revisions || !t.isLossFinal():
 		t.blockTask(t.checkQuarantine())
 	case !t.record.Operation.TaskStarted:
 		t.startTask()

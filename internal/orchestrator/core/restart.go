@@ -2,9 +2,14 @@ package core
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
 )
+
+// maxJumpAge is how far a jump may be behind the orchestrator's clock. It spares an ordinary restart a second jump.
+const maxJumpAge = 5 * time.Second
 
 // reconcileClusters decides about each cluster that has restarted, from disks of unknown age, or has lost its copy.
 func (t *tick) reconcileClusters() {
@@ -12,6 +17,7 @@ func (t *tick) reconcileClusters() {
 		return
 	}
 	t.fenceStalePrimaries()
+	t.requestComparisons()
 	if t.dependsOnBothClusters() {
 		t.chooseCopy()
 		return
@@ -74,7 +80,16 @@ func (t *tick) sendFence(cluster *clusterFacts) {
 
 func (t *tick) sendResume(cluster *clusterFacts) {
 	id := cluster.latest.Control.Restart.ID
-	t.executeCommand(&t.restartSenders[cluster.role], uint64(id), repeatInterval, cluster, replication.Command{Resume: id})
+	t.executeCommand(&t.restartSenders[cluster.role], uint64(id), repeatInterval, cluster, replication.Command{Resume: id, MinRevision: t.getMinRevision(cluster)})
+}
+
+// getMinRevision returns the revision that a jump of cluster must reach, even if its nodes' clocks were set back.
+func (t *tick) getMinRevision(cluster *clusterFacts) kv.Revision {
+	revision := kv.Revision(t.now.Add(-maxJumpAge).UnixMicro())
+	if other := t.getOtherCluster(cluster); !t.isForeign(other, other.latest) && !isComplete(cluster.latest, other.latest) {
+		return max(revision, other.latest.Position.Revision+1)
+	}
+	return revision
 }
 
 // resumeStandby lets a restarted async standby follow again. One from an earlier epoch could apply a stale handover, so it needs a seed.
@@ -102,6 +117,7 @@ func (t *tick) resumePrimary() {
 	latest := t.primary.latest
 	switch {
 	case !t.primary.isHealthy() || t.isPending(replication.Takeover) || !t.holdsCopy(t.primary, latest) || t.isRetired() && t.primary.getEpoch() > t.configuration.Epoch:
+	case isInDoubt(latest) && t.awaitsComparison(t.primary, latest, t.standby.latest):
 	case isInDoubt(latest) && t.standby.isHealthy() && t.isStandbyAhead(latest, t.standby.latest):
 		primary, standby := t.probeCluster(t.primary, t.record.Ballot), t.probeCluster(t.standby, t.record.Ballot)
 		if primary != nil && standby != nil && isInDoubt(primary) && t.isStandbyAhead(primary, standby) && t.revokeAuthority(t.primary, primary) {
@@ -136,7 +152,7 @@ func (t *tick) chooseCopy() {
 		return
 	}
 	source, target := t.probeCluster(t.source, t.record.Ballot), t.probeCluster(t.target, t.record.Ballot)
-	if source == nil || target == nil {
+	if source == nil || target == nil || t.awaitsComparison(t.source, source, target) {
 		return
 	}
 	decided := t.record.Transition.To

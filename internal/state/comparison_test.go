@@ -1,0 +1,100 @@
+package state_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/state"
+	"github.com/zorvanne/cutover/internal/version"
+	"github.com/zorvanne/cutover/kv"
+)
+
+func (c *testCluster) getStatus() *replication.Status {
+	v := c.getView()
+	return &replication.Status{Cluster: c.name, Control: v.Control, Position: v.Position, Digest: v.Digest, Released: v.GetReleased()}
+}
+
+func newSiteAtCurrentVersion(t *testing.T) *testSite {
+	s := newTestSite(t)
+	s.source.requireApply(state.Command{Upgrade: &state.Upgrade{Version: version.Current, SeedID: 1}})
+	s.source.mirrorTo(s.target)
+	return s
+}
+
+// newSiteWithUncertainTail returns a site whose target holds two puts, and whose source has restarted with tailCount uncertain ones.
+// If isRestored, those are from a backup, and differ from the target's.
+func newSiteWithUncertainTail(t *testing.T, tailCount int, isRestored bool) *testSite {
+	s := newSiteAtCurrentVersion(t)
+	backup, firstUncertain := s.source.Capture(), s.source.getView().Position.Revision+1
+	s.source.requireApply(s.newPut("first", "acknowledged"))
+	s.source.requireApply(s.newPut("second", "acknowledged"))
+	if s.source.mirrorTo(s.target); isRestored {
+		s.source.loadImage(backup)
+	}
+	for s.source.getView().Position.Revision < firstUncertain+kv.Revision(tailCount)-1 {
+		s.source.requireApply(s.newPut("tail", "uncertain"))
+	}
+	s.source.requireApply(state.Command{Restart: &state.RestartCommand{FirstUncertain: firstUncertain}, UnixMicroseconds: 1e9})
+	s.source.requireApply(state.Command{Control: &replication.Command{Resume: 1e9}})
+	return s
+}
+
+func TestForkedStandbyRefusesTheMirrorAndStaysIntact(t *testing.T) {
+	for _, tailCount := range []int{2, 3} {
+		s := newSiteWithUncertainTail(t, tailCount, true)
+		before := s.target.getView()
+		for _, after := range []replication.Sequence{0, before.Position.Sequence} {
+			batch, err := s.source.getView().ReadChanges(&replication.ReadChangesRequest{SeedID: 1, After: after}, 1<<20)
+			requireEqual(t, "the error of ReadChanges", err, nil)
+			requireCode(t, s.target.Apply(&state.Command{Mirror: batch}), kv.CodeRefused)
+			requireEqual(t, "the target's phase", s.target.getView().Control.Phase, replication.PhaseReady)
+			requireEqual(t, "the target's digest", s.target.getView().Digest, before.Digest)
+		}
+	}
+}
+
+func TestSeedErasesUncertainRevisionsOnlyAfterAMatchingDigest(t *testing.T) {
+	for _, test := range []struct {
+		tailCount                        int
+		isRestored, isCompared, isErased bool
+	}{
+		{tailCount: 2, isErased: true},
+		{tailCount: 2, isRestored: true},
+		{tailCount: 3},
+		{tailCount: 3, isCompared: true, isErased: true},
+		{tailCount: 3, isRestored: true},
+		{tailCount: 3, isRestored: true, isCompared: true},
+	} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			s := newSiteWithUncertainTail(t, test.tailCount, test.isRestored)
+			if test.isCompared {
+				s.source.requireApply(state.Command{Control: &replication.Command{Compare: s.source.getStatus().GetCompareCommand(s.target.getStatus())}})
+			}
+			s.source.requireApply(state.Command{Control: &replication.Command{OpenLink: s.newSeedCommand(2)}})
+			result := s.target.Apply(&state.Command{Control: &replication.Command{BeginSeed: s.source.getStatus().GetSeedCommand()}})
+			requireEqual(t, "whether the target is erased", s.target.getView().Control.Phase == replication.PhaseSeeding, test.isErased)
+			if !test.isErased {
+				requireEqual(t, "the refusal", result.Error.Message, "seed 2 would erase revisions 2 to 3, which only cluster target holds")
+			}
+		})
+	}
+}
+
+func TestJumpWithAClockThatWasSetBack(t *testing.T) {
+	const minRevision = 5e9
+	takeover := &replication.Transition{Kind: replication.Takeover, To: replication.Configuration{Epoch: 3, Primary: "source", Mode: replication.ModeAsync}}
+	s := newSiteAtCurrentVersion(t)
+	s.source.requireApply(state.Command{Restart: &state.RestartCommand{}, UnixMicroseconds: 1e9})
+	s.source.requireApply(state.Command{Control: &replication.Command{Resume: 1e9}})
+	backup, branchIDs := s.source.Capture(), map[replication.BranchID]bool{}
+	for clock, command := range map[int64]replication.Command{1000: {Resume: 1000}, 2000: {Transition: takeover}} {
+		s.source.loadImage(backup)
+		s.source.requireApply(state.Command{Restart: &state.RestartCommand{}, UnixMicroseconds: clock})
+		branchIDs[s.source.getView().Control.Lineage.GetCurrent().ID] = true
+		command.MinRevision = minRevision
+		s.source.requireApply(state.Command{Control: &command, UnixMicroseconds: clock})
+		requireEqual(t, "the released revision", s.source.getView().GetReleased().Revision, minRevision)
+	}
+	requireEqual(t, "the number of distinct branches", len(branchIDs), 2)
+}
