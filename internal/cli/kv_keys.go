@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -55,8 +56,8 @@ func newKVGetCommand(flags *kvFlags) *cobra.Command {
 			}
 			return nil
 		}
-		return flags.runWithClient(command, func(ctx context.Context, store *client.Client) error {
-			readRevision, err := store.RangePages(ctx, selectKeys(arguments[0], isPrefix), printPage, options...)
+		return flags.runWithClient(command, func(_ context.Context, store *client.Client) error {
+			readRevision, err := flags.readPages(command.Context(), store, selectKeys(arguments[0], isPrefix), printPage, options)
 			if err == nil && !found && !isPrefix {
 				return fmt.Errorf("key %q does not exist at revision %d", arguments[0], readRevision)
 			}
@@ -64,6 +65,23 @@ func newKVGetCommand(flags *kvFlags) *cobra.Command {
 		})
 	}
 	return command
+}
+
+// readPages is RangePages with the timeout for each page, which excludes the time in visit.
+func (f *kvFlags) readPages(ctx context.Context, store *client.Client, keys kv.KeyRange, visit func([]kv.KeyValue) error, options []client.ReadOption) (kv.Revision, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(f.timeout, func() { cancel(context.DeadlineExceeded) })
+	defer timer.Stop()
+	revision, err := store.RangePages(ctx, keys, func(page []kv.KeyValue) error {
+		timer.Stop()
+		defer timer.Reset(f.timeout)
+		return visit(page)
+	}, options...)
+	if cause := context.Cause(ctx); errors.Is(err, context.Canceled) && errors.Is(cause, context.DeadlineExceeded) {
+		err = fmt.Errorf("%w: %w", cause, err)
+	}
+	return revision, err
 }
 
 func newKVPutCommand(flags *kvFlags) *cobra.Command {

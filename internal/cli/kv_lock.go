@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,7 +24,7 @@ func newKVLockCommand(flags *kvFlags) *cobra.Command {
 		Short: "Hold a lock until interrupted, or while a command runs",
 		Long: "Acquire a lock, print its fencing token, and hold it until interrupted.\n\n" +
 			"With COMMAND, hold the lock while it runs, with the token in $CUTOVER_FENCING_TOKEN.\n" +
-			"If the lock is lost, COMMAND gets SIGTERM and this command fails.",
+			"If the lock is lost, COMMAND and its descendants get SIGTERM, then SIGKILL, and this command fails.",
 		Example: "  cutover kv lock /locks/backup --plan plan.yaml\n" +
 			"  cutover kv lock /locks/backup --no-wait --plan plan.yaml -- ./backup.sh",
 		Args: cobra.MinimumNArgs(1),
@@ -34,6 +32,9 @@ func newKVLockCommand(flags *kvFlags) *cobra.Command {
 	command.Flags().DurationVar(&ttl, "ttl", 10*time.Second, "time after which the lock of a crashed holder is released")
 	command.Flags().BoolVar(&noWait, "no-wait", false, "fail if the lock is held")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		ctx, stop := notifyOfTerminalSignals(command.Context())
+		defer stop()
+		command.SetContext(ctx)
 		return flags.runWithClient(command, func(requestCtx context.Context, store *client.Client) (err error) {
 			lease, err := store.Grant(requestCtx, ttl)
 			if err != nil {
@@ -86,12 +87,8 @@ func (f *kvFlags) holdLock(command *cobra.Command, lock *concurrency.Lock, child
 			<-ctx.Done()
 		}
 	default:
-		child := exec.CommandContext(ctx, childArguments[0], childArguments[1:]...)
-		child.Stdin, child.Stdout, child.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
-		child.Env = append(os.Environ(), fmt.Sprintf("CUTOVER_FENCING_TOKEN=%d", token))
-		child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) }
-		child.WaitDelay = lockTerminationDelay
-		if err = child.Run(); err != nil {
+		environment := append(os.Environ(), fmt.Sprintf("CUTOVER_FENCING_TOKEN=%d", token))
+		if err = runSupervised(ctx, command, childArguments, environment); err != nil {
 			err = fmt.Errorf("command %s: %w", childArguments[0], err)
 		}
 	}

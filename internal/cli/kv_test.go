@@ -3,16 +3,19 @@ package cli
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/zorvanne/cutover/client"
 	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/kv"
 )
 
 // kvFixture runs kv commands against a one-node cluster in this process.
@@ -94,6 +97,41 @@ func TestKVCommands(t *testing.T) {
 			f.requireOutput("written at revision 9\n", "put", "/lock/1", "another holder")
 			f.requireError("held by another", "lock", "/lock", "--no-wait")
 		})
+	}
+}
+
+// blockedWriter blocks in its first call, and counts the calls.
+type blockedWriter struct {
+	delay      time.Duration
+	writeCount int
+}
+
+func (w *blockedWriter) Write(line []byte) (int, error) {
+	if w.writeCount++; w.writeCount == 1 {
+		time.Sleep(w.delay)
+	}
+	return len(line), nil
+}
+
+func TestGetTimeoutExcludesBlockedOutput(t *testing.T) {
+	const batchCount = client.DefaultPageSize/kv.MaxTxnOps + 1
+	f := startKVFixture(t, "v2")
+	store, err := client.New(f.ctx, client.Config{Clusters: []client.Cluster{{Protocol: "v2", Endpoints: f.flags[1:2]}}})
+	testsupport.RequireNoError(t, err)
+	defer store.Close()
+	for batch := range batchCount {
+		txn := &kv.TxnRequest{}
+		for index := range kv.MaxTxnOps {
+			txn.Then = append(txn.Then, kv.Op{Put: &kv.PutRequest{Key: fmt.Append(nil, "/a/", batch, "/", index)}})
+		}
+		_, _, err = store.Txn(f.ctx, txn)
+		testsupport.RequireNoError(t, err)
+	}
+	output, command := &blockedWriter{delay: 5 * time.Second}, newRootCommand()
+	command.SetArgs(append([]string{"kv", "get", "/a/", "--prefix", "--timeout", output.delay.String()}, f.flags...))
+	command.SetOut(output)
+	if err := command.ExecuteContext(f.ctx); err != nil || output.writeCount != batchCount*kv.MaxTxnOps {
+		t.Errorf("get printed %d keys and returned %v; expected %d keys", output.writeCount, err, batchCount*kv.MaxTxnOps)
 	}
 }
 
