@@ -7,10 +7,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/admission"
 	"github.com/zorvanne/cutover/internal/fault"
 	"github.com/zorvanne/cutover/internal/headroom"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/serving"
+	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -31,9 +33,15 @@ func (n *Node) write(ctx context.Context, request *kv.Request, senderEpoch repli
 		}
 	}
 	attempt := serving.Attempt{Request: request, SenderEpoch: senderEpoch}
-	for {
+	for isRetry := false; ; isRetry = true {
 		v := n.current.Load()
-		if response, err := n.runAttempt(ctx, v, &attempt, attempt.BeginWrite(v.View)); !errors.Is(err, errRoleChanged) {
+		switch response, err := n.runAttempt(ctx, v, &attempt, attempt.BeginWrite(v.View)); {
+		case isRetry && errors.Is(err, kv.ErrOverloaded):
+			// The caller would take this as proof of no effect, but the primary has shed only the latest copy.
+			if !wakeup.Sleep(ctx, admission.RetryDelay) {
+				return nil, ctx.Err()
+			}
+		case !errors.Is(err, errRoleChanged):
 			return response, err
 		}
 	}
