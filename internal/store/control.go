@@ -45,6 +45,10 @@ func (n *Node) Execute(ctx context.Context, command *replication.Command) (*repl
 	if result.Error != nil {
 		return nil, result.Error
 	}
+	if command.Init != nil {
+		// No write to a new keyspace needs the rules of an older version.
+		n.raiseFeatureVersion(ctx)
+	}
 	return n.GetStatus(ctx, nil)
 }
 

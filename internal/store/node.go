@@ -9,6 +9,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -88,6 +89,8 @@ type Node struct {
 	// checkpointRevision holds back trimming, so that the next checkpoint can be incremental.
 	checkpointRevision atomic.Int64
 	failedRequestCount atomic.Int64
+	// olderBridgeSeenAt is the time of the last RecordBridgeVersion with an older build.
+	olderBridgeSeenAt atomic.Pointer[time.Time]
 }
 
 // view is what requests see of the node. It is immutable.

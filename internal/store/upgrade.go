@@ -13,23 +13,42 @@ import (
 
 const upgradeInterval = time.Second
 
+// bridgeAbsenceTimeout is how long an older bridge of a cluster without a link holds the version after its last call.
+const bridgeAbsenceTimeout = 3 * time.Second
+
+// RecordBridgeVersion implements wire.Backend. Without a link a cluster knows its bridges only by their calls.
+// They carry no change then, but an older one would exit at the upgrade, and with it its gateway.
+func (n *Node) RecordBridgeVersion(supported version.Number) {
+	if supported < version.Current {
+		n.olderBridgeSeenAt.Store(new(time.Now()))
+	}
+}
+
 // runUpgrades makes the primary's leader raise the feature version once every party's build supports a higher one.
 func (n *Node) runUpgrades(ctx context.Context) {
 	wakeup.RunEvery(ctx, upgradeInterval, func() {
-		v, supported := n.current.Load(), n.raft.GetSupportedVersion()
-		if supported <= v.Control.GetFeatureVersion() || !v.IsPrimary() || !n.raft.GetState().IsLeader {
-			return
-		}
-		ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
-		defer cancel()
-		if v.Control.Link.State != replication.LinkNone {
-			supported = min(supported, n.relays.getSupportedVersion(ctx, &v.Control.Link))
-		}
-		if supported > v.Control.GetFeatureVersion() {
-			// The next round repeats a command that failed.
-			_, _ = n.commit(ctx, state.Command{Upgrade: &state.Upgrade{Version: supported, SeedID: v.Control.Link.SeedID}}, v.role.Done())
+		if n.raft.GetState().IsLeader {
+			n.raiseFeatureVersion(ctx)
 		}
 	})
+}
+
+func (n *Node) raiseFeatureVersion(ctx context.Context) {
+	v, supported := n.current.Load(), n.raft.GetSupportedVersion()
+	if supported <= v.Control.GetFeatureVersion() || !v.IsPrimary() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
+	defer cancel()
+	if v.Control.Link.State != replication.LinkNone {
+		supported = min(supported, n.relays.getSupportedVersion(ctx, &v.Control.Link))
+	} else if seenAt := n.olderBridgeSeenAt.Load(); seenAt != nil && time.Since(*seenAt) < bridgeAbsenceTimeout {
+		return
+	}
+	if supported > v.Control.GetFeatureVersion() {
+		// The next round repeats a command that failed.
+		_, _ = n.commit(ctx, state.Command{Upgrade: &state.Upgrade{Version: supported, SeedID: v.Control.Link.SeedID}}, v.role.Done())
+	}
 }
 
 // getSupportedVersion returns the lowest version among the builds of the bridges and the other cluster, or 0 if one does not answer.

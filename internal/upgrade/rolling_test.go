@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -31,6 +32,8 @@ const (
 	nextVersion = version.Current + 1
 	// valueSuffix is what the next build's added field appends to the value of each put.
 	valueSuffix = "+next"
+	// noAddedField is the last old revision of an upgrade to a build without that field.
+	noAddedField kv.Revision = math.MaxInt64
 	// upgradeRoundsDuration covers two of a leader's attempts to raise the feature version.
 	upgradeRoundsDuration = 2200 * time.Millisecond
 )
@@ -185,7 +188,7 @@ func (l *load) checkReplicas(t *testing.T, lastOldRevision kv.Revision, clusters
 			}
 		}
 	}
-	if firstNewRevision == 0 {
+	if firstNewRevision == 0 && lastOldRevision != noAddedField {
 		t.Fatal("the added field never took effect")
 	}
 	t.Logf("%d writes; the added field took effect at revision %d of %d", len(l.revisions), firstNewRevision, lastRevision)
@@ -276,11 +279,20 @@ func upgradeStandalone(t *testing.T, nextBinary string, format codec.Format) {
 	writes.checkReplicas(t, lastOldRevision, standalone)
 }
 
-func upgradeMigration(t *testing.T, nextBinary string) {
-	directory, oldBinary := t.TempDir(), getOwnBinary(t)
+// loadedSite is a whole site under load, whose processes can be replaced with another build.
+type loadedSite struct {
+	steps                                    site
+	clusters                                 []plan.Cluster
+	writes                                   *load
+	sources, targets, bridges, orchestrators testbed.Processes
+	replaceProcesses                         func(binary string, processes ...*testbed.Process)
+}
+
+func startLoadedSite(t *testing.T, firstBinary string) *loadedSite {
+	directory := t.TempDir()
 	// A restarted process runs the build that this link names at that time.
 	link := filepath.Join(t.TempDir(), "cutover")
-	testsupport.RequireNoError(t, os.Symlink(oldBinary, link))
+	testsupport.RequireNoError(t, os.Symlink(firstBinary, link))
 	groups := []string{"first", "second"}
 	bed, err := testbed.Start(testbed.Config{Binary: link, Directory: directory, SiteCount: 1, Groups: groups}, func(err error) { t.Error(err) })
 	testsupport.RequireNoError(t, err)
@@ -289,25 +301,36 @@ func upgradeMigration(t *testing.T, nextBinary string) {
 	defer monitor.Close()
 	testsupport.RequireNoError(t, monitor.WaitUntilReady(t.Context()))
 	steps, clusters := site{planPath: filepath.Join(directory, testbed.PlanFile)}, []plan.Cluster{bed.Plan.Sites[0].Source, bed.Plan.Sites[0].Target}
-	writes := startLoad(t, groups, clusters...)
-	replaceProcesses := func(binary string, processes ...*testbed.Process) {
+	s := &loadedSite{
+		steps: steps, clusters: clusters, writes: startLoad(t, groups, clusters...),
+		sources: bed.Select(0, testbed.RoleSource), targets: bed.Select(0, testbed.RoleTarget),
+		bridges: bed.Select(0, testbed.RoleBridge), orchestrators: bed.Select(0, testbed.RoleOrchestrator),
+	}
+	s.replaceProcesses = func(binary string, processes ...*testbed.Process) {
 		testsupport.RequireNoError(t, os.Remove(link))
 		testsupport.RequireNoError(t, os.Symlink(binary, link))
 		for _, process := range processes {
 			restart := testbed.Processes{process}.Kill()
 			restart()
-			waitForNodes(t, "serves", func(status *replication.Status) bool { return status.Serving }, clusters...)
+			waitForNodes(t, "serves", func(status *replication.Status) bool { return status.Serving }, s.clusters...)
 			testsupport.RequireNoError(t, monitor.WaitUntilReady(t.Context()))
-			writes.waitForWrites(t)
+			s.writes.waitForWrites(t)
 		}
 	}
-	sources, targets, bridges := bed.Select(0, testbed.RoleSource), bed.Select(0, testbed.RoleTarget), bed.Select(0, testbed.RoleBridge)
+	return s
+}
+
+func upgradeMigration(t *testing.T, nextBinary string) {
+	oldBinary := getOwnBinary(t)
+	s := startLoadedSite(t, oldBinary)
+	steps, clusters, writes, replaceProcesses := s.steps, s.clusters, s.writes, s.replaceProcesses
+	sources, targets, bridges := s.sources, s.targets, s.bridges
 
 	steps.runStep(t, "seed")
 	replaceProcesses(nextBinary, bridges[0], sources[0], targets[0], sources[1], targets[1])
 	steps.runStep(t, "move", "first")
 	steps.runStep(t, "promote")
-	replaceProcesses(nextBinary, bed.Select(0, testbed.RoleOrchestrator)...)
+	replaceProcesses(nextBinary, s.orchestrators...)
 	replaceProcesses(nextBinary, sources[2], targets[2], sources[3], targets[3], targets[4], bridges[1])
 	steps.runStep(t, "verify")
 	// One node of the standby is enough to hold the version, and so is one bridge.

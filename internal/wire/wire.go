@@ -38,6 +38,8 @@ type Backend struct {
 	Status mux.StatusFunc
 	// GetRequiredVersion returns the lowest version of a build that may carry the cluster's changes and requests.
 	GetRequiredVersion func() version.Number
+	// RecordBridgeVersion gets the build of each caller of GetStatus that may be a bridge.
+	RecordBridgeVersion func(version.Number)
 	// Logger gets the refusals at the limit of client connections, and the evictions.
 	Logger *slog.Logger
 	// Budgets is budget.ProcessSet if nil.
@@ -48,7 +50,8 @@ type Backend struct {
 // closed the listener and the connections, and every call to backend has returned.
 func Serve(ctx context.Context, format codec.Format, listener net.Listener, backend Backend) error {
 	server := mux.NewServer(format, mux.Backend{
-		Service: backend.Service, Endpoint: backend.Endpoint, Relay: backend.Relay, Status: backend.Status, GetRequiredVersion: backend.GetRequiredVersion, Logger: backend.Logger, Budgets: backend.Budgets,
+		Service: backend.Service, Endpoint: backend.Endpoint, Relay: backend.Relay, Status: backend.Status, Logger: backend.Logger, Budgets: backend.Budgets,
+		GetRequiredVersion: backend.GetRequiredVersion, RecordBridgeVersion: backend.RecordBridgeVersion,
 	})
 	defer server.Close()
 	switch format {

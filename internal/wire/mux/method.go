@@ -42,6 +42,8 @@ type Backend struct {
 	Status StatusFunc
 	// GetRequiredVersion returns the lowest version of a build that may carry the cluster's changes and requests.
 	GetRequiredVersion func() version.Number
+	// RecordBridgeVersion gets the build of each caller of GetStatus that may be a bridge.
+	RecordBridgeVersion func(version.Number)
 	// Logger gets the refusals at the limit of client connections, and the evictions.
 	Logger *slog.Logger
 	// Budgets is budget.ProcessSet if nil.

@@ -1,6 +1,7 @@
 package mux
 
 import (
+	"github.com/zorvanne/cutover/internal/security"
 	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -38,6 +39,10 @@ func (c *Client) handleAcceptance(body payload) error {
 // Clients, orchestrators and operators pass nothing on.
 func (c *serverConnection) checkClientVersion(method Method) error {
 	switch method {
+	case MethodGetStatus:
+		if record, role := c.server.backend.RecordBridgeVersion, c.peer.Identity.Role; record != nil && (role == "" || role == security.RoleBridge) {
+			record(c.clientVersion)
+		}
 	case MethodForward, MethodForwardRenew, MethodConfirm, MethodReadChanges, MethodApplyChanges, MethodAcknowledge, MethodReadSeed, MethodStageSeed:
 		if getRequiredVersion := c.server.backend.GetRequiredVersion; getRequiredVersion != nil {
 			return checkVersion("the calling bridge", c.clientVersion, getRequiredVersion())
