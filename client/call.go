@@ -53,7 +53,8 @@ type call struct {
 }
 
 // Do executes request, retrying until ctx ends. It ignores the request's ID,
-// OldestPending, Floor, FloorSequence, Group, GroupEpoch and Timeout, and does not modify it.
+// OldestPending, FloorSequence, Group, GroupEpoch and Timeout, and does not modify it.
+// Floor counts only in a Monotonic read, and only if it exceeds GetFloor.
 //
 // A write takes effect at most once. If it fails and may have taken effect, the
 // error matches kv.ErrUnknownOutcome, and also ctx's error or ErrClosed if that
@@ -151,7 +152,9 @@ func (k *call) retryUntilDone(ctx context.Context) (*kv.Response, error) {
 func (k *call) sendAttempt(ctx context.Context, s *session, now time.Time) (_ *kv.Response, isCancelled bool, _ error) {
 	c := k.client
 	if !k.isSent {
-		k.isSent, k.request.Floor = true, c.floor
+		if k.isSent = true; k.isWrite || !k.request.Monotonic || k.request.Floor < c.floor {
+			k.request.Floor = c.floor
+		}
 		if k.request.FloorSequence = 0; k.isWrite && c.floorSequenceRevision == c.floor {
 			k.request.FloorSequence = c.floorSequence
 		}

@@ -13,13 +13,14 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-const throttledBytesPerSecond = 200 << 10
+// At throttledBytesPerSecond, even one frame takes longer than route.SilenceTimeout.
+const throttledBytesPerSecond = 20 << 10
 
 // throttledConnection reads at most throttledBytesPerSecond.
 type throttledConnection struct{ net.Conn }
 
 func (c throttledConnection) Read(buffer []byte) (int, error) {
-	count, err := c.Conn.Read(buffer[:min(len(buffer), 8<<10)])
+	count, err := c.Conn.Read(buffer[:min(len(buffer), 1<<10)])
 	time.Sleep(time.Duration(count) * time.Second / throttledBytesPerSecond)
 	return count, err
 }

@@ -51,7 +51,25 @@ func (c *Call) Do(ctx context.Context, request *kv.Request, do DoFunc) (*kv.Resp
 		}
 		// A hedged copy of the last attempt may still be encoding request.
 		request = new(*request)
+		if err := convertToMonotonic(ctx, request, do); err != nil {
+			return nil, err
+		}
 	}
+}
+
+// convertToMonotonic replaces a linearizable read of keys by a monotonic one from the current revision, which is as recent. Otherwise
+// it would hold its reservation while it waits for a quorum, and block the reads that need none. Leases have no revisions.
+func convertToMonotonic(ctx context.Context, request *kv.Request, do DoFunc) error {
+	if request.Monotonic || !request.Op.IsReadOnly() {
+		return nil
+	}
+	barrier := *request
+	barrier.Op, barrier.GetRevision = kv.Op{}, &kv.RevisionRequest{}
+	response, err := do(ctx, &barrier)
+	if err == nil {
+		request.Monotonic, request.Floor = true, max(request.Floor, response.Revision)
+	}
+	return err
 }
 
 func (c *Call) doRead(ctx context.Context, request *kv.Request, do DoFunc) (*kv.Response, error) {

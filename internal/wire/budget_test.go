@@ -29,6 +29,9 @@ func newRead() *kv.Request {
 var largeResponse = newValueResponse(make([]byte, 12<<20))
 
 func readLargeValue(_ context.Context, request *kv.Request) (*kv.Response, error) {
+	if request.GetRevision != nil {
+		return &kv.Response{}, nil
+	}
 	if !request.IsWrite() && largeResponse.Result.GetSize() > request.GetMaxReplyBytes() {
 		return nil, kv.ErrReplyTooLarge
 	}

@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"errors"
 	"io"
 	"sync"
 )
@@ -25,6 +26,8 @@ type Reader struct {
 	burstBuffer *[MaxPeekBytes]byte
 	// unread is the part of one of the buffers that has not been discarded.
 	unread []byte
+	// OnPartialRead, if set, is called for each read that brings some, but not all, of the bytes that Peek waits for.
+	OnPartialRead func()
 }
 
 // NewReader returns a Reader of source.
@@ -38,13 +41,20 @@ func (r *Reader) Peek(count int) ([]byte, error) {
 		return r.unread[:count], nil
 	}
 	buffer := r.selectBuffer(count)
-	kept := copy(buffer, r.unread)
-	added, err := io.ReadAtLeast(r.source, buffer[kept:], count-kept)
-	r.unread = buffer[:kept+added]
-	if err != nil {
-		return nil, err
+	r.unread = buffer[:copy(buffer, r.unread)]
+	for {
+		added, err := r.source.Read(buffer[len(r.unread):])
+		switch r.unread = buffer[:len(r.unread)+added]; {
+		case len(r.unread) >= count:
+			return r.unread[:count], nil
+		case errors.Is(err, io.EOF) && len(r.unread) > 0:
+			return nil, io.ErrUnexpectedEOF
+		case err != nil:
+			return nil, err
+		case added > 0 && r.OnPartialRead != nil:
+			r.OnPartialRead()
+		}
 	}
-	return r.unread[:count], nil
 }
 
 // selectBuffer returns the buffer to read into. Unread bytes mean that more are on their way.

@@ -29,7 +29,8 @@ type Client struct {
 
 	isSession     bool
 	resumeReading func()
-	// incoming and opened belong to the read loop.
+	// incoming, opened and frameAt belong to the read loop.
+	frameAt  time.Time
 	incoming assembler
 	opened   bool
 
@@ -68,6 +69,9 @@ func Open(ctx context.Context, format codec.Format, transport Transport, address
 		}
 	}
 	c.outbox.initialize(transport, c.recordSent)
+	if source, isSource := transport.(PartialReadSource); isSource {
+		source.ObservePartialReads(c.recordPartialRead)
+	}
 	c.updateArrived.Initialize()
 	c.window.initialize(messageWindowBytes)
 	c.updates = inbox{format: format, outbox: &c.outbox, windowBytes: updateWindowBytes}

@@ -96,3 +96,8 @@ func (t *directTransport) ParkRead(resume func()) bool {
 	t.reader.releaseJoined()
 	return t.reader.source.ParkRead(resume)
 }
+
+// ObservePartialReads implements mux.PartialReadSource.
+func (t *directTransport) ObservePartialReads(observe func()) {
+	t.reader.source.OnPartialRead = observe
+}

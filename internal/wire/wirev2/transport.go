@@ -61,6 +61,9 @@ func (t *transport) ReadFrame() (mux.Frame, error) {
 
 func (t *transport) ParkRead(resume func()) bool { return t.reader.ParkRead(resume) }
 
+// ObservePartialReads implements mux.PartialReadSource.
+func (t *transport) ObservePartialReads(observe func()) { t.reader.OnPartialRead = observe }
+
 func (t *transport) checkPreface() error {
 	received, err := t.reader.Peek(http2HeaderBytes)
 	if err != nil {

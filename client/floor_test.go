@@ -1,0 +1,24 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/zorvanne/cutover/client/internal/clienttest"
+	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// A gateway reads the revision of a large linearizable read through one client, and its keys through another.
+func TestMonotonicReadKeepsAHigherFloor(t *testing.T) {
+	ctx, site, c := startSiteAndClient(t)
+	floor := c.GetFloor() + 100
+	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute executeFunc) (*kv.Response, error) {
+		if request.Floor != floor {
+			t.Errorf("the request has Floor %d, expected %d", request.Floor, floor)
+		}
+		return execute()
+	})
+	_, err := c.Do(ctx, &kv.Request{GetRevision: &kv.RevisionRequest{}, Monotonic: true, Floor: floor})
+	testsupport.RequireNoError(t, err)
+}
