@@ -226,7 +226,10 @@ var restartCases = []restartCase{
 	{name: "site is restored from before the promote", state: async, inject: restoreRoles("promote", source, target, orchestrators), isLossy: true},
 	{name: "site forgets a move and its rollback", state: async, isLossy: true, inject: restoreRoles("move all,rollback all,move all,rollback all", source, target, orchestrators)},
 	{name: "clusters forget a move and its rollback", state: async, isLossy: true, inject: restoreRoles("move all,rollback all,move all,rollback all", source, target)},
-	{name: "site forgets the migration", state: standalone, isLossy: true, inject: restoreRoles("seed,move all,promote", source, target, orchestrators)},
+	{name: "site forgets the migration", state: standalone, isLossy: true, inject: func(r *auditRun) {
+		restoreRoles("seed,move all,promote", source, target, orchestrators)(r)
+		r.completeCommands("seed") // Until then the clients that used the target refuse the source.
+	}},
 	{name: "source is restored from before the migration", state: standalone, inject: restoreRoles(promoted, source)},
 	{name: "source and orchestrator are restored from before the migration", state: standalone, inject: func(r *auditRun) {
 		restoreRoles(promoted, source, orchestrators)(r)

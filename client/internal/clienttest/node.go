@@ -199,13 +199,14 @@ func (s *session) pollUpdate() (*kv.Update, time.Duration) {
 	notice := kv.Notice{Cluster: clusterNames[s.node.Cluster], Empty: faults.Unseeded}
 	if !faults.Unseeded {
 		notice.Assignment, notice.Serving, notice.Linked = site.assignment, !faults.NotServing, site.linked
-		notice.Keyspace = Keyspace
+		notice.Keyspace, notice.ClusterEpoch = Keyspace, 2
 	}
 	if faults.Foreign {
 		notice.Keyspace = ForeignKeyspace
 	}
 	if faults.Restored {
-		notice.Assignment, notice.Linked = kv.Assignment{Cluster: notice.Cluster, Epoch: 1}, false
+		// Below feature version 3 a restart raises the group epochs, so they outrank those of the migration.
+		notice.Assignment, notice.Linked, notice.ClusterEpoch = kv.Assignment{Cluster: notice.Cluster, Epoch: 1 << 32}, false, 1
 	}
 	if s.notice == nil || *s.notice != notice {
 		s.notice, update.Notice = &notice, &notice

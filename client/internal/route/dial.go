@@ -48,6 +48,9 @@ const (
 type cluster struct {
 	// name is empty until a node of the cluster sends a Notice.
 	name kv.ClusterName
+	// epoch is the kv.Notice.ClusterEpoch of its latest Notice with data. isStandalone is true if that had an assignment and no link.
+	epoch        uint64
+	isStandalone bool
 	// isCompared is true once a Notice has shown the cluster's data, or that it has none.
 	isCompared bool
 	// polledAt is when a starting client stopped relying on its first dial for that, or zero.

@@ -43,8 +43,36 @@ func (r *Router) HandleConnect(id SessionID) {
 // isObsolete reports whether s is on a cluster that was restored to a time before the migration. That cluster is
 // a primary with the client's keyspace, but lacks the writes of the cluster that the client is assigned to.
 func (r *Router) isObsolete(s *Session) bool {
-	return !s.Notice.Linked && s.Notice.Assignment.Epoch < r.announced.Epoch &&
+	return r.isBehindOtherCluster(s) || !s.Notice.Linked && s.Notice.Assignment.Epoch < r.announced.Epoch &&
 		s.Notice.Cluster == s.Notice.Assignment.Cluster && s.Notice.Cluster != r.announced.Cluster
+}
+
+// isBehindOtherCluster reports whether s is on a standalone cluster whose epoch the other one has seen end.
+// Its assignments mean nothing, although a restart may have raised their epochs above the current ones.
+func (r *Router) isBehindOtherCluster(s *Session) bool {
+	if s.Notice.Linked || s.Notice.ClusterEpoch == 0 || len(r.clusters) == 1 {
+		return false
+	}
+	return s.Notice.ClusterEpoch < r.clusters[1-s.Cluster].epoch
+}
+
+// recordClusterEpoch follows each Notice of s.
+func (r *Router) recordClusterEpoch(s *Session) {
+	// An emptied cluster still outranks the other one for the clients that it has served.
+	if len(r.clusters) == 1 || !hasData(s.Notice) && (!s.Notice.Empty || r.announced.Cluster == s.Notice.Cluster) {
+		return
+	}
+	own, other := &r.clusters[s.Cluster], &r.clusters[1-s.Cluster]
+	own.epoch, own.isStandalone = s.Notice.ClusterEpoch, !s.Notice.Linked && s.Notice.Assignment.Epoch != 0
+	if other.epoch == 0 || own.epoch <= other.epoch {
+		return
+	}
+	if other.isStandalone && r.announced.Cluster == other.name {
+		r.announced, r.assignment = kv.Assignment{}, kv.Assignment{}
+	}
+	if own.isStandalone {
+		other.epoch = 0 // That cluster has left the site, so it does not outrank a later restore of this one.
+	}
 }
 
 // compareClusters reports whether a starting client may use first: each cluster has shown its data,

@@ -138,13 +138,17 @@ func (r *Router) HandleNotice(now time.Time, id SessionID, notice kv.Notice) {
 		s.openedAt = now
 	}
 	r.keyspace = cmp.Or(r.keyspace, notice.Keyspace)
-	if notice.Assignment.Epoch > r.announced.Epoch {
-		r.announced = notice.Assignment
-	}
 	s.recordDisconnection(now, notice.Disconnected)
 	s.open, s.Notice, s.noticePending = true, notice, true
 	c := &r.clusters[s.Cluster]
 	c.name, c.isCompared = notice.Cluster, c.isCompared || notice.Empty || hasData(notice)
+	r.recordClusterEpoch(s)
+	if r.isBehindOtherCluster(s) {
+		return
+	}
+	if notice.Assignment.Epoch > r.announced.Epoch {
+		r.announced = notice.Assignment
+	}
 	r.HandleAssignment(notice.Assignment)
 }
 
