@@ -74,9 +74,7 @@ func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net
 	tasks.Go(func() { etcdClients.MeasureOutages(serveContext, service, service.isServing) })
 	defer context.AfterFunc(ctx, func() {
 		defer stopServing()
-		shutdownContext, cancel := context.WithTimeout(serveContext, shutdownTimeout)
-		defer cancel()
-		etcdClients.CloseConnections(shutdownContext)
+		etcdClients.CloseConnections(serveContext, shutdownTimeout)
 	})()
 	return wire.Serve(serveContext, codec.V1, listener, wire.Backend{
 		RegisterGRPC: func(server *grpc.Server) { etcdapi.Register(server, admittedService{service, queue}, member) },

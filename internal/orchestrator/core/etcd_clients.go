@@ -81,6 +81,8 @@ func describeEtcdHost(key etcdHostKey, reports etcdReports) EtcdHost {
 		host.DependentCount, host.Reason = persistentCount, "a watch or keepalive stream stays on the source"
 	case unpairedCount > 0:
 		host.DependentCount, host.Reason = unpairedCount, "no connection to a gateway is known to be its own"
+	case host.SourceCount > 0 && reports.hasUnmovedStream():
+		host.DependentCount, host.Reason = 1, "a watch or keepalive stream has not left the source"
 	case hasRecentCaller:
 		host.DependentCount = 1
 		host.Reason = fmt.Sprintf("it called the source and disconnected %s ago, which counts for %s", age.Round(time.Second), replication.RecentCallerPeriod)

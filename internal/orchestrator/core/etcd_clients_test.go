@@ -62,6 +62,10 @@ func TestDependentEtcdClients(t *testing.T) {
 			*gateway, node.Connections[0].WasRedirected, node.HasStream = newClients(5), true, true
 		}, unpaired},
 		{"persistent stream", func(node, _ *hostClients) { node.PersistentCount = 1 }, "stream stays on the source"},
+		{"stream that is reopened on the source", func(node, _ *hostClients) { node.HasStream = true }, "stream has not left the source"},
+		{"new streams and equal calls", func(node, gateway *hostClients) {
+			node.HasStream, node.RecentCallCount, gateway.RecentCallCount = true, 100, 95
+		}, ""},
 		{"other library", func(node, gateway *hostClients) { node.Library, gateway.Library = "grpc-python", "grpc-python" }, `a:1 ("grpc-python": its library`},
 		{"npm client", func(node, gateway *hostClients) {
 			*gateway, node.CloseAges = newClients(5), []time.Duration{time.Minute}

@@ -73,6 +73,15 @@ func (r etcdReports) countUnpairedOnGateway(gateway etcdReport) int64 {
 	return max(0, unpairedCount, countConnections(r.nodes)-gateway.ConnectionCount)
 }
 
+// hasUnmovedStream reports whether one of a few clients has a stream on the source, or is about to reopen one. A node reports a stream as
+// persistent only after many returns. Equal calls show that the clients use the gateways, even if they keep opening new streams.
+func (r etcdReports) hasUnmovedStream() bool {
+	return countConnections(r.nodes) <= replication.MaxListedConnectionCount &&
+		slices.ContainsFunc(r.nodes, func(node etcdReport) bool {
+			return node.HasStream && node.Library == replication.LibraryClientv3 && !r.hasEqualCalls(node)
+		})
+}
+
 // hasEqualCalls reports whether node and every gateway get many calls, and the same number within a tenth.
 func (r etcdReports) hasEqualCalls(node etcdReport) bool {
 	return node.RecentCallCount >= minComparableCallCount && !slices.ContainsFunc(r.gateways, func(gateway etcdReport) bool {

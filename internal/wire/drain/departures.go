@@ -24,6 +24,8 @@ type departure struct {
 	usage
 	time                  time.Time
 	isDrained, isReplaced bool
+	// isVoluntary is true if the client closed the connection. Only a prompt dial replaces it, as after a proxy's close.
+	isVoluntary bool
 }
 
 // departureLog remembers the connections that ended in the last replication.RecentCallerPeriod, because
@@ -54,6 +56,9 @@ func (l *departureLog) takeUsage(host string, now time.Time) usage {
 		isRecent := now.Sub(entry.time) < redialPeriod
 		// Another library does not redial, so the new connection would be some other client's.
 		if entry.isReplaced || !entry.getLibrary().CanMove() || !isRecent && !entry.isDrained && entry.time.Sub(entry.dialedAt) < redialPeriod {
+			continue
+		}
+		if entry.isVoluntary && now.Sub(entry.time) >= promptRedialPeriod {
 			continue
 		}
 		initial.firstDialedAt, initial.calledAt, initial.wasRedirected = entry.firstDialedAt, entry.calledAt, entry.wasRedirected

@@ -2,9 +2,12 @@ package drain
 
 import (
 	"context"
+	"errors"
+	"io"
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -77,7 +80,7 @@ func (s *Server) serveConnection(ctx context.Context, conn net.Conn) {
 	server = s.newGRPCServer(grpc.ChainUnaryInterceptor(s.newUnaryInterceptor(c)), grpc.ChainStreamInterceptor(s.newStreamInterceptor(c)))
 	close(created)
 	// Serve returns when it has handed over the connection, which the server continues to serve.
-	_ = server.Serve(&singleListener{conn: &watchedConnection{Conn: conn, onClose: cancel}})
+	_ = server.Serve(&singleListener{conn: &watchedConnection{Conn: conn, onClose: cancel, hasReadEOF: &c.hasReadEOF}})
 	<-ctx.Done()
 	_ = conn.Close()
 	server.Stop()
@@ -132,10 +135,19 @@ type contextStream struct {
 
 func (s contextStream) Context() context.Context { return s.ctx }
 
-// watchedConnection reports its Close.
+// watchedConnection reports its Close, and that of the client.
 type watchedConnection struct {
 	net.Conn
-	onClose func()
+	onClose    func()
+	hasReadEOF *atomic.Bool
+}
+
+func (c *watchedConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if errors.Is(err, io.EOF) {
+		c.hasReadEOF.Store(true)
+	}
+	return count, err
 }
 
 func (c *watchedConnection) Close() error {

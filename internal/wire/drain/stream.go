@@ -13,6 +13,8 @@ const (
 	shortStreamLifetime = 100 * time.Millisecond
 	maxShortStreamCount = 12
 	longStreamLifetime  = 10 * time.Second
+	// slowReturnWeight is how many streams one counts for whose client takes about 0.5 s longer to return.
+	slowReturnWeight = 4
 	// persistentStreamAge is how long a stream must stay on a draining connection to be reported.
 	persistentStreamAge = time.Second
 	// reopenPeriod exceeds the time that a client takes to reopen a stream, and persistentStreamAge after that.
@@ -27,6 +29,8 @@ type streamKey struct{}
 type Stream struct {
 	// Library is the client's.
 	Library replication.EtcdLibrary
+	// HasReturned is true if the drain has ended an earlier stream of the connection.
+	HasReturned bool
 
 	table      *Table
 	connection *connection
@@ -72,11 +76,21 @@ func (s *Stream) TryRedirect() bool {
 	return true
 }
 
+// RecordSlowReturn counts an ending stream with slowReturnWeight, so that its client is reported as early as any other.
+func (s *Stream) RecordSlowReturn() {
+	if !s.HasReturned {
+		return
+	}
+	s.table.mutex.Lock()
+	defer s.table.mutex.Unlock()
+	s.connection.endedStreamCount += slowReturnWeight - 1
+}
+
 func (t *Table) addStream(c *connection, library replication.EtcdLibrary) *Stream {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	s := &Stream{Library: library, table: t, connection: c, moveSignal: make(chan struct{}), closeSignal: make(chan struct{})}
-	c.streams[s] = struct{}{}
+	c.streams[s], s.HasReturned = struct{}{}, c.endedStreamCount > 0
 	if c.draining {
 		t.scheduleEnd(s)
 	}

@@ -26,6 +26,9 @@ const (
 	// A retired server closes one connection each closeInterval on average, and all within maxCloseSpread.
 	closeInterval  = 2 * time.Millisecond
 	maxCloseSpread = 4 * time.Second
+	// CircuitBreakerPeriod is for how long the npm package avoids a host after three failures. A gateway that stops serves it for that
+	// long first, because in a rolling restart the client may still avoid the gateway that has just returned.
+	CircuitBreakerPeriod = 5 * time.Second
 )
 
 // Table holds the connections of one listener. The zero value is ready to use, and drains none.
@@ -64,6 +67,7 @@ type connection struct {
 	requestClose        func()
 	closeTimer          *time.Timer
 	draining, isClosing bool
+	hasReadEOF          atomic.Bool
 
 	streams                         map[*Stream]struct{}
 	endedStreamCount, redirectCount int
@@ -113,7 +117,7 @@ func (t *Table) SetState(state replication.DrainState) {
 	for c := range t.connections {
 		switch {
 		case state.Retired:
-			t.scheduleDrain(c, rand.N(min(time.Duration(len(t.connections))*closeInterval, maxCloseSpread)))
+			t.scheduleDrain(c, t.getCloseDelay(c)+rand.N(min(time.Duration(len(t.connections))*closeInterval, maxCloseSpread)))
 		case !c.draining && c.rank < state.Admitted:
 			t.drainConnection(c)
 		case c.draining && !c.isClosing && state.Admitted == 0:
@@ -126,9 +130,28 @@ func (t *Table) SetState(state replication.DrainState) {
 	}
 }
 
-// CloseConnections refuses new connections and closes the others gracefully. It returns when none is left or ctx ends.
-func (t *Table) CloseConnections(ctx context.Context) {
+func (t *Table) getCloseDelay(c *connection) time.Duration {
+	if t.IsGateway && c.getUsage().library == replication.LibraryNode {
+		return CircuitBreakerPeriod
+	}
+	return 0
+}
+
+func (t *Table) getMaxCloseDelay() (delay time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for c := range t.connections {
+		delay = max(delay, t.getCloseDelay(c))
+	}
+	return delay
+}
+
+// CloseConnections refuses new connections and closes the others gracefully. It returns when none is left,
+// when ctx ends, or after timeout, which starts after any CircuitBreakerPeriod.
+func (t *Table) CloseConnections(ctx context.Context, timeout time.Duration) {
 	t.SetState(replication.DrainState{Admitted: replication.FullAdmission, Retired: true})
+	ctx, cancel := context.WithTimeout(ctx, t.getMaxCloseDelay()+timeout)
+	defer cancel()
 	for ctx.Err() == nil && t.countConnections() > 0 {
 		time.Sleep(pollInterval)
 	}
@@ -217,7 +240,10 @@ func (t *Table) remove(c *connection) {
 		delete(t.hostCounts, c.host)
 	}
 	if !c.isClosing {
-		t.departures.addDeparture(c.host, departure{usage: c.getUsage(), time: time.Now()})
+		used := c.getUsage()
+		// A gateway reports replaced departures too, and a node none without a call.
+		isVoluntary := c.hasReadEOF.Load() && !t.IsGateway && !used.calledAt.IsZero()
+		t.departures.addDeparture(c.host, departure{usage: used, time: time.Now(), isVoluntary: isVoluntary})
 	}
 	c.cancelDrain()
 	delete(t.connections, c)

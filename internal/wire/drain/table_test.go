@@ -256,3 +256,16 @@ func TestClientsOfOneHostAreDrainedInTurn(t *testing.T) {
 		}
 	})
 }
+
+func TestStoppingGatewayServesNpmUntilItsCircuitBreakersClose(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := Table{IsGateway: true}
+		c, start := addConnection(t, &table), time.Now()
+		recordRange(t, c, "user-agent", "grpc-node-js/1.9.0")
+		c.requestClose = func() { go table.remove(c) }
+		table.CloseConnections(t.Context(), time.Second)
+		if elapsed := time.Since(start); elapsed < CircuitBreakerPeriod || table.countConnections() != 0 {
+			t.Errorf("%d connections remain after %s, expected none after at least %s", table.countConnections(), elapsed, CircuitBreakerPeriod)
+		}
+	})
+}

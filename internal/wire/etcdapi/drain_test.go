@@ -11,7 +11,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
 
 	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/replication"
@@ -167,4 +169,66 @@ func TestDrainLeavesAClientThatCannotResume(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Three streams that end with Unavailable would open the circuit breaker of the npm package for this host.
+func TestDrainOfNpmKeepalivesCountsAsNoHostFailure(t *testing.T) {
+	t.Parallel()
+	address, table := serveDrainable(t, startNode(t))
+	table.SetState(fullDrain)
+	stream, err := pb.NewLeaseClient(connectRaw(t, address, grpc.WithUserAgent("grpc-node-js/1.9.0"))).LeaseKeepAlive(newContext(t))
+	testsupport.RequireNoError(t, err)
+	_, err = stream.Recv()
+	requireEqual(t, "status code", status.Code(err), codes.FailedPrecondition)
+}
+
+func TestAnotherClientDoesNotReplaceARecentCaller(t *testing.T) {
+	t.Parallel()
+	address, table := serveDrainable(t, startNode(t))
+	waitForConnections := func(count int64) replication.HostClients {
+		var status replication.Status
+		testsupport.WaitUntil(t, testTimeout, fmt.Sprint("the connection count is ", count), func() bool {
+			table.FillStatus(&status)
+			return len(status.UnmanagedHosts) == 1 && status.UnmanagedHosts[0].ConnectionCount == count
+		})
+		return status.UnmanagedHosts[0]
+	}
+	startCaller := func() *clientv3.Client {
+		client, err := clientv3.New(clientv3.Config{Endpoints: []string{address}})
+		testsupport.RequireNoError(t, err)
+		t.Cleanup(func() { client.Close() })
+		_, err = client.Get(newContext(t), "k")
+		testsupport.RequireNoError(t, err)
+		return client
+	}
+	startCaller().Close()
+	waitForConnections(0)
+	time.Sleep(500 * time.Millisecond)
+	startCaller()
+	requireEqual(t, "count of recent callers", len(waitForConnections(1).CloseAges), 1)
+}
+
+// slowRevisionService reads the revision as a standby does on a slow link.
+type slowRevisionService struct{ kv.Service }
+
+func (s slowRevisionService) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
+	time.Sleep(800 * time.Millisecond)
+	return s.Service.Do(ctx, request)
+}
+
+func TestDrainAnswersAPendingCreateOfNpm(t *testing.T) {
+	t.Parallel()
+	service := &observedService{Service: slowRevisionService{startNode(t)}, onAttach: func(int) {}}
+	address, table := serveDrainable(t, service)
+	stream, err := pb.NewWatchClient(connectRaw(t, address, grpc.WithUserAgent("grpc-node-js/1.9.0"))).Watch(newContext(t))
+	testsupport.RequireNoError(t, err)
+	create := &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k"), ProgressNotify: true}}
+	testsupport.RequireNoError(t, stream.Send(&pb.WatchRequest{RequestUnion: create}))
+	testsupport.WaitUntil(t, testTimeout, "the create arrives", func() bool { return service.revisionReadCount.Load() > 0 })
+	table.SetState(fullDrain)
+	requireEqual(t, "created", rawWatch{t, stream}.receiveResponse().Created, true)
+	for err == nil {
+		_, err = stream.Recv()
+	}
+	requireEqual(t, "status code", status.Code(err), codes.FailedPrecondition)
 }

@@ -68,11 +68,11 @@ func convertError(err error) error {
 	return status.Error(code, "cutover: "+converted.Message)
 }
 
-// preventWriteRetry takes the gRPC status of a write that was sent to the store, and returns one after which the caller
-// does not send it again if it may have taken effect. The npm package repeats any call that ends as Unavailable.
-func preventWriteRetry(ctx context.Context, err error) error {
+// replaceUnavailable gives the npm package FailedPrecondition, with suffix after the message, in place of Unavailable.
+// After that code it repeats any call and closes its connection, and after three in a row it avoids the host for 5 s.
+func replaceUnavailable(ctx context.Context, err error, suffix string) error {
 	if status.Code(err) != codes.Unavailable || drain.IdentifyLibrary(ctx) != replication.LibraryNode {
 		return err
 	}
-	return status.Error(codes.FailedPrecondition, status.Convert(err).Message()+"; the write may have taken effect")
+	return status.Error(codes.FailedPrecondition, status.Convert(err).Message()+suffix)
 }

@@ -12,6 +12,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wire/drain"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -41,6 +42,11 @@ type renewal struct {
 // LeaseKeepAlive renews in concurrent batches, so that no keepalive waits for an
 // earlier one's commit before it starts. It answers in the order of the requests.
 func (s *server) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
+	// The npm package has a stream for each lease, which it reopens after any error.
+	return replaceUnavailable(stream.Context(), s.serveKeepalives(stream), "")
+}
+
+func (s *server) serveKeepalives(stream pb.Lease_LeaseKeepAliveServer) error {
 	if s.isMissingRequiredLeader(stream.Context()) {
 		return rpctypes.ErrGRPCNoLeader
 	}
@@ -100,6 +106,9 @@ func (s *server) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 		case <-moveSignal:
 			// The client repeats the keepalives that get no answer on its next stream, which must not wait behind its calls.
 			if moveSignal = nil; !drained.IsAnyServerBusy() && !isRenewalImminent(time.Since(shortAnsweredAt)) {
+				if endErr == nil && drained.Library == replication.LibraryClientv3 {
+					drained.RecordSlowReturn()
+				}
 				queue, endErr = nil, errDraining
 			}
 		case <-closeSignal:

@@ -18,9 +18,6 @@ const (
 	// From an outage of minHoldingOutage on, a new call waits unsent, so that it can still be refused without effect.
 	minHoldingOutage = 500 * time.Millisecond
 	holdInterval     = 100 * time.Millisecond
-	// nodeCallTimeout replaces notServingTimeout for the calls of the npm package. It equals the time for which that
-	// avoids a host after three refusals, which would prolong a shorter outage of the whole site.
-	nodeCallTimeout = 5 * time.Second
 )
 
 // getStreamTimeout returns the outage that ends a watch or keepalive stream.
@@ -34,7 +31,8 @@ func getStreamTimeout(canReopen bool) time.Duration {
 // getCallTimeout returns the outage from which the calls of library are refused.
 func getCallTimeout(library replication.EtcdLibrary) time.Duration {
 	if library == replication.LibraryNode {
-		return nodeCallTimeout
+		// Earlier refusals would prolong a shorter outage of the whole site.
+		return drain.CircuitBreakerPeriod
 	}
 	return getStreamTimeout(library.CanMove())
 }

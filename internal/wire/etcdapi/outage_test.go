@@ -81,7 +81,7 @@ func TestNpmKeepalivesAndCallsLeaveAServerWithAnOutage(t *testing.T) {
 
 	service.isIsolated.Store(true)
 	_, err = stream.Recv()
-	requireEqual(t, "status code of the stream", status.Code(err), codes.Unavailable)
+	requireEqual(t, "status code of the stream", status.Code(err), codes.FailedPrecondition)
 	_, err = pb.NewKVClient(connection).Put(f.ctx, &pb.PutRequest{Key: []byte("k")})
 	requireEqual(t, "status code of the put", status.Code(err), codes.Unavailable)
 }

@@ -74,3 +74,15 @@ func TestResponsesFitTheReceiveLimitOfNpm(t *testing.T) {
 		t.Fatalf("the responses are %v, expected a confirmation and then a cancellation with a reason", r)
 	}
 }
+
+func TestNewWatchDoesNotWithholdTheResumePointOfAnother(t *testing.T) {
+	table := newTestTable()
+	table.handleRequest(newCreateRequest(2), 9, false)
+	testsupport.RequireNoError(t, table.handleUpdate(&kv.Update{CaughtUp: []kv.WatchID{1}, Progress: 9}))
+	table.handleRequest(newCreateRequest(2), 9, false)
+	testsupport.RequireNoError(t, table.handleUpdate(&kv.Update{CaughtUp: []kv.WatchID{2}}))
+	table.responses = nil
+	if table.addResumePoints(true); len(table.responses) != 1 || table.responses[0].WatchId != 0 || table.responses[0].Header.Revision != 9 {
+		t.Fatalf("the resume points are %v, expected revision 9 for watch 0 only", table.responses)
+	}
+}

@@ -11,6 +11,8 @@ const (
 	minLargeResumptionCount = 32
 	// maxResumptionGap is the longest time between two creates of one resumption.
 	maxResumptionGap = time.Second
+	// maxResumptionDelay is how long after a stream's first create a resumption may begin. Compacted history is kept as long.
+	maxResumptionDelay = 10 * time.Second
 	// A drained stream stays for serviceFactor times as long as its resumption took, so that a
 	// client without another endpoint spends most of its time with all its watches attached.
 	serviceFactor = 5
@@ -19,12 +21,14 @@ const (
 )
 
 // resumption recognizes a client that continues the watches of an earlier stream. It does so one
-// at a time, first thing on the new stream, each from a revision that precedes that stream.
+// at a time, each from a revision that precedes the new stream. Only the new watches that were waiting come first.
 type resumption struct {
-	// head is the store's revision at the stream's first create.
+	// head is the store's revision at the first create.
 	head        kv.Revision
 	lowestStart kv.Revision
 	watchCount  int
+	// isDelayed is true if new watches came first. Only a large resumption then differs from an application's own watches.
+	isDelayed bool
 	// startedAt and continuedAt are the times of the first and the last create.
 	startedAt, continuedAt time.Time
 }
@@ -38,18 +42,21 @@ func (r *resumption) continues(start kv.Revision, now time.Time) bool {
 // an earlier watch of the resumption starts no later, so that a compaction since then must not refuse this one.
 func (r *resumption) recordCreate(start, head kv.Revision, now time.Time) (isCovered bool) {
 	switch {
-	case r.startedAt.IsZero():
-		if r.startedAt = now; start <= 0 || start > head+1 {
+	case r.watchCount == 0:
+		if r.isDelayed = !r.startedAt.IsZero(); !r.isDelayed {
+			r.startedAt = now
+		}
+		if start <= 0 || start > head+1 || now.Sub(r.startedAt) >= maxResumptionDelay {
 			return false
 		}
-		r.head, r.lowestStart = head, start
+		r.head, r.lowestStart, r.startedAt = head, start, now
 	case r.continues(start, now):
 		isCovered, r.lowestStart = start >= r.lowestStart, min(r.lowestStart, start)
 	default:
 		return false
 	}
 	r.watchCount, r.continuedAt = r.watchCount+1, now
-	return isCovered
+	return isCovered && (!r.isDelayed || r.isLarge())
 }
 
 func (r *resumption) isLarge() bool { return r.watchCount >= minLargeResumptionCount }

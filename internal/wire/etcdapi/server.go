@@ -152,7 +152,7 @@ func (s *server) execute(ctx context.Context, request *kv.Request) (*kv.Response
 		defer cancel()
 	}
 	response, err := s.sendRequest(ctx, call, request)
-	return response, preventWriteRetry(ctx, err)
+	return response, replaceUnavailable(ctx, err, "; the write may have taken effect")
 }
 
 // conditionTimer measures how long a condition has held without interruption.

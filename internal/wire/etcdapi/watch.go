@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -32,9 +33,11 @@ const (
 	shedRetryDelay = 250 * time.Millisecond
 	// A drained stream ends when its watches have caught up and the client, which resumes them one
 	// at a time, has created none for drainQuietPeriod. It waits for that at most drainTimeout,
-	// which starts after any large resumption.
+	// which starts after any resumption.
 	drainQuietPeriod = 100 * time.Millisecond
 	drainTimeout     = 2 * time.Second
+	// returnedQuietPeriod replaces drainQuietPeriod once a stream has come back. It exceeds a distant client's round trip.
+	returnedQuietPeriod = 500 * time.Millisecond
 )
 
 // resolvedRequest is a watch request and the store's revision after it arrived.
@@ -53,6 +56,8 @@ type watchStream struct {
 	session kv.Session
 	table   *watchTable
 	drain   *drain.Stream
+	// pendingCreateCount counts the creates that have arrived and are not answered.
+	pendingCreateCount atomic.Int64
 
 	resumption             resumption
 	serving                bool
@@ -118,6 +123,9 @@ func (w *watchStream) receiveRequests(ctx context.Context, requests *requestQueu
 		}
 		resolved.request = request
 		create, now := request.GetCreateRequest(), time.Now()
+		if create != nil {
+			w.pendingCreateCount.Add(1)
+		}
 		start := kv.Revision(create.GetStartRevision())
 		// The client waits for each answer, so a quorum read for each of thousands of watches would outlast their history.
 		reusesHead := resolved.resumption.isLarge() && resolved.resumption.continues(start, now)
@@ -171,6 +179,10 @@ func (w *watchStream) runLoop(ctx context.Context, requests *requestQueue, updat
 			w.table.handleRequest(resolved.request, resolved.head, resolved.isResumed)
 			if resolved.request.GetCreateRequest() != nil {
 				createdAt = time.Now()
+				w.pendingCreateCount.Add(-1)
+			}
+			if closeSignal != nil && resolved.resumption.watchCount > w.resumption.watchCount {
+				drainDeadline = createdAt.Add(drainTimeout)
 			}
 			becameLarge := resolved.resumption.isLarge() && !w.resumption.isLarge()
 			if w.resumption = resolved.resumption; becameLarge && w.drain.TryRedirect() {
@@ -189,7 +201,8 @@ func (w *watchStream) runLoop(ctx context.Context, requests *requestQueue, updat
 				w.queueReport(time.Now())
 			}
 			err = w.table.handleUpdate(update)
-			if err == nil && drainCheck != nil && time.Since(createdAt) >= drainQuietPeriod && w.table.isCurrent() {
+			if err == nil && drainCheck != nil && w.isQuietSince(createdAt) && w.table.isCurrent() {
+				w.drain.RecordSlowReturn()
 				return w.endStream(errDraining)
 			}
 			if w.table.progressTarget != 0 && progressRetry == nil {
@@ -223,6 +236,15 @@ func (w *watchStream) runLoop(ctx context.Context, requests *requestQueue, updat
 	}
 }
 
+// isQuietSince reports whether the client has finished creating watches. createdAt is the time of the last answer.
+func (w *watchStream) isQuietSince(createdAt time.Time) bool {
+	period := drainQuietPeriod
+	if w.drain.HasReturned {
+		period = returnedQuietPeriod
+	}
+	return w.pendingCreateCount.Load() == 0 && time.Since(createdAt) >= period
+}
+
 // canResume reports whether the client is known to resume its watches on a new stream. The
 // npm package etcd3 differs from other users of its gRPC library by always asking for progress_notify.
 func (w *watchStream) canResume() bool {
@@ -232,6 +254,9 @@ func (w *watchStream) canResume() bool {
 // endStream tells the client where each watch must resume, and returns cause.
 func (w *watchStream) endStream(cause error) error {
 	w.table.addResumePoints(w.drain.Library == replication.LibraryClientv3)
+	if w.canResume() {
+		cause = replaceUnavailable(w.stream.Context(), cause, "")
+	}
 	return cmp.Or(w.flushOutput(), cause)
 }
 

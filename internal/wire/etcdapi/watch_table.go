@@ -40,6 +40,8 @@ type watch struct {
 	knownResumeAfter         kv.Revision
 	fragment, progressNotify bool
 	caughtUp                 bool
+	// caughtUpAt is watchTable.updateCount at the Update in which the watch caught up.
+	caughtUpAt int64
 	// sentEvents is true if the watch had events in this progress_notify interval.
 	sentEvents bool
 }
@@ -70,8 +72,9 @@ type watchTable struct {
 	head kv.Revision
 	// compaction is the highest compaction revision that has ended a watch.
 	compaction kv.Revision
-	// progress is the latest Progress that holds for every caughtUp watch, or 0.
-	progress kv.Revision
+	// progress is the latest Progress, and progressAt the updateCount at its Update.
+	progress                kv.Revision
+	progressAt, updateCount int64
 	// progressTarget is the revision that the unanswered progress request waits for, or 0.
 	progressTarget kv.Revision
 	// notifyDue makes the next Update's Progress go to the idle progress_notify watches.
@@ -187,7 +190,7 @@ func (t *watchTable) removeWatch(w *watch) {
 
 func (t *watchTable) markCaughtUp(w *watch) {
 	if w != nil && !w.caughtUp {
-		w.caughtUp = true
+		w.caughtUp, w.caughtUpAt = true, t.updateCount
 		t.laggingCount--
 	}
 }
@@ -195,9 +198,8 @@ func (t *watchTable) markCaughtUp(w *watch) {
 // handleUpdate applies update. It returns an error if the whole stream must end.
 func (t *watchTable) handleUpdate(update *kv.Update) error {
 	t.head = max(t.head, update.Progress)
-	// An earlier Progress says nothing about the watches that catch up now.
-	if update.Progress > 0 || len(update.CaughtUp) > 0 {
-		t.progress = update.Progress
+	if t.updateCount++; update.Progress > 0 {
+		t.progress, t.progressAt = update.Progress, t.updateCount
 	}
 	for _, batch := range update.Watches {
 		if w, found := t.bySessionID[batch.ID]; found && len(batch.Events) > 0 {
@@ -316,10 +318,13 @@ func (t *watchTable) notifyIdleWatches(progress kv.Revision) {
 	}
 }
 
+// hasProgress reports whether progress holds for w. It says nothing about a watch that caught up later.
+func (t *watchTable) hasProgress(w *watch) bool { return w.caughtUp && w.caughtUpAt <= t.progressAt }
+
 // isCurrent reports whether progress holds for every watch that does not start at a future revision.
 func (t *watchTable) isCurrent() bool {
 	for _, w := range t.bySessionID {
-		if w.resumeAfter <= t.head && (!w.caughtUp || t.progress == 0) {
+		if w.resumeAfter <= t.head && !t.hasProgress(w) {
 			return false
 		}
 	}
@@ -341,7 +346,7 @@ func (t *watchTable) hasOnlyNotifiedWatches() bool {
 // It omits a resume point that the client has: clientv3 before 3.5.8 resumes at a progress revision, not after it.
 func (t *watchTable) addResumePoints(includesAll bool) {
 	for _, w := range t.bySessionID {
-		if w.caughtUp {
+		if t.hasProgress(w) {
 			w.resumeAfter = max(w.resumeAfter, t.progress)
 		}
 		if (includesAll || w.progressNotify) && w.resumeAfter > w.knownResumeAfter && w.resumeAfter <= t.head {

@@ -121,9 +121,19 @@ func (c *serverConnection) closeSession() {
 	}
 }
 
+// SharedTransport is a Transport whose connection carries other streams too.
+type SharedTransport interface {
+	// DiscardInput reads only its own stream, until that ends.
+	DiscardInput()
+}
+
 // discardInput reads until the client or closeTimer closes the connection. Only the client's close shows that FrameClose
 // has arrived: the outbox, grpc-go or the kernel may still hold it, and input to a closed socket resets the connection.
 func (c *serverConnection) discardInput() {
+	if shared, isShared := c.transport.(SharedTransport); isShared {
+		shared.DiscardInput()
+		return
+	}
 	var err error
 	for err == nil {
 		_, err = c.transport.ReadFrame()

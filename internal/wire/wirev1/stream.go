@@ -68,3 +68,10 @@ func (t *streamTransport) Write(batch []byte) error { return t.stream.SendMsg(ba
 
 // Close ends the whole connection, because grpc-go has no other way to interrupt a server's RecvMsg.
 func (t *streamTransport) Close() { _ = t.conn.Close() }
+
+// DiscardInput implements mux.SharedTransport.
+func (t *streamTransport) DiscardInput() {
+	for err := error(nil); err == nil; {
+		_, err = t.readBatch()
+	}
+}
