@@ -67,7 +67,7 @@ func (d *direction) stageOnQuorum(ctx context.Context, seedID replication.SeedID
 			}
 		})
 	}
-	var previousChunkCount uint64
+	highestChunks := make([]uint64, d.to.GetNodeCount())
 	progressAt := time.Now()
 	for wakeup.Sleep(ctx, idleInterval) {
 		view := d.to.GetView()
@@ -77,9 +77,9 @@ func (d *direction) stageOnQuorum(ctx context.Context, seedID replication.SeedID
 		if from, found := d.from.GetView().GetLeader(); found && (from.Control.Link.State != replication.LinkSeeding || from.Control.Link.SeedID != seedID) {
 			return false
 		}
-		completeCount, chunkCount := countStaged(view, seedID)
-		if chunkCount != previousChunkCount {
-			previousChunkCount, progressAt = chunkCount, time.Now()
+		completeCount, hasAdvanced := countStaged(view, seedID, highestChunks)
+		if hasAdvanced {
+			progressAt = time.Now()
 		}
 		if completeCount == len(view.Nodes) || completeCount >= view.GetQuorumSize() && time.Since(progressAt) > stragglerTimeout {
 			return true
@@ -88,16 +88,21 @@ func (d *direction) stageOnQuorum(ctx context.Context, seedID replication.SeedID
 	return false
 }
 
-func countStaged(view cluster.View, seedID replication.SeedID) (completeCount int, chunkCount uint64) {
-	for _, status := range view.GetFresh() {
-		if status.Staged.SeedID == seedID {
-			chunkCount += status.Staged.Next.ChunkIndex
-			if status.Staged.Complete {
-				completeCount++
-			}
+// countStaged counts the nodes that hold the whole seed. It raises each node's element of
+// highestChunks, and reports whether one rose: a copy that fails and starts again is no progress.
+func countStaged(view cluster.View, seedID replication.SeedID, highestChunks []uint64) (completeCount int, hasAdvanced bool) {
+	for index, node := range view.Nodes {
+		if !node.IsFresh() || node.Status.Staged.SeedID != seedID {
+			continue
+		}
+		if next := node.Status.Staged.Next.ChunkIndex; next > highestChunks[index] {
+			highestChunks[index], hasAdvanced = next, true
+		}
+		if node.Status.Staged.Complete {
+			completeCount++
 		}
 	}
-	return completeCount, chunkCount
+	return completeCount, hasAdvanced
 }
 
 // copySeed sends the rest of the seed to the standby's node at index.

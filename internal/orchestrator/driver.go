@@ -28,6 +28,8 @@ type siteDriver struct {
 	observer *Observer
 	results  chan core.Result
 	progress atomic.Pointer[core.Progress]
+	// confirmLeadership reports whether a quorum still follows this replica.
+	confirmLeadership func(context.Context) bool
 	// group owns the observer and the commands in flight.
 	group sync.WaitGroup
 	// cancelScan ends the previous scan of each cluster, which a new one supersedes.
@@ -36,7 +38,7 @@ type siteDriver struct {
 
 func newSiteDriver(server *server, site plan.Site, term core.Term) *siteDriver {
 	d := &siteDriver{
-		server: server, site: site, machine: core.NewMachine(site.Name, term),
+		server: server, site: site, machine: core.NewMachine(site.Name, term), confirmLeadership: server.confirmLeadership,
 		observer: NewObserver(site, certs.NewSiteDialer(server.config.Credentials, server.config.ControlDial, site)), results: make(chan core.Result),
 		cancelScan: [2]context.CancelFunc{func() {}, func() {}},
 	}
@@ -102,15 +104,20 @@ func (d *siteDriver) startCommand(ctx context.Context, command core.Command, ver
 	})
 }
 
-// isCurrent reports whether a quorum confirms that the site is still at version. A deposed
-// leader that wakes from a pause could otherwise restart a move that was rolled back since.
+// isCurrent reports whether a quorum confirms that the site is still at version.
 func (d *siteDriver) isCurrent(ctx context.Context, version uint64) bool {
-	return d.server.confirmLeadership(ctx) && d.server.log.getSnapshot().Sites[d.site.Name].Version == version
+	return d.confirmLeadership(ctx) && d.server.log.getSnapshot().Sites[d.site.Name].Version == version
+}
+
+// needsCurrentRecord reports whether a cluster cannot tell that command follows from a superseded record. A deposed leader that
+// wakes from a pause could restart a move that was rolled back, resume a restored former primary, or fence the present one.
+func needsCurrentRecord(command *replication.Command) bool {
+	return command != nil && (command.Route != nil || command.Resume != 0 || command.Fence != nil || command.Discard != nil)
 }
 
 func (d *siteDriver) sendCommand(ctx context.Context, command core.Command, version uint64) core.Result {
 	name, client, result := getCommandName(command), d.observer.clusters[command.Cluster], core.Result{ID: command.ID}
-	if (name == commandAdmit || name == commandFence) && !d.isCurrent(ctx, version) {
+	if needsCurrentRecord(command.Execute) && !d.isCurrent(ctx, version) {
 		result.Err = core.ErrStaleDecision
 		return result
 	}

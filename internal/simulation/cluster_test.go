@@ -45,6 +45,8 @@ type cluster struct {
 	isolated, hidden bool
 	// controlDelay is added to every message between the nodes and the orchestrator.
 	controlDelay time.Duration
+	// clockOffset is added to the nodes' wall clock.
+	clockOffset time.Duration
 }
 
 type logEntry struct {
@@ -92,9 +94,9 @@ func (c *cluster) refreshCommitted() { c.committed = c.reference.GetView(state.P
 // getUnixMicroseconds returns the wall clock, which differs a little between the clusters.
 func (c *cluster) getUnixMicroseconds() int64 {
 	if c == c.target {
-		return c.GetTime().UnixMicro() + 500
+		return c.GetTime().Add(c.clockOffset).UnixMicro() + 500
 	}
-	return c.GetTime().UnixMicro()
+	return c.GetTime().Add(c.clockOffset).UnixMicro()
 }
 
 func (c *cluster) crashAll() {

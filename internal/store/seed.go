@@ -20,7 +20,7 @@ import (
 const (
 	// stagedRootName names the root of a seed that is on disk but not yet in a checkpoint.
 	stagedRootName = "staged"
-	// seedClaimTimeout is how long a silent bridge keeps other bridges from sending to this node.
+	// seedClaimTimeout is how long a bridge that sends no chunk keeps other bridges from sending to this node.
 	seedClaimTimeout = time.Second
 )
 
@@ -164,7 +164,9 @@ func (n *Node) claimSeedStage(request *replication.StageSeedRequest) error {
 	if stage.bridge != request.Bridge && time.Since(stage.claimedAt) < seedClaimTimeout {
 		return kv.NewError(kv.CodeRefused, "node %s is receiving the seed from bridge %q", n.config.Name, stage.bridge)
 	}
-	stage.bridge, stage.claimedAt = request.Bridge, time.Now()
+	if stage.bridge != request.Bridge || stage.getProgress().SeedID != request.SeedID {
+		stage.bridge, stage.claimedAt = request.Bridge, time.Now()
+	}
 	if stage.getProgress().SeedID != request.SeedID {
 		stage.discard()
 		_, stagedID, err := n.loadStagedRoot()

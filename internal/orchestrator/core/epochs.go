@@ -67,7 +67,7 @@ func (t *tick) sendTransition() {
 		transition.From = max(transition.From, executor.getEpoch())
 	}
 	if executor.getEpoch() < transition.To.Epoch {
-		t.executeCommand(&t.transitionSender, uint64(transition.To.Epoch), repeatInterval, executor, replication.Command{Transition: &transition})
+		t.executeCommand(&t.transitionSender, uint64(transition.To.Epoch), repeatInterval, executor, replication.Command{Transition: &transition, MinRevision: t.getMinRevision(executor)})
 	}
 }
 

@@ -168,7 +168,7 @@ func (f *siteFacts) checkRetire() *refusal {
 	if f.primary == f.source {
 		return refusePermanently("cutover promote", "cluster %s is still the primary", f.source.Name)
 	}
-	if failed := cmp.Or(f.checkPrimary(), f.checkClientCounts(f.source)); failed != nil {
+	if failed := cmp.Or(f.checkPrimary(), f.checkQuarantine(), f.checkClientCounts(f.source)); failed != nil {
 		return failed
 	}
 	if clients := append(f.source.describeGroups(), f.describeDependentEtcdClients()...); len(clients) > 0 {
@@ -222,7 +222,10 @@ func (f *siteFacts) getRequiredDiskBytes() int64 { return 2 * f.primary.latest.D
 
 func (f *siteFacts) checkDiskSpace() *refusal {
 	required := f.getRequiredDiskBytes()
-	count := f.standby.countNodes(func(status *replication.Status) bool { return status.FreeDiskBytes >= required })
+	count := f.standby.countNodes(func(status *replication.Status) bool {
+		// The seed first erases the standby's copy.
+		return status.FreeDiskBytes >= required || status.Control.Phase != replication.PhaseEmpty && status.FreeDiskBytes >= required-status.DataBytes
+	})
 	if f.hasCurrentCopy() || f.primary.getLink().State == replication.LinkSeeding || count >= f.standby.getQuorumSize() {
 		return nil
 	}

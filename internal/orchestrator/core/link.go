@@ -16,8 +16,6 @@ const (
 	reattachDelay = 2 * time.Second
 	// reverifyDelay separates automatic verifications that could not run.
 	reverifyDelay = 10 * time.Second
-	// seedStallTimeout ends a seed step whose standby makes no progress.
-	seedStallTimeout = time.Minute
 )
 
 // maintainLink restores the standby without the operator: it seeds again,
@@ -108,6 +106,10 @@ func (f *siteFacts) findReseedReason() string {
 
 func (t *tick) decideSeed(reason string) {
 	t.next.Seed = max(t.record.Seed, t.source.getLink().SeedID, t.target.getLink().SeedID) + 1
+	if len(t.primary.latest.Control.Lineage) > 0 {
+		// The primary has jumped, so it and the log may both have forgotten a seed whose messages are still on their way.
+		t.next.Seed = max(t.next.Seed, replication.SeedID(t.now.UnixMilli()))
+	}
 	t.next.SeedEpoch = t.configuration.Epoch
 	t.next.Instances = [2]replication.InstanceID{t.source.getInstance(), t.target.getInstance()}
 	t.decide(DecisionSeed, "seed %d: %s", t.next.Seed, reason)
@@ -137,6 +139,10 @@ func (f *siteFacts) findSeedReason() string {
 func (t *tick) runSeed() {
 	if t.isRetired() {
 		t.finishTask(retiredNote)
+		return
+	}
+	if t.trackSeed().overflowCount >= maxOverflowCount {
+		t.endOverflowingSeed()
 		return
 	}
 	if reason := t.findSeedReason(); reason != "" || t.checkPrimary() != nil && !t.next.Operation.TaskStarted {
@@ -173,33 +179,4 @@ func (t *tick) openSeed(reason string) {
 		t.startTask()
 		t.decideSeed(reason)
 	}
-}
-
-func (t *tick) waitForSeed(failed *refusal) {
-	seed := t.primary.getLink().SeedID
-	var staged []int64
-	var total int64
-	for _, status := range t.standby.fresh {
-		if status.Staged.SeedID == seed {
-			staged = append(staged, status.Staged.StagedBytes)
-			total += status.Staged.StagedBytes
-		}
-	}
-	if t.measureCondition("seed progress", uint64(total)+uint64(t.standby.latest.Position.Sequence)) >= seedStallTimeout {
-		t.endOperation(OutcomeInterrupted, fmt.Sprintf("seed %d made no progress for %s: %s%s; check that a bridge is running; next: %s",
-			seed, seedStallTimeout, failed.reason, t.linkSender.describeError(), commandSeed))
-		return
-	}
-	if t.checkClusters() != nil || t.hasCurrentCopy() {
-		t.reportActivity("seeding: waiting because %s", failed.reason)
-		return
-	}
-	t.reportActivity("seeding: the bridges are copying seed %d to cluster %s%s", seed, t.standby.Name, t.linkSender.describeError())
-	// The seed completes when a quorum has it, so the slowest node of the fastest quorum counts.
-	slices.Sort(staged)
-	var done int64
-	if index := len(staged) - t.standby.getQuorumSize(); index >= 0 {
-		done = staged[index]
-	}
-	t.reportCount(done, max(done, t.primary.latest.DataBytes), UnitBytes)
 }

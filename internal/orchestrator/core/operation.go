@@ -163,6 +163,7 @@ type taskMemory struct {
 	firstCount     int64
 	firstCountTime time.Time
 	etcdHosts      hostRecords
+	seed           seedProgress
 }
 
 func (t *tick) advanceOperation() {

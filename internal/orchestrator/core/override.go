@@ -61,8 +61,13 @@ func (f *siteFacts) checkProof() *refusal {
 	return nil
 }
 
+// describeOverride says what a takeover by cluster loses. A former primary shares only those changes that the other cluster has acknowledged.
 func describeOverride(cluster *clusterFacts) string {
-	return fmt.Sprintf("%s, which continues without any write after revision %d", formatRecoverCommand(cluster.Name), cluster.latest.GetCopy().History.Position.Revision)
+	command, end, shared := formatRecoverCommand(cluster.Name), cluster.latest.GetCopy().History.Position, cluster.latest.Acknowledged
+	if shared.Sequence >= end.Sequence {
+		return fmt.Sprintf("%s, which continues without any write after revision %d", command, end.Revision)
+	}
+	return fmt.Sprintf("%s, which continues from a fork: it may lack any write after revision %d, and brings back its own up to revision %d", command, shared.Revision, end.Revision)
 }
 
 // isAsyncPrimaryLost reports whether writes wait for a primary that only the operator can give up, and none of whose nodes is starting.
@@ -131,7 +136,7 @@ func (f *siteFacts) findCluster(name kv.ClusterName) (*clusterFacts, *refusal) {
 // runTakeover is the operator's override: the cluster named name becomes the sole primary, whatever it lacks.
 func (t *tick) runTakeover(name kv.ClusterName) {
 	cluster, unknown := t.findCluster(name)
-	_, isQuarantined := t.findLoss()
+	quarantine := t.checkQuarantine()
 	isServing := !t.needsAdoption() && t.checkPrimary() == nil
 	switch {
 	case unknown != nil:
@@ -140,7 +145,9 @@ func (t *tick) runTakeover(name kv.ClusterName) {
 		t.finishTask("cluster %s is the primary at epoch %d", name, t.configuration.Epoch)
 	case t.record.Operation.TaskStarted:
 		t.blockTask(refuseTemporarily(commandStatus, "cluster %s has not taken over yet%s", name, t.transitionSender.describeError()))
-	case isServing && !isQuarantined:
+	case isServing && quarantine != nil && !quarantine.permanent:
+		t.blockTask(quarantine)
+	case isServing && quarantine == nil:
 		t.blockTask(refusePermanently("cutover promote, or cutover rollback all", "cluster %s is a working primary, and %s holds nothing that it lacks", t.primary.Name, name))
 	case !cluster.isHealthy():
 		t.blockTask(cluster.checkHealth())

@@ -1,0 +1,86 @@
+package simulation
+
+import (
+	"regexp"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/orchestrator/core"
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// quarantineSource lets a restored source fork, and then continues from the target. It returns the revision of the fork.
+func (s *site) quarantineSource() kv.Revision {
+	s.requireSteps(core.ActionSeed)
+	old := s.saveDisks(s.source)
+	s.replaceDisks(s.source, old)
+	s.target.crashAll()
+	s.source.restartAll()
+	s.requireWrites()
+	s.target.restartAll()
+	s.RunFor(4 * time.Second)
+	s.requireStep(core.Step{Action: core.ActionRecover, Primary: s.target.Name})
+	s.RunFor(2 * time.Second)
+	s.requireAlert(core.AlertQuarantined)
+	return old.image.header.Position.Revision
+}
+
+func TestOverrideOfAForkNamesARevisionThatBothClustersHold(t *testing.T) {
+	runSequence(t, func(s *site) {
+		forkRevision, o := s.quarantineSource(), s.orchestrator
+		s.target.crashAll()
+		s.RunFor(time.Second)
+		view := core.OrchestratorView{HasLeader: true, Orchestration: o.state.Sites[siteName].DescribeOrchestration(o.progress)}
+		next := core.DescribeSite(s.plan.Sites[0], s.plan.Settings, o.observe(), view).Next
+		named, err := strconv.ParseInt(regexp.MustCompile(`after revision (\d+)`).FindStringSubmatch(next)[1], 10, 64)
+		if requireNoError(err, "parse the revision"); kv.Revision(named) > forkRevision {
+			failf("next is %q, but the source lacks the target's writes after revision %d", next, forkRevision)
+		}
+	})
+}
+
+func TestRetireIsRefusedWhileTheSourceIsQuarantined(t *testing.T) {
+	runSequence(t, func(s *site) {
+		s.quarantineSource()
+		id := s.orchestrator.submit(core.Step{Action: core.ActionRetire})
+		s.RunFor(10 * time.Second)
+		if progress, _ := s.orchestrator.state.Sites[siteName].FindProgress(id); progress.Outcome != core.OutcomeRefused {
+			failf("the retire is %+v, expected a refusal", progress)
+		}
+	})
+}
+
+func TestSeedNumberDoesNotReturnAfterEveryGroupForgotIt(t *testing.T) {
+	runSequence(t, func(s *site) {
+		old, seedIDs := s.saveDisks(s.source), map[replication.SeedID]bool{}
+		for range 3 {
+			s.requireSteps(core.ActionSeed)
+			seedID := s.orchestrator.getRecord().Seed
+			if seedIDs[seedID] {
+				failf("seed %d was decided twice", seedID)
+			}
+			seedIDs[seedID] = true
+			s.replaceDisks(s.target, backup{})
+			s.replaceDisks(s.source, old)
+			s.orchestrator.replaceLog("wiped", core.State{})
+			s.restorePower()
+			s.RunFor(3 * time.Second)
+		}
+	})
+}
+
+func TestRestoreWithAClockThatWasSetBackReusesNoRevision(t *testing.T) {
+	runSequence(t, func(s *site) {
+		s.requireSteps(core.ActionSeed)
+		s.target.crashAll()
+		old := s.saveDisks(s.source)
+		s.source.restartQuorum()
+		s.RunFor(10 * time.Second)
+		s.source.clockOffset = -time.Hour
+		s.replaceDisks(s.source, old)
+		s.source.restartAll()
+		s.requireWrites()
+	})
+}
