@@ -22,6 +22,7 @@ const (
 type Lease struct {
 	client        *Client
 	id            kv.LeaseID
+	grantID       kv.GrantID
 	ttl           time.Duration
 	grantRevision kv.Revision
 
@@ -57,7 +58,7 @@ func (c *Client) GrantWithID(ctx context.Context, id kv.LeaseID, ttl time.Durati
 		return nil, err
 	}
 	granted := response.Leases[0]
-	l := &Lease{client: c, id: granted.ID, ttl: time.Duration(granted.TTLSeconds) * time.Second, grantRevision: response.Revision}
+	l := &Lease{client: c, id: granted.ID, grantID: granted.GrantID, ttl: time.Duration(granted.TTLSeconds) * time.Second, grantRevision: response.Revision}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	l.extendValidity(response, sentAt, time.Now())
@@ -74,14 +75,17 @@ func (c *Client) GrantWithID(ctx context.Context, id kv.LeaseID, ttl time.Durati
 }
 
 // Revoke ends a lease and deletes its keys in one revision, which it returns.
-// If this client holds the lease, the lease ends locally first, even if Revoke fails.
+// If this client holds the lease, the lease ends locally first, even if Revoke fails,
+// and a later lease with the same id is not affected.
 func (c *Client) Revoke(ctx context.Context, id kv.LeaseID) (kv.Revision, error) {
+	request := &kv.RevokeRequest{ID: id}
 	c.mutex.Lock()
 	if l := c.leases[id]; l != nil {
+		request.ChecksGrant, request.GrantID = true, l.grantID
 		l.end(kv.NewError(kv.CodeLeaseNotFound, "lease %x was revoked", int64(id)))
 	}
 	c.mutex.Unlock()
-	return c.executeForRevision(ctx, &kv.Request{Revoke: &kv.RevokeRequest{ID: id}})
+	return c.executeForRevision(ctx, &kv.Request{Revoke: request})
 }
 
 // GetID returns the lease's ID.

@@ -117,7 +117,8 @@ func (c *Client) renewLeases() {
 		result := Renewal{Lease: ids[index], SentAt: sentAt, CompletedAt: completedAt, Err: err}
 		if err == nil {
 			result.Revision = response.Revision
-			if response.Leases[index].TTLSeconds == 0 {
+			// A missing lease has TTL 0. Before feature version 3, only the TTL can reveal a later lease with the same ID.
+			if stored, l := response.Leases[index], due[index]; stored.GrantID != l.grantID || time.Duration(stored.TTLSeconds)*time.Second != l.ttl {
 				result.Err = newLeaseGoneError(ids[index])
 			}
 		}

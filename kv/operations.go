@@ -154,6 +154,9 @@ type GrantRequest struct {
 // RevokeRequest ends a lease and deletes its keys in one revision.
 type RevokeRequest struct {
 	ID LeaseID `field:"1"`
+	// If ChecksGrant is true, a lease with another GrantID counts as not found.
+	ChecksGrant bool    `field:"2"`
+	GrantID     GrantID `field:"3"`
 }
 
 // RenewRequest restarts the TTL of each lease.
@@ -189,4 +192,6 @@ type Lease struct {
 	// RemainingSeconds (rounded down) and Keys answer an InspectLeaseRequest.
 	RemainingSeconds int64    `field:"3"`
 	Keys             [][]byte `field:"4"`
+	// GrantID answers a GrantRequest or a RenewRequest. If it differs from the grant's, the holder's lease has ended.
+	GrantID GrantID `field:"5"`
 }

@@ -1,8 +1,7 @@
 // Package kv defines the requests, responses and errors of the key-value store,
 // and the Service interface that nodes and gateways implement.
 //
-// The order of the fields of each struct is part of the wire and disk formats:
-// append new fields, and never remove or reorder one.
+// The number in each field's tag is part of the wire and disk formats: never change or reuse one.
 package kv
 
 import "bytes"
@@ -12,6 +11,10 @@ type Revision int64
 
 // LeaseID identifies a lease. Zero means no lease.
 type LeaseID int64
+
+// GrantID tells apart the successive leases with one LeaseID. It is 0 if the store chose
+// the LeaseID, which is then new, and for a lease from before feature version 3.
+type GrantID uint64
 
 // KeyspaceID is a random number that tells one site's data from another's. Zero means none, or not known yet.
 type KeyspaceID uint64

@@ -86,8 +86,9 @@ type Lease struct {
 	Deadline   LeaseTime  `field:"3"`
 	// LastRenewal identifies the last renewal that took effect, or is zero. It is not part of the digest.
 	LastRenewal kv.RequestID `field:"4"`
-	// Group is not part of the digest either.
-	Group LeaseGroup `field:"5"`
+	// Group and GrantID are not part of the digest either.
+	Group   LeaseGroup `field:"5"`
+	GrantID kv.GrantID `field:"6"`
 }
 
 // LeaseGroup is a hash of the name of the client group that was granted a lease, or 0 if release v0.1.0 granted it.

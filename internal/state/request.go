@@ -9,6 +9,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/lease"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -73,11 +74,11 @@ func (m *Machine) executeWrite(command *Command, change *replication.Change, res
 			return err
 		}
 		if change.Granted, err = m.prepareLease(request, command.isUnversioned); err == nil {
-			response.Leases = []kv.Lease{{ID: change.Granted.ID, TTLSeconds: change.Granted.TTLSeconds}}
+			response.Leases = []kv.Lease{{ID: change.Granted.ID, TTLSeconds: change.Granted.TTLSeconds, GrantID: change.Granted.GrantID}}
 			response.LeaseClock = time.Duration(m.leases.GetClock())
 		}
 	case request.Revoke != nil:
-		if !m.leases.Contains(request.Revoke.ID) {
+		if stored, found := m.leases.Get(request.Revoke.ID); !found || request.Revoke.ChecksGrant && request.Revoke.GrantID != stored.GrantID {
 			return kv.NewError(kv.CodeLeaseNotFound, "lease %d not found", request.Revoke.ID)
 		}
 		m.revokeLease(request.Revoke.ID, command.isUnversioned, change)
@@ -104,15 +105,18 @@ func (m *Machine) prepareLease(request *kv.Request, isUnversioned bool) (*replic
 	if id != 0 && m.leases.Contains(id) {
 		return nil, kv.NewError(kv.CodeLeaseExists, "lease %d already exists", id)
 	}
+	identity := binary.LittleEndian.AppendUint64(nil, uint64(request.ID.Writer))
+	identity = binary.LittleEndian.AppendUint64(identity, uint64(request.ID.Sequence))
 	for attempt := uint64(0); id == 0 || m.leases.Contains(id); attempt++ {
-		identity := binary.LittleEndian.AppendUint64(nil, uint64(request.ID.Writer))
-		identity = binary.LittleEndian.AppendUint64(identity, uint64(request.ID.Sequence))
 		id = kv.LeaseID(xxh3.HashSeed(identity, attempt) >> 1)
 	}
 	granted := m.leases.NewLease(id, ttlSeconds)
 	// A replica that replays a grant of v0.1.0 must agree with one whose checkpoint, which has no groups, holds it.
 	if !isUnversioned {
 		granted.Group = lease.HashGroupName(request.Group)
+	}
+	if request.Grant.ID != 0 && m.control.GetFeatureVersion() >= version.Corrections {
+		granted.GrantID = kv.GrantID(xxh3.Hash(identity) | 1)
 	}
 	return &granted, nil
 }
@@ -123,7 +127,7 @@ func (m *Machine) renewLeases(request *kv.RenewRequest) *kv.Response {
 	response := &kv.Response{Revision: m.position.Revision, Leases: make([]kv.Lease, len(request.IDs)), LeaseClock: time.Duration(m.leases.GetClock())}
 	for i, id := range request.IDs {
 		stored, _ := m.leases.Get(id)
-		response.Leases[i] = kv.Lease{ID: id, TTLSeconds: stored.TTLSeconds}
+		response.Leases[i] = kv.Lease{ID: id, TTLSeconds: stored.TTLSeconds, GrantID: stored.GrantID}
 	}
 	m.emit(&replication.Change{Renewed: request.IDs, RenewalIDs: request.RenewalIDs, SendClocks: request.SendClocks})
 	return response
