@@ -16,6 +16,8 @@ import (
 	"github.com/zorvanne/cutover/internal/orchestrator"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/wire"
 )
 
 const relayDialTimeout = time.Second
@@ -54,6 +56,10 @@ func (o *planOptions) reportPreflight(command *cobra.Command, step core.Step) er
 	for index, site := range sites {
 		report := core.RunPreflight(site, migration.Settings, observers[index].GetObservation(), step)
 		report.Checks = slices.Concat([]core.Check{orchestratorCheck}, checkBridges(ctx, site), report.Checks)
+		// With TLS a relay admits only the nodes.
+		if migration.Certs == "" {
+			report.Checks = append(report.Checks, checkRelayDestinations(ctx, site, observers[index].GetObservation())...)
+		}
 		reports = append(reports, report)
 	}
 	if o.asJSON {
@@ -88,6 +94,35 @@ func checkBridges(ctx context.Context, site plan.Site) []core.Check {
 		checks = append(checks, check)
 	}
 	return checks
+}
+
+// checkRelayDestinations returns a failure for each relay that leads to another cluster than the planned one.
+func checkRelayDestinations(ctx context.Context, site plan.Site, observation core.Observation) (failures []core.Check) {
+	clusters := [2]plan.Cluster{core.RoleSource: site.Source, core.RoleTarget: site.Target}
+	for _, bridge := range site.Bridges {
+		for role, address := range [2]string{core.RoleSource: bridge.SourceRelay, core.RoleTarget: bridge.TargetRelay} {
+			reply, err := confirmThroughRelay(ctx, clusters[role], address)
+			if err != nil || reply.Cluster == "" {
+				continue // Other checks report an unreachable bridge or cluster.
+			}
+			isOtherInstance := func(view core.NodeView) bool {
+				return view.Status != nil && view.Status.IsLeader && view.Status.Instance.DiffersFrom(reply.Instance)
+			}
+			if expected := clusters[1-role].Name; reply.Cluster != expected || slices.ContainsFunc(observation[1-role], isOtherInstance) {
+				failures = append(failures, core.Check{Name: "bridge", Severity: core.SeverityFailed, Message: fmt.Sprintf(
+					"relay %s leads to a cluster named %s, which is not this plan's cluster %s; next: restart %s with this plan", address, reply.Cluster, expected, bridge.Name)})
+			}
+		}
+	}
+	return failures
+}
+
+func confirmThroughRelay(ctx context.Context, caller plan.Cluster, address string) (*replication.Confirmation, error) {
+	ctx, cancel := context.WithTimeout(ctx, relayDialTimeout)
+	defer cancel()
+	client := wire.NewEndpointClient(caller.Version, address, network.DialTCP)
+	defer client.Close()
+	return client.Confirm(ctx, &replication.Empty{})
 }
 
 func dialRelay(ctx context.Context, address string) error {

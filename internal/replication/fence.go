@@ -20,8 +20,6 @@ func GetFence(from, to *Status) *Command {
 		return nil
 	}
 	fence := to.Control.NewFence()
-	if later := from.Control.Configuration; from.Control.IsPrimary(from.Cluster) && later.Mode == ModeStandalone {
-		fence.RetiredEpoch = later.Epoch
-	}
+	fence.RetiredEpoch = from.Control.Configuration.Epoch
 	return &Command{Fence: fence}
 }

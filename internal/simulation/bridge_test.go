@@ -45,8 +45,8 @@ func newBridge(s *site) *bridge {
 			if from, to := d.from.getLeader(), d.to.getLeader(); from != nil && to != nil {
 				d.startMirror(from, to)
 				d.advanceSeed(from, to)
-				if to.IsOutdatedBy(from) {
-					d.execute(&replication.Command{Fence: to.Control.NewFence()})
+				if fence := replication.GetFence(from, to); fence != nil {
+					d.execute(fence)
 				}
 			}
 		}

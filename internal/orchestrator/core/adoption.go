@@ -11,7 +11,7 @@ import (
 // needsAdoption reports whether the log may be older than the clusters. Nothing is decided or sent meanwhile.
 func (f *siteFacts) needsAdoption() bool {
 	decided := f.record.Transition.To.Epoch
-	if decided == 0 || f.record.IsUnproven {
+	if decided == 0 || f.record.IsUnproven || f.getRecordedEpoch() > decided {
 		return true
 	}
 	if f.isRetired() && f.record.Applied {
@@ -23,7 +23,7 @@ func (f *siteFacts) needsAdoption() bool {
 	for _, cluster := range []*clusterFacts{f.source, f.target} {
 		// An unproven cluster at a later epoch was restored from a history that has been abandoned since.
 		control := &cluster.latest.Control
-		if !f.isForeign(cluster, cluster.latest) && (control.Ballot > f.record.Ballot || control.RetiredEpoch > decided || control.IsUsable() && control.Configuration.Epoch > decided) {
+		if !f.isForeign(cluster, cluster.latest) && (control.Ballot > f.record.Ballot || control.IsUsable() && control.Configuration.Epoch > decided) {
 			return true
 		}
 	}
@@ -64,14 +64,20 @@ func (f *siteFacts) checkAdoption() *refusal {
 	return nil
 }
 
-// getRecordedEpoch returns the highest epoch that an earlier plan's record or a retired cluster proves, or 0.
+// getRecordedEpoch returns the highest epoch that an earlier plan's record or a fenced cluster proves, or 0.
 func (f *siteFacts) getRecordedEpoch() (epoch replication.Epoch) {
 	if f.record.EarlierKeyspace == f.getKeyspace() {
 		epoch = f.record.EarlierEpoch
 	}
 	for _, cluster := range []*clusterFacts{f.source, f.target} {
-		if !f.isForeign(cluster, cluster.latest) {
-			epoch = max(epoch, cluster.latest.Control.RetiredEpoch)
+		control := &cluster.latest.Control
+		if control.Phase != replication.PhaseFenced || f.isForeign(cluster, cluster.latest) {
+			continue
+		}
+		epoch = max(epoch, control.RetiredEpoch)
+		// Below feature version 3 a fence leaves no epoch. Only a party that knows a later one fences the decided standalone primary.
+		if own := control.Configuration; own == f.record.Transition.To && own.Mode == replication.ModeStandalone && own.Primary == cluster.Name {
+			epoch = max(epoch, own.Epoch+1)
 		}
 	}
 	return epoch
@@ -86,7 +92,8 @@ func (f *siteFacts) checkPlanIsCurrent() *refusal {
 		return "bring back that cluster, and run cutover resume --replace-plan with a plan that names it; only if it is lost for good, " + formatRecoverCommand(cluster.Name)
 	}
 	if recorded := f.getRecordedEpoch(); recorded > max(f.record.Transition.To.Epoch, f.getObservedConfiguration().Epoch) {
-		return refuseTemporarily(describeRemedy(f.source), "the site has reached epoch %d, and no cluster of this plan answers as the primary of that epoch", recorded)
+		holder := cmp.Or(f.compareCopies(f.source.latest, f.target.latest), f.source)
+		return refuseTemporarily(describeRemedy(holder), "the site has reached epoch %d, and no cluster of this plan answers as the primary of that epoch", recorded)
 	}
 	for _, cluster := range []*clusterFacts{f.source, f.target} {
 		link, other := cluster.getLink(), f.getOtherCluster(cluster)

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -187,5 +188,19 @@ func TestLaterOverrideOutranksAnEarlierOne(t *testing.T) {
 			t.Errorf("the override has epoch %d, expected one above %d", epoch, previous)
 		}
 		now, previous = now.Add(MinOverrideInterval), command.Transition.To.Epoch
+	}
+}
+
+func TestRestoredLogDoesNotUndoTheFenceOfALaterMigration(t *testing.T) {
+	// Below feature version 3 the cluster stores no later epoch.
+	for _, laterEpoch := range []replication.Epoch{7, 0} {
+		s := newSimulation(t, 1)
+		s.runSteps("run --retire")
+		s.target.control.Phase, s.target.control.RetiredEpoch = replication.PhaseFenced, laterEpoch
+		s.runFor(10 * time.Second)
+		s.expectTransitions("attach promote retire")
+		if alerts := s.describeSite().Alerts; len(alerts) == 0 || !strings.Contains(alerts[0].Next, "cutover recover --primary new") {
+			t.Errorf("the alerts are %+v, expected the first to name the override", alerts)
+		}
 	}
 }
