@@ -346,6 +346,8 @@ type Status struct {
 	UnmanagedHosts   []HostClients `field:"29" json:"unmanaged_hosts"`
 	// IsEtcdBusy means that this server's stock etcd clients may have calls that wait for credit.
 	IsEtcdBusy bool `field:"62" json:"-"`
+	// ReachesOnlyTarget is set by a gateway whose bridge gets answers from the target and from no node of the source.
+	ReachesOnlyTarget bool `field:"63" json:"-"`
 
 	// MirroringBridge names the bridge that is reading this node's changes, if there is one.
 	MirroringBridge string `field:"30" json:"mirroring_bridge"`
@@ -361,6 +363,8 @@ type Status struct {
 type StatusRequest struct {
 	// IsEtcdBusy is set by a bridge if Status.IsEtcdBusy holds for its gateway or for any node of the polled cluster.
 	IsEtcdBusy bool `field:"1"`
+	// EtcdMembers lists the gateways and source nodes whose names a bridge knows.
+	EtcdMembers []EtcdMember `field:"2"`
 }
 
 // GetHeadroom returns the reading of the cluster whose nodes reported statuses.

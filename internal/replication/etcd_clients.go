@@ -62,3 +62,9 @@ type EtcdConnection struct {
 	// WasRedirected is true if the client has asked for the member list, or the drain has ended one of its streams.
 	WasRedirected bool `field:"4" json:"was_redirected"`
 }
+
+// EtcdMember names the node or bridge that serves etcd's API at Address.
+type EtcdMember struct {
+	Address string `field:"1"`
+	Name    string `field:"2"`
+}
