@@ -28,6 +28,14 @@ type Usage struct {
 	// Limit is the highest revision whose earlier history no standby needs.
 	Limit               kv.Revision
 	SizeBytes, MaxBytes int64
+	// RetainedBytes is the size of the changes after Limit.
+	RetainedBytes int64
+	// IsSeeding is true while a standby that answers receives its seed, which keeps Limit constant.
+	IsSeeding bool
+}
+
+func (u Usage) isUnderPressure() bool {
+	return float64(u.SizeBytes) >= pressureShare*float64(u.MaxBytes)
 }
 
 // Policy holds what one node has seen since it started, so a new leader keeps at least as much history as it promises.
@@ -38,6 +46,9 @@ type Policy struct {
 	recent, old revisionWindow
 	// holds maps a revision to the end of its hold.
 	holds map[kv.Revision]time.Time
+	// limit is the latest Usage.Limit, and progressAt when the standby last advanced or was current.
+	limit      kv.Revision
+	progressAt time.Time
 }
 
 // Hold keeps revision readable for HoldDuration from now.
@@ -55,7 +66,7 @@ func (p *Policy) ChooseRevision(now time.Time, usage Usage) kv.Revision {
 	if p.MaxHistory > 0 {
 		revision = p.old.advance(now, usage.Revision, max(p.MinHistory, p.MaxHistory))
 	}
-	if float64(usage.SizeBytes) >= pressureShare*float64(usage.MaxBytes) {
+	if usage.isUnderPressure() {
 		revision = recent
 	}
 	// A limit that follows a lagging standby must not cause a compaction at each call.
@@ -75,6 +86,15 @@ func (p *Policy) ChooseRevision(now time.Time, usage Usage) kv.Revision {
 		return 0
 	}
 	return revision
+}
+
+// IsBlockedByStandby records usage, and reports whether the history for a stalled standby would soon fill the database.
+// Its link must then break, since a new seed costs less than refused writes.
+func (p *Policy) IsBlockedByStandby(now time.Time, usage Usage) bool {
+	if usage.Limit != p.limit || usage.Limit >= usage.Revision || usage.IsSeeding {
+		p.limit, p.progressAt = usage.Limit, now
+	}
+	return now.Sub(p.progressAt) >= p.MinHistory && usage.isUnderPressure() && usage.RetainedBytes >= usage.MaxBytes-usage.SizeBytes
 }
 
 // revisionWindow holds about stepsPerWindow samples, of which only the first may be older than the window.

@@ -74,3 +74,22 @@ func TestZeroMaxHistoryCompactsOnlyUnderPressure(t *testing.T) {
 		t.Fatalf("compaction to %d under pressure, expected 9", revision)
 	}
 }
+
+func TestOnlyAStalledStandbyThatFillsTheDatabaseBlocks(t *testing.T) {
+	for name, modify := range map[string]func(*Usage){
+		"stalled":         func(*Usage) {},
+		"advancing":       func(usage *Usage) { usage.Limit++ },
+		"current":         func(usage *Usage) { usage.Revision = usage.Limit },
+		"seeding":         func(usage *Usage) { usage.IsSeeding = true },
+		"no pressure":     func(usage *Usage) { usage.SizeBytes = 74 },
+		"little retained": func(usage *Usage) { usage.RetainedBytes = 19 },
+	} {
+		policy, start := Policy{MinHistory: time.Minute}, time.Unix(1, 0)
+		usage := Usage{Revision: 9, Limit: 5, SizeBytes: 80, MaxBytes: 100, RetainedBytes: 30}
+		isBlockedAtOnce := policy.IsBlockedByStandby(start, usage)
+		modify(&usage)
+		if isBlocked := policy.IsBlockedByStandby(start.Add(time.Minute), usage); isBlockedAtOnce || isBlocked != (name == "stalled") {
+			t.Errorf("%s: blocked at once: %t, and after MinHistory: %t", name, isBlockedAtOnce, isBlocked)
+		}
+	}
+}

@@ -63,6 +63,14 @@ func (l Lineage) TrimBefore(sequence Sequence) Lineage {
 	return l
 }
 
+// WithRecentLineage returns a copy of c with only the branches on which all replicas agree. A build of feature
+// version 2 drops the others, also from a checkpoint that it sends, so no command's result may depend on them.
+func (c *Control) WithRecentLineage() *Control {
+	recent := *c
+	recent.Lineage = c.Lineage[max(0, len(c.Lineage)-recentBranchCount):]
+	return &recent
+}
+
 // Includes reports whether l holds the branch named id.
 func (l Lineage) Includes(id BranchID) bool {
 	return slices.ContainsFunc(l, func(branch Branch) bool { return branch.ID == id })

@@ -79,6 +79,9 @@ func TestRestartLoopKeepsAForcedRollback(t *testing.T) {
 
 func TestRestartLoopQuarantinesNoAbsentStandby(t *testing.T) {
 	runSequence(t, func(s *site) {
+		if s.drawChance(0.5) {
+			s.upgradeTime = time.Hour
+		}
 		// The second migration starts with a full lineage.
 		for range 2 {
 			s.requireSteps(core.ActionSeed, core.ActionCancel)

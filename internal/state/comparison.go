@@ -36,7 +36,7 @@ func (m *Machine) checkPrevious(previous replication.Fingerprint) *kv.Error {
 
 // findLoss returns the released changes that a seed from primary would erase.
 func (m *Machine) findLoss(primary replication.History) (replication.Loss, bool) {
-	own := m.getCopy()
+	own := m.control.WithRecentLineage().GetCopy(m.getFingerprint(), m.getCopy().Released)
 	if m.control.GetFeatureVersion() >= version.Corrections {
 		return own.FindLoss(primary)
 	}

@@ -19,7 +19,7 @@ func (m *Machine) jumpRevision(unixMicroseconds int64, isLossless bool, firstUnc
 	if m.control.GetFeatureVersion() >= version.Corrections {
 		branch.BaseDigest, branch.HasBaseDigest, branch.FirstUncertain = m.getDigest(), true, firstUncertain
 		// With a clock that was set back, every restore of one backup would count to the same id.
-		for branch.ID = replication.BranchID(max(1, unixMicroseconds)); m.control.Lineage.Includes(branch.ID); {
+		for branch.ID = replication.BranchID(max(1, unixMicroseconds)); m.control.WithRecentLineage().Lineage.Includes(branch.ID); {
 			branch.ID++
 		}
 	}
@@ -40,12 +40,5 @@ func (m *Machine) repeatShortJump(logged *Command) {
 	isResuming := m.control.ClaimsAuthority(m.name) && m.control.Restart.ID == logged.Control.Resume
 	if isResuming && m.position.Revision < logged.Control.MinRevision && m.control.GetFeatureVersion() >= version.Corrections {
 		m.jumpRevision(m.getJumpTime(logged), false, 0)
-	}
-}
-
-func (m *Machine) enterBranch(branch replication.Branch) {
-	m.control.Lineage = m.control.Lineage.With(branch)
-	if m.control.GetFeatureVersion() < version.Corrections {
-		m.control.Lineage = m.control.Lineage.TrimBefore(branch.Base.Sequence)
 	}
 }

@@ -195,7 +195,7 @@ func (m *Machine) applyEffects(change *replication.Change) {
 		m.compact(change.Compaction, change.Position.Sequence)
 	}
 	if change.NewBranch != nil {
-		m.enterBranch(*change.NewBranch)
+		m.control.Lineage = m.control.Lineage.With(*change.NewBranch)
 	}
 	// A standalone primary's disks may predate a migration, whose routes must continue to outrank its own.
 	keepsRoutes := m.control.Configuration.Mode == replication.ModeStandalone && m.control.GetFeatureVersion() >= version.Corrections

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/compaction"
@@ -50,8 +51,13 @@ func (s *Space) getDatabaseLimit(v *state.View) int64 {
 // getRetentionLimit returns state.Command.MaxRetainedBytes.
 func (s *Space) getRetentionLimit() int64 { return s.MemoryBytes / memoryPerRetainedByte }
 
-func (s *Space) newWriteCommand(v *state.View, request *kv.Request) state.Command {
-	return state.Command{Request: request, MaxDatabaseBytes: s.getDatabaseLimit(v), MaxRetainedBytes: s.getRetentionLimit()}
+func (n *Node) newWriteCommand(v *state.View, request *kv.Request) state.Command {
+	space := &n.config.Space
+	command := state.Command{Request: request, MaxDatabaseBytes: space.getDatabaseLimit(v), MaxRetainedBytes: space.getRetentionLimit()}
+	if blocking := n.compactor.blockingAcknowledgement.Load(); blocking != nil && *blocking == v.Local.Acknowledged {
+		command.MaxRetainedBytes = 1 // This breaks an async link.
+	}
+	return command
 }
 
 func (s *Space) fillStatus(v *state.View, status *replication.Status) {
@@ -63,6 +69,8 @@ func (s *Space) fillStatus(v *state.View, status *replication.Status) {
 type compactor struct {
 	mutex  sync.Mutex
 	policy compaction.Policy
+	// blockingAcknowledgement is the standby's position while Policy.IsBlockedByStandby holds, or else nil.
+	blockingAcknowledgement atomic.Pointer[replication.Position]
 }
 
 // recordHolds notes the verifications that applied commands announce.
@@ -84,12 +92,21 @@ func (n *Node) runCompaction(ctx context.Context) {
 	c.mutex.Unlock()
 	wakeup.RunEvery(ctx, compactionInterval, func() {
 		v := n.current.Load()
-		c.mutex.Lock()
-		revision := c.policy.ChooseRevision(time.Now(), compaction.Usage{
+		var status replication.Status
+		n.health.fillStatus(v, &status)
+		usage := compaction.Usage{
 			Revision: v.GetReleased().Revision, Compaction: v.GetCompaction(), Limit: v.GetCompactionLimit(),
-			SizeBytes: v.DatabaseBytes, MaxBytes: space.getDatabaseLimit(v.View),
-		})
+			SizeBytes: v.DatabaseBytes, MaxBytes: space.getDatabaseLimit(v.View), RetainedBytes: v.RetainedBytes,
+			IsSeeding: v.Control.Link.State == replication.LinkSeeding && status.PeerContactAge < compactionInterval,
+		}
+		c.mutex.Lock()
+		revision, isBlocked := c.policy.ChooseRevision(time.Now(), usage), c.policy.IsBlockedByStandby(time.Now(), usage)
 		c.mutex.Unlock()
+		var blocking *replication.Position
+		if isBlocked {
+			blocking = new(v.Local.Acknowledged)
+		}
+		c.blockingAcknowledgement.Store(blocking)
 		if revision == 0 || !v.IsPrimary() || !n.raft.GetState().IsLeader {
 			return
 		}

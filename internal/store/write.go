@@ -48,7 +48,7 @@ func (n *Node) write(ctx context.Context, request *kv.Request, senderEpoch repli
 }
 
 func (n *Node) writeLocally(ctx context.Context, v *view, request *kv.Request) (*kv.Response, error) {
-	result, err := n.commit(ctx, n.config.Space.newWriteCommand(v.View, request), v.role.Done())
+	result, err := n.commit(ctx, n.newWriteCommand(v.View, request), v.role.Done())
 	if err != nil {
 		return nil, err
 	}

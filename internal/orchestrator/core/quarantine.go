@@ -32,7 +32,9 @@ func (f *siteFacts) findLossAgainst(primary *replication.Status) (replication.Lo
 	// The primary's status may be the older one, so its current branch counts as unbounded.
 	history := primary.GetHistory()
 	history.Position.Sequence = math.MaxUint64
-	return f.standby.latest.GetCopy().FindLoss(history)
+	standby := *f.standby.latest
+	standby.Control = *standby.Control.WithRecentLineage() // The standby's own check before a seed uses no more.
+	return standby.GetCopy().FindLoss(history)
 }
 
 // isLossFinal reports whether no later status can withdraw a result of findLoss. A node that replays its log shows
