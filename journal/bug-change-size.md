@@ -10,6 +10,9 @@ not the values that the operation copies into history.
 `OmittedBytes`, so a checkpoint restores the same count. Counting them for older changes too was rejected: a replay would break a link that had held.
 The keys of a large delete still do not count. They were in the database already, and a delete must cause no new seed.
 
+The first rerun with `ignore_value` still failed. Its new site lost the target within seconds, before the version had risen, and so kept the rules of version 2.
+`init` now raises the version before it returns (`store` TestNewKeyspaceStartsAtTheCurrentVersion).
+
 **Cost.** Such writes reach `retention_bytes` sooner.
 
 **Tests.** `state` TestMirrorPageCountsEmptyResults and TestRetentionCountsAllThatAChangeHolds.

@@ -145,7 +145,7 @@ func serveNode(ctx context.Context, options nodeOptions) error {
 	}
 	exporter.SetSource(func() metrics.Snapshot { return metrics.Node{Status: getStatus(&replication.StatusRequest{})} })
 	backend := wire.Backend{Service: node, Endpoint: node, Status: getStatus, GetRequiredVersion: diskStore.GetRequiredVersion, EtcdClients: &etcdClients, Logger: logger}
-	backend.RecordBridgeVersion = node.RecordBridgeVersion
+	backend.OlderGatewayCount = &node.OlderGatewayCount
 	if options.version == codec.V1 {
 		member := etcdapi.Member{
 			Cluster: options.cluster, Name: options.name, ClientURLs: []string{security.GetURL(listener, options.listen)},

@@ -89,8 +89,10 @@ type Node struct {
 	// checkpointRevision holds back trimming, so that the next checkpoint can be incremental.
 	checkpointRevision atomic.Int64
 	failedRequestCount atomic.Int64
-	// olderBridgeSeenAt is the time of the last RecordBridgeVersion with an older build.
-	olderBridgeSeenAt atomic.Pointer[time.Time]
+	// OlderGatewayCount is that of wire.Backend.
+	OlderGatewayCount atomic.Int64
+	// versionHeldAt is when this node last applied an Upgrade that raised nothing.
+	versionHeldAt atomic.Pointer[time.Time]
 }
 
 // view is what requests see of the node. It is immutable.

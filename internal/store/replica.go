@@ -28,6 +28,7 @@ func (r *replica) Apply(index uint64, encodedCommands [][]byte) error {
 	previous := n.current.Load()
 	before := previous.Control
 	n.compactor.recordHolds(commands)
+	n.recordVersionHolds(commands, before.GetFeatureVersion())
 	n.bulk.beginEntry(time.Now())
 	results, err := n.applyCommands(index, commands)
 	n.bulk.endEntry(time.Now())

@@ -13,21 +13,24 @@ import (
 
 const upgradeInterval = time.Second
 
-// bridgeAbsenceTimeout is how long an older bridge of a cluster without a link holds the version after its last call.
-const bridgeAbsenceTimeout = 3 * time.Second
+// A cluster without a link knows no bridge, but an older one would exit at the upgrade, and with it its gateway. So a node that serves
+// such a gateway logs an Upgrade to the version in use, which any build applies without effect. It holds the version for versionHoldDuration.
+const versionHoldDuration = 3 * upgradeInterval
 
-// RecordBridgeVersion implements wire.Backend. Without a link a cluster knows its bridges only by their calls.
-// They carry no change then, but an older one would exit at the upgrade, and with it its gateway.
-func (n *Node) RecordBridgeVersion(supported version.Number) {
-	if supported < version.Current {
-		n.olderBridgeSeenAt.Store(new(time.Now()))
+func (n *Node) recordVersionHolds(commands []state.Command, current version.Number) {
+	for index := range commands {
+		if upgrade := commands[index].Upgrade; upgrade != nil && upgrade.Version == current {
+			n.versionHeldAt.Store(new(time.Now()))
+		}
 	}
 }
 
 // runUpgrades makes the primary's leader raise the feature version once every party's build supports a higher one.
 func (n *Node) runUpgrades(ctx context.Context) {
 	wakeup.RunEvery(ctx, upgradeInterval, func() {
-		if n.raft.GetState().IsLeader {
+		if v := n.current.Load(); n.OlderGatewayCount.Load() > 0 && v.IsPrimary() && v.Control.GetFeatureVersion() < version.Current {
+			n.proposeVersion(ctx, v, v.Control.GetFeatureVersion())
+		} else if n.raft.GetState().IsLeader {
 			n.raiseFeatureVersion(ctx)
 		}
 	})
@@ -42,13 +45,19 @@ func (n *Node) raiseFeatureVersion(ctx context.Context) {
 	defer cancel()
 	if v.Control.Link.State != replication.LinkNone {
 		supported = min(supported, n.relays.getSupportedVersion(ctx, &v.Control.Link))
-	} else if seenAt := n.olderBridgeSeenAt.Load(); seenAt != nil && time.Since(*seenAt) < bridgeAbsenceTimeout {
+	} else if heldAt := n.versionHeldAt.Load(); heldAt != nil && time.Since(*heldAt) < versionHoldDuration {
 		return
 	}
 	if supported > v.Control.GetFeatureVersion() {
-		// The next round repeats a command that failed.
-		_, _ = n.commit(ctx, state.Command{Upgrade: &state.Upgrade{Version: supported, SeedID: v.Control.Link.SeedID}}, v.role.Done())
+		n.proposeVersion(ctx, v, supported)
 	}
+}
+
+// proposeVersion leaves it to the next round to repeat a command that failed.
+func (n *Node) proposeVersion(ctx context.Context, v *view, number version.Number) {
+	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
+	defer cancel()
+	_, _ = n.commit(ctx, state.Command{Upgrade: &state.Upgrade{Version: number, SeedID: v.Control.Link.SeedID}}, v.role.Done())
 }
 
 // getSupportedVersion returns the lowest version among the builds of the bridges and the other cluster, or 0 if one does not answer.

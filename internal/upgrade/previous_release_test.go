@@ -79,7 +79,7 @@ func TestRollingUpgradeWithoutALinkWaitsForTheBridges(t *testing.T) {
 	s := startLoadedSite(t, buildPreviousRelease(t))
 	// The target is empty, and does not serve.
 	s.clusters = s.clusters[:1]
-	s.replaceProcesses(getOwnBinary(t), slices.Concat(s.orchestrators, s.sources, s.bridges[:1])...)
+	s.replaceProcesses(getOwnBinary(t), slices.Concat(s.sources, s.bridges[:1])...)
 	time.Sleep(upgradeRoundsDuration)
 	waitForVersion(t, version.Oldest, s.clusters...)
 	s.replaceProcesses(getOwnBinary(t), s.bridges[1])

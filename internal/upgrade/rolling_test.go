@@ -245,9 +245,10 @@ func upgradeStandalone(t *testing.T, nextBinary string, format codec.Format) {
 	for index := range servers {
 		servers[index] = startBinary(t, oldBinary, listArguments(index)...)
 	}
-	waitForVersion(t, version.Current, standalone)
+	waitForVersion(t, version.Oldest, standalone)
 	_, err := cluster.Initialize(t.Context(), cluster.Address{Format: format, Endpoints: standalone.Endpoints}, network.DialTCP)
 	testsupport.RequireNoError(t, err)
+	waitForVersion(t, version.Current, standalone)
 	writes := startLoad(t, []string{"group"}, standalone)
 	replaceNode := func(index int, binary string) {
 		servers[index].Kill()
@@ -298,7 +299,7 @@ func startLoadedSite(t *testing.T, firstBinary string) *loadedSite {
 	testsupport.RequireNoError(t, err)
 	t.Cleanup(func() { testsupport.RequireNoError(t, bed.Close()) })
 	monitor := testbed.StartMonitor(bed.Plan, nil)
-	defer monitor.Close()
+	t.Cleanup(monitor.Close)
 	testsupport.RequireNoError(t, monitor.WaitUntilReady(t.Context()))
 	steps, clusters := site{planPath: filepath.Join(directory, testbed.PlanFile)}, []plan.Cluster{bed.Plan.Sites[0].Source, bed.Plan.Sites[0].Target}
 	s := &loadedSite{

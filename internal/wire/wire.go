@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -38,8 +39,8 @@ type Backend struct {
 	Status mux.StatusFunc
 	// GetRequiredVersion returns the lowest version of a build that may carry the cluster's changes and requests.
 	GetRequiredVersion func() version.Number
-	// RecordBridgeVersion gets the build of each caller of GetStatus that may be a bridge.
-	RecordBridgeVersion func(version.Number)
+	// OlderGatewayCount counts the open sessions of gateways with an older build.
+	OlderGatewayCount *atomic.Int64
 	// Logger gets the refusals at the limit of client connections, and the evictions.
 	Logger *slog.Logger
 	// Budgets is budget.ProcessSet if nil.
@@ -51,7 +52,7 @@ type Backend struct {
 func Serve(ctx context.Context, format codec.Format, listener net.Listener, backend Backend) error {
 	server := mux.NewServer(format, mux.Backend{
 		Service: backend.Service, Endpoint: backend.Endpoint, Relay: backend.Relay, Status: backend.Status, Logger: backend.Logger, Budgets: backend.Budgets,
-		GetRequiredVersion: backend.GetRequiredVersion, RecordBridgeVersion: backend.RecordBridgeVersion,
+		GetRequiredVersion: backend.GetRequiredVersion, OlderGatewayCount: backend.OlderGatewayCount,
 	})
 	defer server.Close()
 	switch format {

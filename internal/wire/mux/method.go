@@ -3,6 +3,7 @@ package mux
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 
 	"github.com/zorvanne/cutover/internal/budget"
 	"github.com/zorvanne/cutover/internal/replication"
@@ -42,8 +43,8 @@ type Backend struct {
 	Status StatusFunc
 	// GetRequiredVersion returns the lowest version of a build that may carry the cluster's changes and requests.
 	GetRequiredVersion func() version.Number
-	// RecordBridgeVersion gets the build of each caller of GetStatus that may be a bridge.
-	RecordBridgeVersion func(version.Number)
+	// OlderGatewayCount counts the open sessions of gateways with an older build.
+	OlderGatewayCount *atomic.Int64
 	// Logger gets the refusals at the limit of client connections, and the evictions.
 	Logger *slog.Logger
 	// Budgets is budget.ProcessSet if nil.

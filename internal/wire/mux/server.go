@@ -117,6 +117,7 @@ func (c *serverConnection) closeTransport() {
 func (c *serverConnection) closeSession() {
 	if c.session != nil {
 		c.session.close()
+		c.countOlderGateway(-1)
 		c.server.ReleaseClient()
 	}
 }
@@ -158,6 +159,7 @@ type serverConnection struct {
 	// Only the read loop sets these.
 	incoming      assembler
 	opened        bool
+	isGateway     bool
 	clientVersion version.Number
 	session       *serverSession
 	account       *budget.Account
@@ -261,6 +263,8 @@ func (c *serverConnection) openConnection(body payload) error {
 			return kv.ConvertError(err)
 		}
 		c.session = newServerSession(c, session)
+		c.isGateway = request.Hello.Group == kv.GatewayGroup
+		c.countOlderGateway(1)
 		socket.MarkClient(c.peer.Conn)
 		socket.DisableKeepAlive(c.peer.Conn)
 	}

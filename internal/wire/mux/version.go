@@ -1,7 +1,6 @@
 package mux
 
 import (
-	"github.com/zorvanne/cutover/internal/security"
 	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -39,10 +38,6 @@ func (c *Client) handleAcceptance(body payload) error {
 // Clients, orchestrators and operators pass nothing on.
 func (c *serverConnection) checkClientVersion(method Method) error {
 	switch method {
-	case MethodGetStatus:
-		if record, role := c.server.backend.RecordBridgeVersion, c.peer.Identity.Role; record != nil && (role == "" || role == security.RoleBridge) {
-			record(c.clientVersion)
-		}
 	case MethodForward, MethodForwardRenew, MethodConfirm, MethodReadChanges, MethodApplyChanges, MethodAcknowledge, MethodReadSeed, MethodStageSeed:
 		if getRequiredVersion := c.server.backend.GetRequiredVersion; getRequiredVersion != nil {
 			return checkVersion("the calling bridge", c.clientVersion, getRequiredVersion())
@@ -58,4 +53,11 @@ func (c *serverConnection) convertError(err error) *kv.Error {
 		return &kv.Error{Code: kv.CodeUnavailable, Message: converted.Message}
 	}
 	return converted
+}
+
+// countOlderGateway adds delta to Backend.OlderGatewayCount if the connection's session is one of those.
+func (c *serverConnection) countOlderGateway(delta int64) {
+	if count := c.server.backend.OlderGatewayCount; count != nil && c.isGateway && c.clientVersion < version.Current {
+		count.Add(delta)
+	}
 }
