@@ -75,7 +75,12 @@ func serveBridge(ctx context.Context, site plan.Site, name string, policy securi
 	source := cluster.New(cluster.Address{Format: site.Source.Version, Endpoints: site.Source.Endpoints}, dial)
 	target := cluster.New(cluster.Address{Format: site.Target.Version, Endpoints: site.Target.Endpoints}, dial)
 	etcdClients := &drain.Table{IsGateway: true}
-	source.NewStatusRequest = func() *replication.StatusRequest { return etcdClients.NewStatusRequest(source.GetView().GetFresh()) }
+	source.NewStatusRequest = func() *replication.StatusRequest {
+		view := source.GetView()
+		request := etcdClients.NewStatusRequest(view.GetFresh())
+		request.EtcdMembers = gateway.ListMembers(site, view)
+		return request
+	}
 	lag, gatewayQueue := metrics.NewMirrorLag(site.Name), admission.NewQueue()
 	exporter.SetSource(func() metrics.Snapshot {
 		return metrics.Bridge{Site: site, Source: source.GetView(), Target: target.GetView(), Lag: lag, Gateway: gatewayQueue.GetLoad(kv.GatewayGroup)}
@@ -96,13 +101,13 @@ func serveBridge(ctx context.Context, site plan.Site, name string, policy securi
 			return wire.Serve(ctx, site.Target.Version, targetListener, wire.Backend{Relay: source})
 		},
 		func(ctx context.Context) error {
-			return serveGateway(ctx, site, addresses, policy, target, gatewayQueue, etcdClients)
+			return serveGateway(ctx, site, addresses, policy, source, target, gatewayQueue, etcdClients)
 		},
 	)
 }
 
 // serveGateway only waits for ctx if the bridge has no gateway.
-func serveGateway(ctx context.Context, site plan.Site, addresses plan.Bridge, policy security.Policy, target *cluster.Client,
+func serveGateway(ctx context.Context, site plan.Site, addresses plan.Bridge, policy security.Policy, source, target *cluster.Client,
 	queue *admission.Queue, etcdClients *drain.Table,
 ) error {
 	if addresses.Gateway == "" {
@@ -116,5 +121,5 @@ func serveGateway(ctx context.Context, site plan.Site, addresses plan.Bridge, po
 	}
 	defer listener.Close()
 	dial := certs.NewSiteDialer(policy.Credentials, network.NewDialer(network.ClassClient), site)
-	return gateway.Serve(ctx, site, addresses, listener, dial, target, queue, etcdClients, newServerLogger().With("site", site.Name, "gateway", addresses.Name))
+	return gateway.Serve(ctx, site, addresses, listener, dial, source, target, queue, etcdClients, newServerLogger().With("site", site.Name, "gateway", addresses.Name))
 }

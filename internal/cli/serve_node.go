@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"sync"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
@@ -135,7 +136,13 @@ func serveNode(ctx context.Context, options nodeOptions) error {
 		return err
 	}
 	var etcdClients drain.Table
+	var memberNameByURL sync.Map
 	getStatus := func(request *replication.StatusRequest) *replication.Status {
+		for _, member := range request.EtcdMembers {
+			if slices.Contains(options.etcdEndpoints, member.Address) {
+				memberNameByURL.Store(security.GetURL(listener, member.Address), member.Name)
+			}
+		}
 		if request.IsEtcdBusy {
 			etcdClients.RecordBusyPeer()
 		}
@@ -151,6 +158,11 @@ func serveNode(ctx context.Context, options nodeOptions) error {
 			Cluster: options.cluster, Name: options.name, ClientURLs: []string{security.GetURL(listener, options.listen)},
 			SiteURLs:  security.ListURLs(listener, options.etcdEndpoints...),
 			GetStatus: func() etcdapi.MemberStatus { return getMemberStatus(node) },
+			GetName: func(siteURL string) string {
+				value, _ := memberNameByURL.Load(siteURL)
+				name, _ := value.(string)
+				return name
+			},
 		}
 		backend.RegisterGRPC = func(server *grpc.Server) { etcdapi.Register(server, node, member) }
 	}

@@ -112,7 +112,7 @@ func TestNextMigrationKeepsMembersAndClusterID(t *testing.T) {
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
 	serving.Go(func() {
-		if err := gateway.Serve(t.Context(), next, next.Bridges[0], listener, network.DialTCP, target, admission.NewQueue(), &drain.Table{IsGateway: true}, slog.New(slog.DiscardHandler)); err != nil {
+		if err := gateway.Serve(t.Context(), next, next.Bridges[0], listener, network.DialTCP, s.monitor.Target, target, admission.NewQueue(), &drain.Table{IsGateway: true}, slog.New(slog.DiscardHandler)); err != nil {
 			t.Error(err)
 		}
 	})

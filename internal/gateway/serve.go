@@ -29,9 +29,9 @@ const shutdownTimeout = 6 * time.Second
 
 // Serve runs the gateway of bridge on listener. When ctx ends, it lets its clients leave and returns nil.
 // It completes no handshake until it has reached a cluster, so clients use their other endpoints.
-// The caller keeps target, the client of the site's target cluster, polling. Serve runs queue, in which requests wait.
+// The caller keeps source and target, the clients of the site's clusters, polling. Serve runs queue, in which requests wait.
 // etcdClients tracks the connections. logger gets the refusals at the limit of client connections.
-func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net.Listener, dial network.DialFunc, target *cluster.Client,
+func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net.Listener, dial network.DialFunc, source, target *cluster.Client,
 	queue *admission.Queue, etcdClients *drain.Table, logger *slog.Logger,
 ) error {
 	service, err := Connect(ctx, []client.Cluster{
@@ -56,10 +56,19 @@ func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net
 		IsRetired: func(siteURL string) bool {
 			return slices.Contains(sourceURLs, siteURL) && mayBeRetired(site, target.GetView(), service.pool[0].GetStatus())
 		},
+		GetName: func(siteURL string) string {
+			for _, known := range ListMembers(site, source.GetView()) {
+				if security.GetURL(listener, known.Address) == siteURL {
+					return known.Name
+				}
+			}
+			return ""
+		},
 		GetStatus: func() etcdapi.MemberStatus {
 			keyspace := service.pool[0].GetStatus().Keyspace
 			revision := service.getRevision()
 			status := etcdapi.MemberStatus{Keyspace: keyspace, Term: 1, Revision: revision, AppliedIndex: uint64(revision), CommitIndex: uint64(revision)}
+			status.DataBytes = getDataBytes(source.GetView(), target.GetView())
 			if etcdClients.GetOutage() < outageTimeout {
 				status.Leader = bridge.Name
 			}
@@ -83,10 +92,33 @@ func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net
 		Status: func(*replication.StatusRequest) *replication.Status {
 			load := queue.GetLoad(kv.GatewayGroup)
 			status := &replication.Status{Node: bridge.Name, Groups: []replication.GroupClients{{Group: kv.GatewayGroup, ShedCount: load.ShedCount, QueueDelay: load.QueueDelay}}}
+			status.ReachesOnlyTarget = len(source.GetView().GetFresh()) == 0 && len(target.GetView().GetFresh()) > 0
 			etcdClients.FillStatus(status)
 			return status
 		},
 	})
+}
+
+// ListMembers returns the gateways of site, and the nodes of source that have ever answered.
+func ListMembers(site plan.Site, source cluster.View) (members []replication.EtcdMember) {
+	for _, bridge := range site.Bridges {
+		if bridge.Gateway != "" {
+			members = append(members, replication.EtcdMember{Address: bridge.Gateway, Name: bridge.Name})
+		}
+	}
+	for _, node := range source.Nodes {
+		if node.Status != nil {
+			members = append(members, replication.EtcdMember{Address: node.Address, Name: node.Status.Node})
+		}
+	}
+	return members
+}
+
+func getDataBytes(source, target cluster.View) (size int64) {
+	for _, status := range append(source.GetFresh(), target.GetFresh()...) {
+		size = max(size, status.DataBytes)
+	}
+	return size
 }
 
 // mayBeRetired reports whether the source is retired, or nothing shows that it is not. pool is the status

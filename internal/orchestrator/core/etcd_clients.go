@@ -10,6 +10,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/quote"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
 )
 
 // EtcdHost counts the stock etcd clients of one library on one host. A client that balances its
@@ -31,8 +32,12 @@ type etcdHostKey struct {
 	library replication.EtcdLibrary
 }
 
+func (f *siteFacts) listFreshGateways() []NodeView {
+	return slices.DeleteFunc(slices.Clone(f.gateways), func(view NodeView) bool { return view.Status == nil || view.Age > maxStatusAge })
+}
+
 func (f *siteFacts) collectEtcdReports() map[etcdHostKey]*etcdReports {
-	gateways := slices.DeleteFunc(slices.Clone(f.gateways), func(view NodeView) bool { return view.Status == nil || view.Age > maxStatusAge })
+	gateways := f.listFreshGateways()
 	collected := map[etcdHostKey]*etcdReports{}
 	getReports := func(clients replication.HostClients) *etcdReports {
 		key := etcdHostKey{clients.Host, clients.Library}
@@ -97,6 +102,22 @@ func describeEtcdHost(key etcdHostKey, reports etcdReports) EtcdHost {
 		slices.Sort(host.Addresses)
 	}
 	return host
+}
+
+// isSourceNeeded reports whether a lost link calls for a rollback, not a detach. Any client of the source counts, unless
+// a rollback would leave every gateway without a primary. Then only those count that cannot continue on the target.
+func (f *siteFacts) isSourceNeeded() bool {
+	gateways := f.listFreshGateways()
+	if len(gateways) == 0 || slices.ContainsFunc(gateways, func(view NodeView) bool { return !view.Status.ReachesOnlyTarget }) {
+		return f.source.mayHaveClients(hasClients)
+	}
+	hasLibraryClients := func(status *replication.Status) bool {
+		return slices.ContainsFunc(status.Groups, func(clients replication.GroupClients) bool {
+			return clients.ActiveCount > 0 && clients.Group != kv.GatewayGroup
+		})
+	}
+	return f.source.mayHaveClients(hasLibraryClients) ||
+		slices.ContainsFunc(f.listEtcdHosts(), func(host EtcdHost) bool { return host.SourceCount > 0 && host.DependentCount > 0 })
 }
 
 // listBlockingEtcdHosts returns the hosts with a dependent client, except those that the running step abandons or has passed.

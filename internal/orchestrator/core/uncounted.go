@@ -86,14 +86,14 @@ func (t *tick) detectUncountedNodes(cluster *clusterFacts) []uncountedNode {
 }
 
 // wasUnused reports whether the node's last status shows no client, and the node may have stopped right after it.
-func (n uncountedNode) wasUnused() bool {
-	return n.Status != nil && n.Age-n.downtime <= peerDisconnectDuration && !hasClients(n.Status)
+func (n uncountedNode) wasUnused(isUsed func(*replication.Status) bool) bool {
+	return n.Status != nil && n.Age-n.downtime <= peerDisconnectDuration && !isUsed(n.Status)
 }
 
-// mayHaveClients reports whether a responsive client of any kind uses the cluster, or may do so through an uncounted node.
-func (c *clusterFacts) mayHaveClients() bool {
-	return slices.ContainsFunc(c.fresh, hasClients) || c.hasUnplannedNode() ||
-		slices.ContainsFunc(c.uncountedNodes, func(node uncountedNode) bool { return !node.wasUnused() })
+// mayHaveClients reports whether a client that isUsed counts uses the cluster, or may do so through an uncounted node.
+func (c *clusterFacts) mayHaveClients(isUsed func(*replication.Status) bool) bool {
+	return slices.ContainsFunc(c.fresh, isUsed) || c.hasUnplannedNode() ||
+		slices.ContainsFunc(c.uncountedNodes, func(node uncountedNode) bool { return !node.wasUnused(isUsed) })
 }
 
 // describeUncountedNodes names the endpoints of the uncounted nodes, or returns "" if every client is counted.

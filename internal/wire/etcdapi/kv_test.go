@@ -26,7 +26,7 @@ func formatPairs(pairs []*mvccpb.KeyValue) string {
 func TestPutRangeDelete(t *testing.T) {
 	f := newFixture(t)
 	header := f.put("b", "old").Header
-	if header.Revision != 2 || header.RaftTerm != 7 || header.ClusterId == 0 || header.MemberId == 0 {
+	if header.Revision != 2 || header.RaftTerm != 1<<53-1 || header.ClusterId == 0 || header.MemberId == 0 {
 		t.Fatalf("header of the first write = %v", header)
 	}
 	f.put("a", "3")

@@ -3,6 +3,7 @@
 package etcdapi
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/url"
@@ -26,6 +27,9 @@ const (
 	// reportedVersion is the etcd release whose behavior this package follows. Kubernetes
 	// needs at least 3.5.13 for progress requests, and clientv3 3.7 at least 3.6.
 	reportedVersion = "3.6.0"
+	// headerTerm is the Raft term of every header. Clients take a falling term for a stale server, and the terms
+	// of two clusters are not comparable. It exceeds any real term, and is exact as a JSON number.
+	headerTerm = 1<<53 - 1
 	// statusCacheDuration bounds how often requests call Member.GetStatus while there is a leader and a keyspace ID.
 	statusCacheDuration = 50 * time.Millisecond
 	// healthCheckInterval is how often a stream checks whether it must end.
@@ -48,6 +52,8 @@ type Member struct {
 	SiteURLs []string
 	// IsRetired, if set, reports whether one of SiteURLs belongs to a retired node, which MemberList omits.
 	IsRetired func(siteURL string) bool
+	// GetName, if set, returns the Name of the process at one of SiteURLs, or "" if that is unknown.
+	GetName func(siteURL string) string
 	// GetStatus must not block.
 	GetStatus func() MemberStatus
 	// ProgressNotifyInterval is the period of progress_notify; 0 means 10 minutes, as in etcd.
@@ -119,7 +125,7 @@ func (s *server) newHeader(revision kv.Revision) *pb.ResponseHeader {
 	if recent.Keyspace == 0 {
 		recent.Keyspace = kv.KeyspaceID(xxh3.HashString(s.member.Cluster))
 	}
-	return &pb.ResponseHeader{ClusterId: uint64(recent.Keyspace), MemberId: s.memberID, Revision: int64(revision), RaftTerm: recent.Term}
+	return &pb.ResponseHeader{ClusterId: uint64(recent.Keyspace), MemberId: s.memberID, Revision: int64(revision), RaftTerm: headerTerm}
 }
 
 // isMissingRequiredLeader reports whether the call has the require-leader metadata and there is no leader.
@@ -175,6 +181,8 @@ func (t *conditionTimer) observeCondition(holds bool, now time.Time) time.Durati
 // Status answers from this process's own view, without a quorum.
 func (s *server) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
 	current := s.member.GetStatus()
+	// etcdctl divides by the size.
+	current.DataBytes = max(current.DataBytes, 1)
 	response := &pb.StatusResponse{
 		Header: s.newHeader(current.Revision), Version: reportedVersion, StorageVersion: reportedVersion,
 		DbSize: current.DataBytes, DbSizeInUse: current.DataBytes, DowngradeInfo: &pb.DowngradeInfo{},
@@ -186,7 +194,15 @@ func (s *server) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse,
 	return response, nil
 }
 
-// MemberList lists this process, and then the other SiteURLs, each under its URL as the name. It never gives
+// Alarm only lists the alarms, which `etcdctl endpoint health` needs. There are none: a full database resumes without being disarmed.
+func (s *server) Alarm(ctx context.Context, request *pb.AlarmRequest) (*pb.AlarmResponse, error) {
+	if request.GetAction() != pb.AlarmRequest_GET {
+		return s.UnimplementedMaintenanceServer.Alarm(ctx, request)
+	}
+	return &pb.AlarmResponse{Header: s.newHeader(0)}, nil
+}
+
+// MemberList lists this process, and then the other SiteURLs, each under its URL while its name is unknown. It never gives
 // a partial list: clientv3 with AutoSyncInterval replaces its endpoints with the answer, and keeps them on an error.
 func (s *server) MemberList(ctx context.Context, _ *pb.MemberListRequest) (*pb.MemberListResponse, error) {
 	if len(s.member.SiteURLs) == 0 {
@@ -195,8 +211,16 @@ func (s *server) MemberList(ctx context.Context, _ *pb.MemberListRequest) (*pb.M
 	members := []*pb.Member{{ID: s.memberID, Name: s.member.Name, ClientURLs: s.listClientURLs(ctx)}}
 	for _, siteURL := range s.member.SiteURLs {
 		isRetired := s.member.IsRetired != nil && s.member.IsRetired(siteURL)
-		if !isRetired && !slices.Contains(members[0].ClientURLs, siteURL) {
-			members = append(members, &pb.Member{ID: getMemberID(siteURL), Name: siteURL, ClientURLs: []string{siteURL}})
+		name := siteURL
+		if s.member.GetName != nil {
+			name = cmp.Or(s.member.GetName(siteURL), siteURL)
+		}
+		switch {
+		case isRetired || slices.Contains(members[0].ClientURLs, siteURL):
+		case name == s.member.Name:
+			members[0].ClientURLs = append(members[0].ClientURLs, siteURL)
+		default:
+			members = append(members, &pb.Member{ID: getMemberID(name), Name: name, ClientURLs: []string{siteURL}})
 		}
 	}
 	return &pb.MemberListResponse{Header: s.newHeader(0), Members: members}, nil
