@@ -138,3 +138,31 @@ func (s *site) followAlertsToDiscard() {
 		}
 	}
 }
+
+func TestTakeoverIsDecidedOnlyAfterTheFence(t *testing.T) {
+	runSequence(t, func(s *site) {
+		s.requireSteps(core.ActionSeed)
+		old := s.saveDisks(s.source)
+		s.orchestrator.onTransition = func() {
+			if s.source.committed.Control.ClaimsAuthority(s.source.Name) {
+				failf("%+v is decided while the source can still resume", s.orchestrator.getRecord().Transition)
+			}
+		}
+		s.replaceDisks(s.source, old)
+		s.source.restartAll()
+		s.runUntil("the target has taken over", func() bool { return s.target.committed.IsAuthoritative() })
+		s.orchestrator.onTransition = func() {}
+	})
+}
+
+func TestFencedPrimaryContinuesIfItsStandbyFailsBeforeTheTakeover(t *testing.T) {
+	runSequence(t, func(s *site) {
+		s.requireSteps(core.ActionSeed)
+		s.replaceDisks(s.source, s.saveDisks(s.source))
+		s.source.restartAll()
+		s.runUntil("the source is fenced", func() bool { return !s.source.committed.Control.ClaimsAuthority(s.source.Name) })
+		s.target.crashAll()
+		s.closeConnections(s.target)
+		s.requireWrites()
+	})
+}
