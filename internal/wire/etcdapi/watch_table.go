@@ -126,6 +126,10 @@ func (t *watchTable) createWatch(request *pb.WatchCreateRequest, head kv.Revisio
 	t.byEtcdID[w.etcdID], t.bySessionID[w.sessionID] = w, w
 	t.laggingCount++
 	t.responses = append(t.responses, &pb.WatchResponse{Header: t.newHeader(t.getCreatedRevision(w, head)), WatchId: w.etcdID, Created: true})
+	if t.library == replication.LibraryClientv3 && w.requestedStart == 0 && w.progressNotify {
+		// clientv3 would resume at head, not after it. An application that asked for no progress may not expect a response without events.
+		t.responses = append(t.responses, &pb.WatchResponse{Header: t.newHeader(head), WatchId: w.etcdID})
+	}
 	t.message.Attach = append(t.message.Attach, kv.WatchRequest{
 		ID: w.sessionID, Keys: keys, StartRevision: w.resumeAfter + 1, WithPrevious: request.GetPrevKv(),
 		SkipPuts:    slices.Contains(request.GetFilters(), pb.WatchCreateRequest_NOPUT),
