@@ -103,8 +103,8 @@ type Control struct {
 	Ballot Ballot `field:"7" json:"ballot,omitempty"`
 	// FeatureVersion is 0 until the first upgrade; see GetFeatureVersion.
 	FeatureVersion version.Number `field:"8" json:"feature_version,omitempty"`
-	// RetiredEpoch, unless 0, is a later epoch in which the other cluster was the standalone primary. This one is then fenced.
-	RetiredEpoch Epoch `field:"15" json:"retired_epoch,omitempty"`
+	// LaterEpoch, unless 0, is an epoch after Configuration that the party which fenced the cluster has seen, such as its retire.
+	LaterEpoch Epoch `field:"15" json:"later_epoch,omitempty"`
 	// LastStep is the latest that a command has carried.
 	LastStep StepStamp `field:"16" json:"last_step,omitzero"`
 	// Comparison is the result of the latest CompareCommand.
@@ -128,7 +128,7 @@ type Ballot uint64
 
 // StepStamp is the clusters' copy of what the operator has ordered, which outlasts a loss of the orchestrator's log.
 type StepStamp struct {
-	// Serial increases with each step that the orchestrator accepts for the site.
+	// Serial increases with each adoption, and each step that holds, resumes or undoes others.
 	Serial   uint64 `field:"1" json:"serial"`
 	IsPaused bool   `field:"2" json:"is_paused,omitempty"`
 }

@@ -122,8 +122,8 @@ type FenceCommand struct {
 	Configuration Configuration `field:"1"`
 	SeedID        SeedID        `field:"2"`
 	Keyspace      kv.KeyspaceID `field:"3"`
-	// RetiredEpoch becomes Control.RetiredEpoch if it follows Configuration, also on a cluster that is already fenced.
-	RetiredEpoch Epoch `field:"4"`
+	// LaterEpoch becomes Control.LaterEpoch if it follows Configuration, also on a cluster that is already fenced.
+	LaterEpoch Epoch `field:"4"`
 }
 
 // InitCommand creates a keyspace.

@@ -97,8 +97,8 @@ func (c *Control) CheckTransition(self kv.ClusterName, transition Transition) er
 		return refuse("the cluster is %s", c.Phase)
 	case next.Epoch <= current.Epoch:
 		return refuse("the epoch must increase")
-	case next.Epoch <= c.RetiredEpoch:
-		return refuse("the cluster was retired at epoch %d", c.RetiredEpoch)
+	case next.Epoch <= c.LaterEpoch:
+		return refuse("the site has reached epoch %d", c.LaterEpoch)
 	case isTakeover && (next.Primary != self || next.Mode == ModeSync):
 		return refuse("the new configuration must be (%s, async) or (%s, standalone)", self, self)
 	case isTakeover:

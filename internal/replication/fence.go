@@ -20,6 +20,6 @@ func GetFence(from, to *Status) *Command {
 		return nil
 	}
 	fence := to.Control.NewFence()
-	fence.RetiredEpoch = from.Control.Configuration.Epoch
+	fence.LaterEpoch = from.Control.Configuration.Epoch
 	return &Command{Fence: fence}
 }

@@ -61,7 +61,7 @@ func (m *Machine) applyTransition(logged *Command) *kv.Error {
 	if isTakeover || !m.control.IsPrimary(m.name) {
 		// The other cluster may hold changes that this one will number differently, so it is cut off until it is seeded again.
 		m.breakLink()
-		m.control.Phase, m.control.Restart, m.control.RetiredEpoch = replication.PhaseReady, replication.Restart{}, 0
+		m.control.Phase, m.control.Restart, m.control.LaterEpoch = replication.PhaseReady, replication.Restart{}, 0
 		m.control.Routes = m.control.Routes.Reset(m.name, transition.To.Epoch)
 		if !logged.isUnversioned {
 			// The other cluster's unreleased revisions are skipped too, since a later Takeover there would release them.

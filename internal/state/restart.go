@@ -69,8 +69,8 @@ func (m *Machine) fence(command *replication.FenceCommand) {
 	}
 	m.control.Phase = replication.PhaseFenced
 	m.breakLink()
-	if m.control.GetFeatureVersion() >= version.Corrections && command.RetiredEpoch > max(command.Configuration.Epoch, m.control.RetiredEpoch) {
-		m.control.RetiredEpoch = command.RetiredEpoch
+	if m.control.GetFeatureVersion() >= version.Corrections && command.LaterEpoch > max(command.Configuration.Epoch, m.control.LaterEpoch) {
+		m.control.LaterEpoch = command.LaterEpoch
 	}
 }
 

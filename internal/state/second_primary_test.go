@@ -21,7 +21,7 @@ func TestRetiredSourceTakesNoEpochUpToItsRetire(t *testing.T) {
 		s.source.raiseFeatureVersionTo(number)
 		s.promote()
 		fence := s.source.getView().Control.NewFence()
-		for _, fence.RetiredEpoch = range []replication.Epoch{0, 4} {
+		for _, fence.LaterEpoch = range []replication.Epoch{0, 4} {
 			s.source.requireApply(state.Command{Control: &replication.Command{Fence: fence}})
 		}
 		s.source.restart()
@@ -31,7 +31,7 @@ func TestRetiredSourceTakesNoEpochUpToItsRetire(t *testing.T) {
 		}
 		requireEqual(t, "the refusal of epoch 4", takeOver(4) != nil, number == version.Corrections)
 		requireEqual(t, "the error of epoch 5", takeOver(5), nil)
-		requireEqual(t, "the retired epoch", s.source.getView().Control.RetiredEpoch, 0)
+		requireEqual(t, "the retired epoch", s.source.getView().Control.LaterEpoch, 0)
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
+const olderLogMessage = "the orchestrator's log is older than the clusters, so this step may have ended or been undone since; next: " + commandStatus
+
 // needsAdoption reports whether the log may be older than the clusters. Nothing is decided or sent meanwhile.
 func (f *siteFacts) needsAdoption() bool {
 	decided := f.record.Transition.To.Epoch
@@ -74,7 +76,7 @@ func (f *siteFacts) getRecordedEpoch() (epoch replication.Epoch) {
 		if control.Phase != replication.PhaseFenced || f.isForeign(cluster, cluster.latest) {
 			continue
 		}
-		epoch = max(epoch, control.RetiredEpoch)
+		epoch = max(epoch, control.LaterEpoch)
 		// Below feature version 3 a fence leaves no epoch. Only a party that knows a later one fences the decided standalone primary.
 		if own := control.Configuration; own == f.record.Transition.To && own.Mode == replication.ModeStandalone && own.Primary == cluster.Name {
 			epoch = max(epoch, own.Epoch+1)
@@ -150,7 +152,7 @@ func (t *tick) adoptClusters() {
 		t.adoptConfiguration(source.Control.Configuration, source, target)
 	case t.isSolePrimary(t.target, target):
 		t.adoptConfiguration(target.Control.Configuration, source, target)
-	case source != nil && target != nil && max(source.Control.RetiredEpoch, target.Control.RetiredEpoch) <= t.getRecordedEpoch():
+	case source != nil && target != nil && max(source.Control.LaterEpoch, target.Control.LaterEpoch) <= t.getRecordedEpoch():
 		t.adoptConfiguration(t.getNewestConfiguration(source, target), source, target)
 	}
 }
@@ -179,7 +181,7 @@ func (t *tick) adoptConfiguration(newest replication.Configuration, source, targ
 	lacksStep, lacksEpoch := t.adoptLastStep(source, target, t.source.latest, t.target.latest), decided.Epoch != 0 && newest.Epoch > decided.Epoch
 	if operation := t.record.Operation; operation != nil &&
 		(operation.PredatesRestart && (lacksStep || lacksEpoch) || lacksEpoch && (operation.TaskStarted || operation.TaskIndex > 0)) {
-		t.endOperation(OutcomeInterrupted, "the orchestrator's log is older than the clusters, so this step may have ended or been undone since; next: "+commandStatus)
+		t.endOperation(OutcomeInterrupted, olderLogMessage)
 	}
 }
 

@@ -90,7 +90,7 @@ func (c *fakeCluster) executeCommand(command *replication.Command) error {
 	switch transition, update, seed := command.Transition, command.Route, command.OpenLink; {
 	case command.Fence != nil:
 		if c.control.HoldsCopy() && command.Fence.Configuration == current {
-			c.control.Phase, c.control.Link.State, c.control.RetiredEpoch = replication.PhaseFenced, replication.LinkBroken, command.Fence.RetiredEpoch
+			c.control.Phase, c.control.Link.State, c.control.LaterEpoch = replication.PhaseFenced, replication.LinkBroken, command.Fence.LaterEpoch
 		}
 	case transition != nil && c.control.Phase == replication.PhaseReady && current.Epoch >= transition.To.Epoch:
 	case transition != nil && transition.Kind == replication.Promote && c.refusesPromote:

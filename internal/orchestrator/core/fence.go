@@ -14,7 +14,7 @@ func (t *tick) fenceOutdatedClusters() {
 		}
 		fence := cluster.latest.Control.NewFence()
 		if isRetiring {
-			fence.RetiredEpoch = t.configuration.Epoch
+			fence.LaterEpoch = t.configuration.Epoch
 		}
 		t.executeCommand(&t.fenceSenders[cluster.role], 0, repeatInterval, cluster, replication.Command{Fence: fence})
 	}
@@ -26,7 +26,7 @@ func (f *siteFacts) isSourceUnawareOfRetire() bool {
 	control, epoch := &f.source.latest.Control, f.configuration.Epoch
 	return f.isRetired() && f.record.Applied && !f.needsAdoption() && f.source.isHealthy() && f.holdsCopy(f.source, f.source.latest) &&
 		control.Configuration.Epoch < epoch && control.Ballot <= f.record.Ballot &&
-		(control.Phase == replication.PhaseReady || control.GetFeatureVersion() >= version.Corrections && control.RetiredEpoch < epoch)
+		(control.Phase == replication.PhaseReady || control.GetFeatureVersion() >= version.Corrections && control.LaterEpoch < epoch)
 }
 
 // predatesMigration reports whether cluster resumes unaided at an epoch that the log has seen end, while reconcileClusters

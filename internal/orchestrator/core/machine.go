@@ -131,7 +131,7 @@ func (m *Machine) Tick(input Input) Output {
 	t := m.beginTick(input)
 	t.fenceOutdatedClusters()
 	t.sendLastStep()
-	for _, stage := range []func(){t.adoptClusters, t.confirmTransition, t.reconcileClusters, t.compareDisks, t.recoverWrites, t.sendDecided, t.quarantineFork, t.maintainLink, t.advanceOperation, t.recordSourceInstance} {
+	for _, stage := range []func(){t.adoptClusters, t.adoptLateStep, t.confirmTransition, t.reconcileClusters, t.compareDisks, t.recoverWrites, t.sendDecided, t.quarantineFork, t.maintainLink, t.advanceOperation, t.recordSourceInstance} {
 		if stage(); t.hasDecided() {
 			break
 		}

@@ -40,7 +40,7 @@ func TestNoPlanMakesARetiredSourceThePrimary(t *testing.T) {
 		"restored log": func(s *simulation, backup State) { s.restoreLog(backup) },
 		"empty log":    func(s *simulation, _ State) { s.eraseLog(); s.runSteps("resume") },
 		"unfenced source": func(s *simulation, _ State) {
-			s.source.control.Phase, s.source.control.RetiredEpoch = replication.PhaseReady, 0
+			s.source.control.Phase, s.source.control.LaterEpoch = replication.PhaseReady, 0
 			s.runSteps("resume")
 		},
 	} {
@@ -196,7 +196,7 @@ func TestRestoredLogDoesNotUndoTheFenceOfALaterMigration(t *testing.T) {
 	for _, laterEpoch := range []replication.Epoch{7, 0} {
 		s := newSimulation(t, 1)
 		s.runSteps("run --retire")
-		s.target.control.Phase, s.target.control.RetiredEpoch = replication.PhaseFenced, laterEpoch
+		s.target.control.Phase, s.target.control.LaterEpoch = replication.PhaseFenced, laterEpoch
 		s.runFor(10 * time.Second)
 		s.expectTransitions("attach promote retire")
 		if alerts := s.describeSite().Alerts; len(alerts) == 0 || !strings.Contains(alerts[0].Next, "cutover recover --primary new") {

@@ -166,7 +166,7 @@ func (s State) applyRestart() State {
 		if isRetired := decided.Mode == replication.ModeStandalone && decided.Primary == site.Site.Target.Name; !isRetired || !site.Record.Applied {
 			site.Record.IsUnproven = true
 			site.Record.IsResumed = false
-			if running := site.Record.Operation; running != nil && !s.HasEarlierRules {
+			if running := site.Record.Operation; running != nil {
 				site.Record.Operation = new(*running)
 				site.Record.Operation.PredatesRestart = true
 			}

@@ -58,6 +58,21 @@ func (t *tick) adoptLastStep(statuses ...*replication.Status) (isLogOlder bool) 
 	return last.Serial > t.record.StepSerial
 }
 
+// adoptLateStep continues after a step that the adoption missed, because its cluster was down or the log had the earlier rules.
+// That cluster would otherwise refuse every route update.
+func (t *tick) adoptLateStep() {
+	isAhead := func(cluster *clusterFacts) bool {
+		return t.canStoreStep(cluster) && cluster.latest.Control.LastStep.Serial > t.record.StepSerial && cluster.latest.Control.Ballot <= t.record.Ballot
+	}
+	if t.needsAdoption() || !isAhead(t.source) && !isAhead(t.target) || !t.adoptLastStep(t.source.latest, t.target.latest) {
+		return
+	}
+	t.decide(DecisionAdvance, "a cluster has seen step %d, and the log only step %d", t.next.StepSerial-1, t.record.StepSerial)
+	if operation := t.record.Operation; operation != nil && operation.PredatesRestart {
+		t.endOperation(OutcomeInterrupted, olderLogMessage)
+	}
+}
+
 // IsPauseStored reports whether every cluster that could keep the site's pause does, or the site is no longer paused.
 func (s SiteState) IsPauseStored(observation Observation) bool {
 	f := newSiteFacts(s.Site, s.Settings, s.Record, observation)
