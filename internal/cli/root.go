@@ -57,9 +57,14 @@ func Main(arguments []string) int {
 	defer stop()
 	root := newRootCommand()
 	root.SetArgs(arguments)
-	if err := root.ExecuteContext(ctx); err != nil {
-		printError(os.Stderr, err)
-		return 1
+	err := root.ExecuteContext(ctx)
+	isLogDrained := serverLog.waitUntilDrained(logFlushTimeout)
+	if err == nil {
+		return 0
 	}
-	return 0
+	// A failed server must exit even while standard error is blocked.
+	if isLogDrained {
+		printError(os.Stderr, err)
+	}
+	return 1
 }

@@ -93,7 +93,7 @@ func runTogether(ctx context.Context, tasks ...func(context.Context) error) erro
 	return group.Wait()
 }
 
-func newServerLogger() *slog.Logger { return slog.New(slog.NewJSONHandler(os.Stderr, nil)) }
+func newServerLogger() *slog.Logger { return slog.New(slog.NewJSONHandler(serverLog, nil)) }
 
 // serveDebug also answers during an injected partition.
 func serveDebug(ctx context.Context, command *cobra.Command, address string) error {
