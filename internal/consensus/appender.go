@@ -98,7 +98,9 @@ func (a *appender) run(ctx context.Context) error {
 		if err := a.write(); err != nil {
 			return err
 		}
-		a.slowWrites.recordDuration(time.Since(*a.node.logWriteStart.Swap(nil)))
+		duration := time.Since(*a.node.logWriteStart.Swap(nil))
+		a.node.logWriteDuration.Store(int64(duration))
+		a.slowWrites.recordDuration(duration)
 		a.pendingBytes.Add(-byteCount)
 		a.pendingCount.Add(-int64(len(tasks)))
 	}

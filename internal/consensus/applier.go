@@ -110,6 +110,7 @@ func (a *applier) run(ctx context.Context) error {
 		case result := <-a.written:
 			if err := a.finishCheckpoint(result); disk.IsFullError(err) {
 				a.node.logger.Error("the disk is full; the checkpoint is postponed", "error", err)
+				a.node.checkpoints.failureCount.Add(1)
 				a.hasCommands = true
 				a.timer.Reset(fullDiskRetryInterval)
 			} else if err != nil {

@@ -27,7 +27,9 @@ type checkpointStore struct {
 	disk *disk.Store
 	// requested is signalled to make the applier take a checkpoint.
 	requested chan struct{}
-	current   atomic.Pointer[savedCheckpoint]
+	// failureCount counts the checkpoints that did not fit on the disk.
+	failureCount atomic.Uint64
+	current      atomic.Pointer[savedCheckpoint]
 	// saveMutex orders saves. referenceMutex keeps a replaced checkpoint's chunks
 	// from being released during acquire. The loop takes neither.
 	saveMutex      sync.Mutex

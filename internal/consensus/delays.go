@@ -11,6 +11,9 @@ const (
 	outlierTicks  = int(time.Second / tickInterval)
 	// A leader stays for minTenureTicks, which bounds the handovers if leading is what delays a node.
 	minTenureTicks = int(10 * time.Second / tickInterval)
+	// A leader also resigns once its loop has been paused for maxPauseExcess longer than it has run. One pause counts as at most maxCountedPause.
+	maxPauseExcess  = 2 * time.Second
+	maxCountedPause = maxPauseExcess / 3
 )
 
 // SetDelay reports how much this node delays its clients' work, and how much its machine delays Raft's. The members share the first
@@ -26,6 +29,10 @@ type delayTable struct {
 	delays           []time.Duration
 	tenureTickCount  int
 	outlierTickCount int
+	// median is that of the connected members' delays at the last tick.
+	median time.Duration
+	// pauseExcess is by how much the loop's recent pauses exceed the time between them.
+	pauseExcess time.Duration
 }
 
 func newDelayTable(clusterSize int) delayTable {
@@ -42,14 +49,26 @@ func (t *delayTable) tick(self nodeID, ownDelay, machineDelay time.Duration, isC
 		}
 	}
 	slices.Sort(connected)
-	median := connected[(len(connected)-1)/2]
+	t.median = connected[(len(connected)-1)/2]
 	t.tenureTickCount++
-	if t.outlierTickCount++; machineDelay <= 2*median+outlierMargin {
+	if t.outlierTickCount++; !t.isOutlier(machineDelay) {
 		t.outlierTickCount = 0
 	}
 	return connected[max(len(connected)-2, 0)]
 }
 
+func (t *delayTable) isOutlier(delay time.Duration) bool { return delay > 2*t.median+outlierMargin }
+
+// recordStep takes the interval between two steps of the loop. A process that rarely runs has too few ticks and samples to measure its delay by them.
+func (t *delayTable) recordStep(interval time.Duration) {
+	if !t.isOutlier(interval) {
+		t.pauseExcess = max(t.pauseExcess-interval, 0)
+		return
+	}
+	t.pauseExcess = min(t.pauseExcess, maxPauseExcess) + min(interval, maxCountedPause)
+	t.tenureTickCount += int(interval/tickInterval) - 1
+}
+
 func (t *delayTable) mustResign() bool {
-	return t.outlierTickCount >= outlierTicks && t.tenureTickCount >= minTenureTicks
+	return (t.outlierTickCount >= outlierTicks || t.pauseExcess >= maxPauseExcess) && t.tenureTickCount >= minTenureTicks
 }

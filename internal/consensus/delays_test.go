@@ -51,3 +51,31 @@ func TestLateLeaderHandsOverToTheFollowerWithTheLowestDelay(t *testing.T) {
 		t.Errorf("node %s took over, expected %s", c.peers[actual].Name, c.peers[expected].Name)
 	}
 }
+
+func TestLeaderThatIsMostlyPausedResigns(t *testing.T) {
+	for _, testCase := range []struct {
+		name                      string
+		pause, run, followerDelay time.Duration
+		pauseCount                int
+		expected                  bool
+	}{
+		{"throttled", 800 * time.Millisecond, 30 * time.Millisecond, 0, 15, true},
+		{"one long pause", time.Minute, tickInterval, 0, 1, false},
+		{"occasional pauses", 800 * time.Millisecond, time.Second, 0, 15, false},
+		{"equally late followers", 800 * time.Millisecond, 30 * time.Millisecond, 400 * time.Millisecond, 15, false},
+	} {
+		table, hasResigned := newDelayTable(3), false
+		table.delays[2], table.delays[3] = testCase.followerDelay, testCase.followerDelay
+		for range testCase.pauseCount {
+			table.recordStep(testCase.pause)
+			for range testCase.run / tickInterval {
+				table.tick(1, 0, 0, func(nodeID) bool { return true })
+				hasResigned = hasResigned || table.mustResign()
+				table.recordStep(tickInterval)
+			}
+		}
+		if hasResigned != testCase.expected {
+			t.Errorf("%s: mustResign returned %t", testCase.name, hasResigned)
+		}
+	}
+}

@@ -65,9 +65,12 @@ func (r *replica) getSuccessionRank(member nodeID) int {
 }
 
 // campaignIfDue lets each rank start two ticks after the previous one, which by then has repeated its request.
-// A node that has had to reject a candidate does not wait for its rank.
+// A node that has had to reject a candidate does not wait for its rank. One with a slow disk follows all other ranks.
 func (r *replica) campaignIfDue() {
 	isDue := r.failover.hasLongerLog || r.failover.tickCount >= 2*r.getSuccessionRank(r.self)
+	if r.isDiskSlow {
+		isDue = r.failover.tickCount >= 2*(r.getSuccessionRank(r.self)+len(r.others))
+	}
 	if isDue && r.failover.supported == 0 && r.canCampaign() {
 		r.failover.supported = r.self
 		_ = r.raft.Campaign() // fails only for proposals

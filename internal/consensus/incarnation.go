@@ -65,6 +65,21 @@ func (t *incarnationTable) admit(peer nodeID, received []incarnation) bool {
 	return received[peer-1] == t.highest[peer-1] && !t.isSupersededLocked()
 }
 
+// admitHandshake is admit for a peer that may belong to another cluster with the same names, whose table says nothing about this one.
+// A peer of another instance changes nothing, and is refused by its instance. If either end has none yet, only the two ends' elements count.
+func (t *incarnationTable) admitHandshake(peer nodeID, received []incarnation, ownInstance, peerInstance instanceID) bool {
+	if ownInstance != 0 && peerInstance != 0 {
+		return ownInstance != peerInstance || t.admit(peer, received)
+	}
+	relevant := make([]incarnation, len(received))
+	for index, value := range received {
+		if member := nodeID(index + 1); member == peer || member == t.self && ownInstance == 0 {
+			relevant[index] = value
+		}
+	}
+	return t.admit(peer, relevant)
+}
+
 func (t *incarnationTable) setLocked(node nodeID, value incarnation) {
 	t.highest = slices.Clone(t.highest)
 	t.highest[node-1] = value
@@ -74,15 +89,19 @@ func (t *incarnationTable) isSupersededLocked() bool { return t.rival > t.highes
 
 // raiseIfSuperseded gives a process that has not joined yet the highest incarnation, because the
 // clock may have been set back since its predecessor started. If it returns true, the process polls again.
-func (t *incarnationTable) raiseIfSuperseded() bool {
+// It returns errSuperseded if the rival has started between this process and now, and so is no predecessor.
+func (t *incarnationTable) raiseIfSuperseded(now time.Time) (bool, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if !t.isSupersededLocked() {
-		return false
+		return false, nil
+	}
+	if t.rival <= incarnation(max(0, now.UnixNano())) {
+		return false, errSuperseded
 	}
 	// The random part separates two processes that raise theirs at once.
 	t.setLocked(t.self, t.rival+1+rand.N(incarnation(1<<20)))
-	return true
+	return true, nil
 }
 
 // waitUntilSuperseded returns errSuperseded or the error of ctx.

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/internal/version"
 )
 
 // The second process has a listener of its own, and the peers stay connected to the first.
@@ -69,5 +71,38 @@ func TestSupersededProcessIsIgnoredByNodeThatWasNotPolled(t *testing.T) {
 	}
 	if !leader.admit(3, newer.list()) || !newer.admit(1, leader.list()) {
 		t.Fatal("the newer process was refused")
+	}
+}
+
+func TestPeerOfAnotherInstanceSupersedesNoProcess(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, codec.V2, 3)
+	c.startAll()
+	acceptor, later := c.getProcess(1), incarnation(time.Now().UnixNano())
+	expected := acceptor.incarnations.list()
+	for _, kind := range []purpose{purposePoll, purposeControl} {
+		acceptor.transport.decideWelcome(hello{
+			Cluster: c.name, Members: acceptor.members.getNames(), From: 1, To: 2, Purpose: kind, Boot: 1, Version: version.Current,
+			Instance: acceptor.reporter.getReport().Identity.Instance + 1, Incarnations: []incarnation{later, later, later},
+		})
+	}
+	if actual := acceptor.incarnations.list(); slices.Contains(actual, later) {
+		t.Fatalf("the incarnations are %v, expected %v", actual, expected)
+	}
+	c.write(1, 1)
+	c.verify()
+}
+
+func TestWaitingProcessYieldsToALaterOne(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, codec.V2, 3)
+	c.startAll()
+	c.stop(0)
+	c.nodes[0].isIsolated.Store(true)
+	c.start(0)
+	c.getProcess(1).incarnations.admit(1, newIncarnationTable(1, 3, time.Now()).list())
+	c.nodes[0].isIsolated.Store(false)
+	if err := c.waitForFailure(0); !errors.Is(err, errSuperseded) {
+		t.Fatalf("the waiting process stopped with %v, expected errSuperseded", err)
 	}
 }

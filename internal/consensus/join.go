@@ -130,7 +130,9 @@ func (n *Node) waitForDecision(ctx context.Context) (joinDecision, error) {
 	var proofDeadline time.Time
 	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
 		decision, err := n.pollPeers(ctx)
-		if n.incarnations.raiseIfSuperseded() {
+		if isRaised, supersededError := n.incarnations.raiseIfSuperseded(time.Now()); supersededError != nil {
+			return joinDecision{}, supersededError
+		} else if isRaised {
 			err = fmt.Errorf("%w: a peer knows of a newer process under this node's name", errTooFewReports)
 		}
 		if err == nil && decision.isProofIncomplete {

@@ -10,9 +10,11 @@ const (
 	keepaliveInterval = 75 * time.Millisecond
 	// Links that no failure detector observes are checked once in unobservedCheckDivisor checks.
 	unobservedCheckDivisor = 3
+	// A loop that has not ticked during maxLateCheckCount checks is blocked, not late, and keepalives no longer stand in for it.
+	maxLateCheckCount = int64(3 * time.Second / keepaliveInterval)
 )
 
-// sendKeepalives shows the peers that this process runs, however late its loop is, and schedules itself until ctx ends.
+// sendKeepalives shows the peers that this process runs, although its loop may be late, and schedules itself until ctx ends.
 //
 // Go has no priorities: in a saturated process the loop can wait for a second behind thousands of runnable goroutines.
 // A timer's goroutine runs next on its processor, so each check gets a new one, which no preemption of an earlier one delays.
@@ -21,6 +23,9 @@ func (t *transport) sendKeepalives(ctx context.Context, checkCount int) {
 		return
 	}
 	time.AfterFunc(keepaliveInterval, func() { t.sendKeepalives(ctx, checkCount+1) })
+	if t.node.lateCheckCount.Add(1) > maxLateCheckCount {
+		return
+	}
 	current := t.node.leadership.Load()
 	for key, link := range t.links {
 		var term uint64

@@ -119,6 +119,7 @@ func (l *loop) run(ctx context.Context) error {
 	for isTick, previous := true, time.Now(); ; {
 		now := time.Now()
 		l.slowSteps.recordDuration(now.Sub(previous) - tickInterval)
+		l.delays.recordStep(now.Sub(previous))
 		previous = now
 		// Messages come before the tick, so that a delayed loop does not take a
 		// live leader or quorum for dead.
@@ -289,6 +290,8 @@ func (l *loop) tick(now time.Time) {
 	lastIndex, _ := l.node.storage.LastIndex() // MemoryStorage never fails here
 	l.stall.update(now, l.node.logWriteStart.Load(), lastIndex, l.node.commitIndex.Load())
 	l.replica.isStalled = l.stall.isStalled()
+	l.replica.isDiskSlow = max(l.node.GetLogWriteAge(), time.Duration(l.node.logWriteDuration.Load())) >= slowThreshold
+	l.node.lateCheckCount.Store(0)
 	l.node.isDiskStalled.Store(l.stall.isOutpaced)
 	l.throttle.tick(lastIndex, l.node.commitIndex.Load())
 	l.isRefusing = false

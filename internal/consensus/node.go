@@ -58,7 +58,11 @@ type Node struct {
 	lagIndex atomic.Uint64
 	// logWriteStart is when the log write in progress began, or nil.
 	logWriteStart atomic.Pointer[time.Time]
-	stopped       chan struct{}
+	// logWriteDuration is the time.Duration of the last log write.
+	logWriteDuration atomic.Int64
+	// lateCheckCount counts the calls of sendKeepalives since the loop's last tick.
+	lateCheckCount atomic.Int64
+	stopped        chan struct{}
 }
 
 // leadership is immutable; changed is closed when it has been replaced.

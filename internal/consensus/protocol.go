@@ -53,6 +53,8 @@ type welcome struct {
 	Version version.Number `field:"4"`
 	// Incarnations is the sender's incarnationTable.
 	Incarnations []incarnation `field:"5"`
+	// Instance is the acceptor's, or 0 if it has none or is of feature version 2.
+	Instance instanceID `field:"6"`
 }
 
 // envelope is a frame of a control or data connection.

@@ -69,6 +69,8 @@ type replica struct {
 	isIncomplete bool
 	// isStalled means that the disk is too slow for this node to lead.
 	isStalled bool
+	// isDiskSlow means that this node's own vote would delay an election.
+	isDiskSlow bool
 	// unsavedSnapshotCount counts the accepted snapshots whose writes have not finished.
 	unsavedSnapshotCount int
 

@@ -150,8 +150,12 @@ func (n *Node) waitForCheckpoint(ctx context.Context, c *connection, minimumInde
 	if n.reads.appliedIndex.Load() < minimumIndex {
 		return false
 	}
+	failureCount := n.checkpoints.failureCount.Load()
 	n.RequestCheckpoint()
 	for n.checkpoints.getID().Index < minimumIndex {
+		if n.checkpoints.failureCount.Load() != failureCount || n.disk.IsFull() || n.isDiskStalled.Load() || n.recovery.isRestartPending() {
+			return false // No checkpoint will come soon, so the receiver tries another source.
+		}
 		if writeTransferFrame(c, transferFrame{}) != nil || !wakeup.Sleep(ctx, checkpointWaitInterval) {
 			return false
 		}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -100,7 +101,7 @@ func (t *transport) connect(ctx context.Context, peer nodeID, greeting hello) (*
 	c := newConnection(ctx, socket, t.node.format)
 	greeting.Version, greeting.Incarnations = version.Current, t.node.incarnations.list()
 	answer, err := sendHello(c, greeting, deadline)
-	isAdmitted := t.node.incarnations.admit(peer, answer.Incarnations)
+	isAdmitted := t.node.incarnations.admitHandshake(peer, answer.Incarnations, greeting.Instance, cmp.Or(answer.Instance, answer.Report.Identity.Instance))
 	if err == nil {
 		if err = t.node.checkPeerVersion(peer, answer.Version); err != nil {
 			err = fmt.Errorf("%w: %w", errRefused, err)
@@ -203,7 +204,7 @@ func (t *transport) answerHello(c *connection) (greeting hello, err error) {
 		return greeting, err
 	}
 	answer := t.decideWelcome(greeting)
-	answer.Version = version.Current
+	answer.Version, answer.Instance = version.Current, t.node.reporter.getReport().Identity.Instance
 	if err := c.writeFrame(&answer); err != nil {
 		return greeting, err
 	}
@@ -233,8 +234,9 @@ func (t *transport) decideWelcome(greeting hello) welcome {
 	if err := t.node.checkPeerVersion(greeting.From, greeting.Version); err != nil {
 		return refuse("%v", err)
 	}
+	instance := t.node.reporter.getReport().Identity.Instance
 	// This precedes answerPoll, so a stamp with the new PollCount travels with the new incarnation.
-	isAdmitted, incarnations := t.node.incarnations.admit(greeting.From, greeting.Incarnations), t.node.incarnations.list()
+	isAdmitted, incarnations := t.node.incarnations.admitHandshake(greeting.From, greeting.Incarnations, instance, greeting.Instance), t.node.incarnations.list()
 	switch {
 	case !isAdmitted:
 		return welcome{Refusal: fmt.Sprintf("node %s knows of a newer process under the name of either end", name), Incarnations: incarnations}
@@ -243,7 +245,7 @@ func (t *transport) decideWelcome(greeting hello) welcome {
 	case !t.isJoined.Load():
 		return welcome{IsJoining: true}
 	}
-	if instance := t.node.reporter.getReport().Identity.Instance; greeting.Instance != instance {
+	if greeting.Instance != instance {
 		return refuse("node %s belongs to instance %d of cluster %q, not %d", name, instance, t.cluster, greeting.Instance)
 	}
 	return welcome{Incarnations: incarnations}

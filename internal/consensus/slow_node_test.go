@@ -1,0 +1,64 @@
+package consensus
+
+import (
+	"context"
+	"syscall"
+	"testing"
+
+	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/disk"
+)
+
+func TestLeaderWithABlockedLoopIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, codec.V2, 3)
+	c.startAll()
+	leader := c.waitForLeader()
+	// Each step of the loop takes this mutex.
+	mutex := &c.getProcess(leader).proposals.mutex
+	mutex.Lock()
+	defer mutex.Unlock()
+	c.write(c.waitForLeader(leader), 1)
+}
+
+func TestNodeWithASlowDiskDoesNotDelayAFailover(t *testing.T) {
+	m := newModel(5, 0, ruleNone)
+	m.elect(m.nodes[0], m.nodes...)
+	survivors := m.nodes[1:]
+	survivors[0].replica.isDiskSlow = true
+	for _, node := range survivors {
+		node.replica.startFailover()
+		m.flush(node)
+	}
+	for range 2 {
+		m.runUntilIdle(survivors...)
+		for _, node := range survivors {
+			node.replica.tickFailover()
+			m.flush(node)
+		}
+	}
+	if m.runUntilIdle(survivors...); !survivors[1].isLeader() {
+		t.Fatal("the second in succession does not lead after two ticks")
+	}
+}
+
+// fullDiskMachine has no space for a checkpoint.
+type fullDiskMachine struct{ StateMachine }
+
+func (fullDiskMachine) Apply(uint64, [][]byte) error { return nil }
+
+func (fullDiskMachine) Checkpoint() func(context.Context, disk.Root) (disk.Root, error) {
+	return func(context.Context, disk.Root) (disk.Root, error) { return disk.Root{}, syscall.ENOSPC }
+}
+
+func TestFetchLeavesASourceThatCannotWriteACheckpoint(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, codec.V2, 3)
+	c.newMachine = func(int, *disk.Store) StateMachine { return fullDiskMachine{} }
+	c.startAll()
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	if fetched, err := c.getProcess(0).fetchCheckpointFrom(ctx, 2, fetchRequest{minimumIndex: 1}); fetched != nil || err != nil {
+		t.Fatalf("the fetch returned %+v and error %v, expected neither", fetched, err)
+	}
+}
