@@ -175,10 +175,14 @@ func (l *link) tryWrite(c *linkConnection) bool {
 	return c.tryFlush()
 }
 
-// tick closes the connection if the peer has fallen silent. Only the loop calls it.
+// tick closes the connection if the peer has fallen silent, or its build has become too old since the handshake. Only the loop calls it.
 func (l *link) tick() {
-	if c := l.current.Load(); c != nil && c.silentTickCount.Add(1) > maxTimeoutTicks {
+	switch c, node := l.current.Load(), l.transport.node; {
+	case c == nil:
+	case c.silentTickCount.Add(1) > maxTimeoutTicks:
 		c.cancel(errSilent)
+	case c.peerVersion < node.disk.GetRequiredVersion():
+		c.cancel(node.checkPeerVersion(l.key.peer, c.peerVersion))
 	}
 }
 

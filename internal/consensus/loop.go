@@ -261,6 +261,7 @@ func (l *loop) handleEnvelope(from nodeID, received *envelope) {
 		return
 	}
 	l.recordLagIndex(received)
+	l.replica.recordFinalCommit(received.FinalCommit)
 	if received.Message.Type == raftpb.MsgHeartbeatResp {
 		l.delays.delays[from] = received.Delay
 	} else if received.Message.Type == raftpb.MsgHeartbeat && from == l.leader {

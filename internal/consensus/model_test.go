@@ -61,9 +61,10 @@ const (
 )
 
 type modelMessage struct {
-	from, to nodeID
-	stamp    stamp
-	message  peerMessage
+	from, to    nodeID
+	stamp       stamp
+	message     peerMessage
+	finalCommit *entryID
 }
 
 // model checks two invariants: one leader per term, and one entry per committed
@@ -182,7 +183,7 @@ func (m *model) getPollCount(node *modelNode) uint64 {
 
 func (m *model) send(node *modelNode, message *raftpb.Message) {
 	to := nodeID(message.GetTo())
-	m.network = append(m.network, modelMessage{node.id, to, node.replica.getStamp(to, m.getPollCount(node)), *convertFromRaft(message)})
+	m.network = append(m.network, modelMessage{node.id, to, node.replica.getStamp(to, m.getPollCount(node)), *convertFromRaft(message), node.replica.getFinalCommit(message.GetType())})
 }
 
 func (m *model) startGeneration(node *modelNode) {
@@ -215,6 +216,7 @@ func (m *model) deliver(sent modelMessage) {
 	if m.omitted == ruleEcho {
 		sent.stamp.Echo = node.replica.own.Generation
 	}
+	node.replica.recordFinalCommit(sent.finalCommit)
 	message := sent.message.convertToRaft(sent.from, sent.to)
 	if answer := node.replica.answerRepeatedProbe(message, node.replica.raft.BasicStatus().GetCommit()); answer != nil {
 		m.send(node, answer)

@@ -58,7 +58,7 @@ func (l *loop) sendMessage(message *raftpb.Message) {
 	default:
 		lane = purposeControl
 	}
-	outgoing := envelope{Message: convertFromRaft(message)}
+	outgoing := envelope{Message: convertFromRaft(message), FinalCommit: l.replica.getFinalCommit(message.GetType())}
 	if message.GetType() == raftpb.MsgHeartbeatResp {
 		outgoing.Delay = time.Duration(l.node.delay.Load())
 	} else if message.GetType() == raftpb.MsgHeartbeat {

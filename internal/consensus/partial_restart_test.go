@@ -178,7 +178,7 @@ func TestSecondCrashLeavesTheTailOfABackupUncertain(t *testing.T) {
 
 func TestRunningNodesRecoverBeforeTheyApplyAnUncertainEntry(t *testing.T) {
 	t.Parallel()
-	for name, isLate := range map[string]bool{"both take part": false, "one returns later": true} {
+	for name, isLate := range map[string]bool{"both take part": false, "the leader restarts and the follower returns later": true} {
 		t.Run(name, func(t *testing.T) {
 			c := newRecordingCluster(t, 5)
 			c.startAll()
@@ -205,7 +205,10 @@ func TestRunningNodesRecoverBeforeTheyApplyAnUncertainEntry(t *testing.T) {
 				_, last := c.getProcess(follower).storage.getPosition()
 				return last.Index > lastIndex || !c.getProcess(leader).GetState().IsLeader
 			})
-			c.nodes[follower].isIsolated.Store(isLate)
+			if c.nodes[follower].isIsolated.Store(isLate); isLate {
+				c.stop(leader)
+				restarted = append(restarted, leader)
+			}
 			for _, index := range restarted {
 				c.start(index)
 			}

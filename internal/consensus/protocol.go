@@ -81,6 +81,8 @@ type envelope struct {
 	Delay time.Duration `field:"12"`
 	// Keepalive excludes all other fields.
 	Keepalive *keepalive `field:"13"`
+	// FinalCommit, in the messages of an election, is the last entry that the sender committed in a term that it has stopped leading.
+	FinalCommit *entryID `field:"14"`
 }
 
 // keepalive shows that the sender's process runs.

@@ -79,6 +79,10 @@ type replica struct {
 	voteRequests []*raftpb.Message
 	grants       map[nodeID]*raftpb.Message
 
+	// ledTerm is the last term that this process has led, and finalCommit the latest envelope.FinalCommit of any member.
+	ledTerm     uint64
+	finalCommit entryID
+
 	restart  restartRecord
 	failover failover
 	liveness liveness
@@ -303,6 +307,10 @@ func (r *replica) step(message *raftpb.Message) {
 		r.campaignInFreshTerm()
 		return
 	}
+	if r.isRestartDue(status.GetTerm()) {
+		r.dropUncommittedTail()
+	}
+	r.ledTerm = status.GetTerm()
 	for _, grant := range r.grants {
 		_ = r.raft.Step(grant)
 	}

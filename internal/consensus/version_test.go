@@ -44,6 +44,14 @@ func TestOlderPeerIsRefused(t *testing.T) {
 	})
 }
 
+func TestConnectedPeerIsDroppedWhenItsBuildBecomesTooOld(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, codec.V2, 3)
+	c.startAll()
+	testsupport.RequireNoError(t, c.getProcess(0).disk.RequireVersion(version.Current+1))
+	testsupport.WaitUntil(t, testTimeout, "no peer is connected", func() bool { return len(c.getProcess(0).ListConnectedPeers()) == 0 })
+}
+
 func TestPeerOfFirstReleaseIsRefused(t *testing.T) {
 	runForBothFormats(t, func(t *testing.T, format codec.Format) {
 		c := newTestCluster(t, format, 1)

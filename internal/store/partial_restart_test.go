@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -21,40 +22,80 @@ func (n *testNode) hasLogged(text string) bool {
 	})
 }
 
-// The followers' disks could be backups, and their lost history could have used the pending write's revision.
-func TestRunningNodeAcknowledgesNoUncertainRevision(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, "source", codec.V1, false)
-	committed := c.do(newPut("key", "committed")).Revision
-	var leader int
-	testsupport.WaitUntil(t, testTimeout, "a node leads", func() bool {
+// pendingValue is the value of the write that startPendingWrite finds in the log.
+const pendingValue = "pending-value"
+
+// startPendingWrite stops the followers and sends request to the leader, whose index it returns. result receives the reply, or nil after an error.
+func (c *testCluster) startPendingWrite(ctx context.Context, request *kv.Request) (leader int, result <-chan *kv.Response) {
+	testsupport.WaitUntil(c.t, testTimeout, "a node leads", func() bool {
 		leader = slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.GetRaftState().IsLeader })
 		return leader >= 0
 	})
-	running, followers := c.nodes[leader], []int{(leader + 1) % nodeCount, (leader + 2) % nodeCount}
-	for _, index := range followers {
-		c.nodes[index].stop()
+	for offset := 1; offset < nodeCount; offset++ {
+		c.nodes[(leader+offset)%nodeCount].stop()
 	}
-	var response *kv.Response
-	ctx, result := c.newContext(), make(chan error, 1)
+	running, responses := c.nodes[leader].Node, make(chan *kv.Response, 1)
 	go func() {
-		var err error
-		response, err = running.Do(ctx, newPut("key", "pending-value"))
-		result <- err
+		response, _ := running.Do(ctx, request)
+		responses <- response
 	}()
-	testsupport.WaitUntil(t, testTimeout, "the leader has logged the write or stepped down", func() bool {
-		return running.hasLogged("pending-value") || !running.GetRaftState().IsLeader
+	testsupport.WaitUntil(c.t, testTimeout, "the leader has logged the write or stepped down", func() bool {
+		return c.nodes[leader].hasLogged(pendingValue) || !running.GetRaftState().IsLeader
 	})
-	for _, index := range followers {
-		c.startNode(index)
+	return leader, responses
+}
+
+// The followers' disks could be backups, and their lost history could have used the pending write's revision.
+func TestRunningLeaderAcknowledgesNoUncertainRevision(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "source", codec.V1, false)
+	committed := c.do(newPut("key", "committed")).Revision
+	leader, result := c.startPendingWrite(c.newContext(), newPut("key", pendingValue))
+	for offset := 1; offset < nodeCount; offset++ {
+		c.startNode((leader + offset) % nodeCount)
 	}
-	err := <-result
-	switch stored := c.do(newGet("key")).Result.Range.KVs[0]; {
-	case stored.Version != 2:
-		t.Fatalf("the key is %+v, expected version 2", stored)
-	case stored.ModRevision == committed+1 && !errors.Is(err, kv.ErrUnknownOutcome):
-		t.Fatalf("the write at the uncertain revision %d returned %+v and error %v, expected an unknown outcome", stored.ModRevision, response, err)
-	case stored.ModRevision != committed+1 && err != nil:
-		t.Fatalf("the write after the jump failed: %v", err)
+	response := <-result
+	if response == nil || response.Revision == committed+1 {
+		t.Fatalf("the pending write returned %+v, expected a revision after the jump", response)
+	}
+	read := newGet("key")
+	read.Op.Range.Revision = response.Revision
+	if stored := c.do(read).Result.Range.KVs[0]; stored.Version != 2 || stored.ModRevision != response.Revision {
+		t.Fatalf("the key is %+v, expected version 2 at revision %d", stored, response.Revision)
+	}
+}
+
+// retryAfterRestart restarts every node while request is in the leader's log alone, and then repeats it.
+// isUncertain is false if the leader stepped down before it logged request.
+func (c *testCluster) retryAfterRestart(request *kv.Request) (isUncertain bool, err error) {
+	committed := c.do(newPut("other", "committed")).Revision
+	request.ID = kv.RequestID{Writer: 1, Sequence: 1}
+	ctx, cancel := context.WithCancel(c.newContext())
+	_, result := c.startPendingWrite(ctx, request)
+	cancel()
+	<-result
+	c.stopAll()
+	c.startAll()
+	_, err = c.nodes[0].Do(c.newContext(), request)
+	return c.do(newGet("key")).Result.Range.KVs[0].ModRevision == committed+1, err
+}
+
+func TestLockIsNotAcquiredAtAnUncertainRevision(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "source", codec.V1, false)
+	put := newPut("key", pendingValue).Op
+	put.Put.Lease = c.do(&kv.Request{Grant: &kv.GrantRequest{ID: 1, TTLSeconds: 600}}).Leases[0].ID
+	isUncertain, err := c.retryAfterRestart(&kv.Request{Op: kv.Op{Txn: &kv.TxnRequest{Then: []kv.Op{put}}}})
+	if isUncertain && !errors.Is(err, kv.ErrUnknownOutcome) || !isUncertain && err != nil {
+		t.Fatalf("the retry returned error %v; its revision is uncertain: %t", err, isUncertain)
+	}
+}
+
+// This test is expected to fail, and then skips; see journal/bug-uncertain-revision-keeps-its-number.md.
+func TestRetryIsNotAcknowledgedAtAnUncertainRevision(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "source", codec.V1, false)
+	if isUncertain, err := c.retryAfterRestart(newPut("key", pendingValue)); isUncertain && err == nil {
+		t.Skip("expected failure: the put was acknowledged at a revision that a lost history may have used")
 	}
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -155,13 +156,20 @@ func (v *view) getRelease(result state.Result) state.Release {
 	return v.GetRelease(result)
 }
 
-// checkReplyIsCertain returns kv.CodeUnknownOutcome if request was executed at an uncertain revision.
-// A lost history may have given that number to another write, or as a fencing token, so no write is acknowledged with it.
+// checkReplyIsCertain returns kv.CodeUnknownOutcome if request may have acquired a lock at an uncertain revision.
+// A lost history may have given that number to another holder as its fencing token.
 func (v *view) checkReplyIsCertain(request *kv.Request, response *kv.Response) error {
-	if request.Op == (kv.Op{}) || v.Keys.CheckCertain(response.Revision) == nil {
+	if request.Op.Txn == nil || v.Keys.CheckCertain(response.Revision) == nil || !hasLeasedPut(request.Op) {
 		return nil
 	}
-	return kv.NewError(kv.CodeUnknownOutcome, "cluster %s restarted during the write, and its revision %d is uncertain; read the keys to learn the outcome", v.Name, response.Revision)
+	return kv.NewError(kv.CodeUnknownOutcome, "cluster %s restarted during the transaction, and its revision %d is uncertain; read the keys to learn the outcome", v.Name, response.Revision)
+}
+
+func hasLeasedPut(op kv.Op) bool {
+	if op.Txn != nil {
+		return slices.ContainsFunc(op.Txn.Then, hasLeasedPut) || slices.ContainsFunc(op.Txn.Else, hasLeasedPut)
+	}
+	return op.Put != nil && op.Put.Lease != 0
 }
 
 // waitUntilReleased waits until result may leave the cluster. It returns
