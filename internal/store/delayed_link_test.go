@@ -8,6 +8,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/kv"
 )
 
 // putPages writes pageCount values, each of which fills a page.
@@ -55,4 +56,19 @@ func TestRepliesCarryConsecutiveExtraPages(t *testing.T) {
 	if actual := chunk.GetFinal().Next.ChunkIndex; actual != 3 {
 		t.Fatalf("the cursor after 3 chunks has index %d", actual)
 	}
+}
+
+func TestLeaseClockKeepsTimeOverDelayedLink(t *testing.T) {
+	const window = 2 * time.Second
+	s := startSite(t)
+	s.seed()
+	s.promote()
+	s.target.do(&kv.Request{Grant: &kv.GrantRequest{TTLSeconds: 600}})
+	s.link.gate.SetDelay(200 * time.Millisecond)
+	// A busy machine can stall the clock in some windows, but a release that follows each tick slows it in all.
+	testsupport.WaitUntil(t, testTimeout, "the lease clock runs at 85% of real time", func() bool {
+		startTime, startClock := time.Now(), s.target.nodes[0].GetView().LeaseClock
+		time.Sleep(window)
+		return time.Duration(s.target.nodes[0].GetView().LeaseClock-startClock) >= time.Since(startTime)*85/100
+	})
 }

@@ -20,6 +20,8 @@ const (
 	renewalTimeout = 2 * time.Second
 
 	tickInterval = 100 * time.Millisecond
+	// maxTickRoundTrip bounds the allowance for the link's latency, and so how far the clock runs on after the link is lost.
+	maxTickRoundTrip = 400 * time.Millisecond
 )
 
 func (n *Node) renew(ctx context.Context, request *kv.RenewRequest) (*kv.Response, error) {
@@ -61,11 +63,12 @@ func (n *Node) renewBatch(ctx context.Context, renewals []kv.LeaseRenewal) (*kv.
 	return response, err
 }
 
-// runLeaseClock ticks the lease clock while this node leads the primary. Each tick waits
-// for the previous one to be released, so the clock stops whenever renewals cannot be acknowledged.
+// runLeaseClock ticks the lease clock while this node leads the primary. Each tick waits for the release of
+// the earlier ones that the link has had time to carry, so the clock stops whenever renewals cannot be acknowledged.
 func (n *Node) runLeaseClock(ctx context.Context) {
 	var ticker lease.Ticker
 	var restart lease.Restart
+	var unreleased []state.Result
 	select {
 	case <-ctx.Done():
 		return
@@ -86,8 +89,17 @@ func (n *Node) runLeaseClock(ctx context.Context) {
 		}
 		tick.Deferral = v.LeaseDeferral
 		result, err := n.commit(ctx, state.Command{Tick: &tick}, v.role.Done())
-		if err == nil && result.Error == nil && n.waitUntilReleased(ctx, result) == nil {
-			ticker.RecordApplied(tick, now)
+		if err != nil || result.Error != nil {
+			return
 		}
+		// A release takes up to two round trips.
+		maxUnreleasedCount := int(2 * min(n.health.roundTrip.getMinimum(), maxTickRoundTrip) / tickInterval)
+		for unreleased = append(unreleased, result); len(unreleased) > maxUnreleasedCount; unreleased = unreleased[1:] {
+			if n.waitUntilReleased(ctx, unreleased[0]) != nil {
+				unreleased = nil
+				return
+			}
+		}
+		ticker.RecordApplied(tick, now)
 	})
 }

@@ -54,7 +54,7 @@ func buildNextRelease(t *testing.T) string {
 					command.Request.Op.Put.Value = append(command.Request.Op.Put.Value, command.ValueSuffix...)
 				}`, nextVersion),
 		},
-		"replication/endpoint.go": {"type Status struct {", "$0\nAdded []Position `field:\"63\" json:\"added\"`"},
+		"replication/endpoint.go": {"type Status struct {", "$0\nAdded []Position `field:\"49\" json:\"added\"`"},
 		"store/status.go":         {"return status, nil", "status.Added = []replication.Position{v.Position}\n$0"},
 	}
 	directory, replacements := t.TempDir(), map[string]string{}
