@@ -153,6 +153,26 @@ func quarantineTarget(r *auditRun) {
 	startTarget()
 }
 
+// requireQuarantineOfUnmirroredWrites requires that a quarantine holds every revision between lastMirrored and the
+// following jump that a client has seen, and no earlier one.
+func (r *auditRun) requireQuarantineOfUnmirroredWrites(lastMirrored int64) {
+	first, last := lastMirrored, lastMirrored
+	if alert := r.waitForStatus(`--discard \d+-\d+|mirror +following`); strings.HasPrefix(alert, "--discard") {
+		_, err := fmt.Sscanf(alert, "--discard %d-%d", &first, &last)
+		r.requireSuccess(err)
+	}
+	if first < lastMirrored || first > lastMirrored+1 {
+		r.t.Errorf("revisions %d to %d are quarantined, expected those after %d", first, last, lastMirrored)
+	}
+	r.recorder.mutex.Lock()
+	defer r.recorder.mutex.Unlock()
+	for _, o := range r.recorder.record.Operations {
+		if o.Outcome == outcomeAcknowledged && o.Revision > last && o.Revision < r.recorder.startedAt.UnixMicro() {
+			r.t.Errorf("%+v is in neither the primary nor a quarantine, which end at revision %d", o, last)
+		}
+	}
+}
+
 func (r *auditRun) discardIfQuarantined() {
 	if strings.HasPrefix(r.waitForStatus(`quarantined:|mirror +following`), "quarantined") {
 		r.runOverride(`--discard \d+-\d+`)
@@ -275,11 +295,14 @@ var restartCases = []restartCase{
 	}},
 	{name: "target takes over from a lost async source", state: moved, isLossy: true, inject: func(r *auditRun) {
 		startSource := r.killRoles(source)
+		var lastMirrored int64
+		_, err := fmt.Sscanf(r.waitForStatus(`after revision \d+`), "after revision %d", &lastMirrored)
+		r.requireSuccess(err)
 		next := r.waitForStatus(`next: bring back cluster source.*cutover recover --primary target`)
 		r.completeCommands(next[strings.LastIndex(next, "recover "):])
 		r.waitForWrites()
 		startSource()
-		// The source may hold writes that it had not mirrored.
+		r.requireQuarantineOfUnmirroredWrites(lastMirrored)
 		r.discardIfQuarantined()
 	}},
 	{name: "restarted target takes over from a lost sync source", state: promoted, inject: func(r *auditRun) {

@@ -3,6 +3,7 @@ package simulation
 import (
 	"regexp"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -71,16 +72,46 @@ func TestSeedNumberDoesNotReturnAfterEveryGroupForgotIt(t *testing.T) {
 	})
 }
 
+// restoreWithEarlierClock restores the source from before a jump, with its clock an hour behind.
+func (s *site) restoreWithEarlierClock() {
+	old := s.saveDisks(s.source)
+	s.source.restartQuorum()
+	s.RunFor(10 * time.Second)
+	s.source.clockOffset = -time.Hour
+	s.replaceDisks(s.source, old)
+	s.source.restartAll()
+	seen := s.checker.head
+	s.runUntil("the source has resumed", func() bool { return !s.source.needsRestart && s.source.committed.IsPrimary() })
+	if revision := s.source.committed.Position.Revision; revision <= seen {
+		failf("stale reply: the source continues at revision %d, but clients saw %d", revision, seen)
+	}
+}
+
 func TestRestoreWithAClockThatWasSetBackReusesNoRevision(t *testing.T) {
 	runSequence(t, func(s *site) {
 		s.requireSteps(core.ActionSeed)
 		s.target.crashAll()
-		old := s.saveDisks(s.source)
-		s.source.restartQuorum()
-		s.RunFor(10 * time.Second)
-		s.source.clockOffset = -time.Hour
-		s.replaceDisks(s.source, old)
-		s.source.restartAll()
-		s.requireWrites()
+		s.restoreWithEarlierClock()
+	})
+}
+
+// This test is expected to fail; see journal/bug-clock-set-back.md.
+func TestRestoreWithAClockThatWasSetBackAndNoOrchestrator(t *testing.T) {
+	s := newSite(1, nil)
+	s.allowsLoss = true
+	s.orchestrator.kill()
+	err := s.catchViolation(s.restoreWithEarlierClock)
+	if err == nil || !strings.Contains(err.Error(), "stale reply") {
+		t.Fatalf("the result is %v, expected the known failure", err)
+	}
+	t.Skipf("expected failure: %v", err)
+}
+
+func TestRepeatedDiscardIsDone(t *testing.T) {
+	runSequence(t, func(s *site) {
+		s.quarantineSource()
+		s.followAlertsToDiscard()
+		history := s.orchestrator.state.Sites[siteName].History
+		s.requireStep(history[len(history)-1].Step)
 	})
 }

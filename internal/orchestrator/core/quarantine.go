@@ -3,6 +3,7 @@ package core
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/version"
@@ -95,10 +96,13 @@ func (t *tick) canJumpPast(revision kv.Revision) bool {
 // runDiscard erases a quarantined standby if revisions are exactly those that only it holds.
 func (t *tick) runDiscard(revisions RevisionRange) {
 	loss, found := t.findLoss()
+	isRepeated := slices.ContainsFunc(t.durable.History, func(earlier Progress) bool {
+		return earlier.Step.Discard == revisions && earlier.Outcome == OutcomeDone
+	})
 	switch failed := t.checkClusters(); {
 	case failed != nil:
 		t.blockTask(failed)
-	case !found && t.record.Operation.TaskStarted:
+	case !found && (t.record.Operation.TaskStarted || isRepeated):
 		t.finishTask("revisions %s are discarded from cluster %s", revisions, t.standby.Name)
 	case !found:
 		t.blockTask(refusePermanently("cutover status", "cluster %s is not quarantined", t.standby.Name))
