@@ -100,8 +100,8 @@ func (c *Client) stepRouter(now time.Time) {
 func (c *Client) reportArrivals() {
 	for _, s := range c.sessions {
 		if s.connection != nil {
-			dataAt, replyFragmentAt := s.connection.GetArrivalTimes()
-			c.router.HandleArrivals(s.id, dataAt, replyFragmentAt)
+			dataAt, replyFragmentAt, transferDuration := s.connection.GetArrivals()
+			c.router.HandleArrivals(s.id, dataAt, replyFragmentAt, transferDuration)
 		}
 	}
 }

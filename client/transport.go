@@ -15,8 +15,8 @@ type connection interface {
 	kv.Session
 	// DoUntil executes request. It returns context.Canceled if cancelled is closed first.
 	DoUntil(ctx context.Context, cancelled <-chan struct{}, request *kv.Request) (*kv.Response, error)
-	// GetArrivalTimes returns the arguments of route.Router.HandleArrivals.
-	GetArrivalTimes() (dataAt, replyFragmentAt time.Time)
+	// GetArrivals returns the arguments of route.Router.HandleArrivals.
+	GetArrivals() (dataAt, replyFragmentAt time.Time, transferDuration time.Duration)
 	// Done is closed when the connection has ended.
 	Done() <-chan struct{}
 }

@@ -106,9 +106,9 @@ func (c *Connection) ReceiveOrPark(resume func()) (*kv.Update, error) {
 	return c.client.ReceiveOrPark(resume)
 }
 
-// GetArrivalTimes is that method of mux.Client.
-func (c *Connection) GetArrivalTimes() (dataAt, replyFragmentAt time.Time) {
-	return c.client.GetArrivalTimes()
+// GetArrivals is that method of mux.Client.
+func (c *Connection) GetArrivals() (dataAt, replyFragmentAt time.Time, transferDuration time.Duration) {
+	return c.client.GetArrivals()
 }
 
 // Close ends the session and fails its calls.

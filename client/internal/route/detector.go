@@ -34,11 +34,12 @@ func (s *Session) initializeDetector() {
 }
 
 // getMargin returns what to add to every timeout of s, which may be nil: twice the delay that the node announces or the client sees.
+// It also grows with an incomplete message, because a link that is congested enough to prolong one stalls for whole retransmission timeouts.
 func (r *Router) getMargin(s *Session) time.Duration {
 	if s == nil {
 		return 0
 	}
-	return min(2*max(s.flow.Delay, s.observedDelay), kv.MaxSilenceTimeout-kv.MaxHeartbeatInterval-responseTimeout)
+	return min(2*max(s.flow.Delay, s.observedDelay)+2*s.transferDuration, kv.MaxSilenceTimeout-kv.MaxHeartbeatInterval-responseTimeout)
 }
 
 // HandleFlow records a session's Flow.
@@ -79,10 +80,10 @@ func (r *Router) HandleMessage(now time.Time, id SessionID) {
 
 // HandleArrivals records when a session last received a part of any message, and of an incomplete reply. A large message delays
 // the heartbeats behind it while it is transferred and decoded, and on another session it would start again.
-func (r *Router) HandleArrivals(id SessionID, dataAt, replyFragmentAt time.Time) {
+func (r *Router) HandleArrivals(id SessionID, dataAt, replyFragmentAt time.Time, transferDuration time.Duration) {
 	if s := r.findSession(id); s != nil {
 		s.silent = s.silent && !dataAt.After(s.dataAt)
-		s.dataAt, s.replyFragmentAt = dataAt, replyFragmentAt
+		s.dataAt, s.replyFragmentAt, s.transferDuration = dataAt, replyFragmentAt, transferDuration
 	}
 }
 

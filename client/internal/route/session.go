@@ -50,8 +50,9 @@ type Session struct {
 	usedAt           time.Time
 	probedAt         time.Time
 	silentAt         time.Time
-	// dataAt and replyFragmentAt are those of HandleArrivals.
+	// dataAt, replyFragmentAt and transferDuration are those of HandleArrivals.
 	dataAt, replyFragmentAt time.Time
+	transferDuration        time.Duration
 	// stalledUntil keeps requests from returning at once to a node that has stalled one.
 	stalledUntil time.Time
 }

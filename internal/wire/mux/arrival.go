@@ -18,14 +18,40 @@ func (a *arrivalTime) getTime() time.Time {
 	return clockOrigin.Add(time.Duration(a.sinceOrigin.Load()))
 }
 
+// arrivalRecorder tracks incomplete messages. Only the read loop writes it.
+type arrivalRecorder struct {
+	// These hold the results of GetArrivals.
+	data, replyFragment arrivalTime
+	transferDuration    atomic.Int64
+
+	frameAt time.Time
+	// transferStartedAt is zero while no message is incomplete.
+	transferStartedAt time.Time
+}
+
+func (r *arrivalRecorder) recordPart(now time.Time, isReply bool) {
+	if r.transferStartedAt.IsZero() {
+		r.transferStartedAt = now
+	}
+	r.transferDuration.Store(int64(now.Sub(r.transferStartedAt)))
+	if r.data.setTime(now); isReply {
+		r.replyFragment.setTime(now)
+	}
+}
+
+func (r *arrivalRecorder) endTransfer() {
+	r.transferStartedAt = time.Time{}
+	r.transferDuration.Store(0)
+}
+
 func (c *Client) recordFrame(frame Frame) {
 	c.silentTicks.Store(0)
-	c.frameAt = time.Now()
-	if frame.Type == FrameSession || frame.Type == FrameReply {
-		c.dataArrival.setTime(c.frameAt)
-	}
-	if frame.Type == FrameReply && frame.Remaining > 0 {
-		c.replyFragmentArrival.setTime(c.frameAt)
+	now := time.Now()
+	switch c.arrivals.frameAt = now; {
+	case frame.Remaining > 0:
+		c.arrivals.recordPart(now, frame.Type == FrameReply)
+	case frame.Type == FrameSession || frame.Type == FrameReply:
+		c.arrivals.data.setTime(now)
 	}
 }
 
@@ -38,15 +64,12 @@ type PartialReadSource interface {
 func (c *Client) recordPartialRead() {
 	c.silentTicks.Store(0)
 	now := time.Now()
-	c.dataArrival.setTime(now)
 	// The type of the frame is not known yet. One that is this slow is a reply, or delays every reply.
-	if now.Sub(c.frameAt) > kv.ActiveHeartbeatInterval {
-		c.replyFragmentArrival.setTime(now)
-	}
+	c.arrivals.recordPart(now, now.Sub(c.arrivals.frameAt) > kv.ActiveHeartbeatInterval)
 }
 
-// GetArrivalTimes returns when the latest part of any update or reply arrived, and the latest part of
-// an incomplete reply. Before the first, each is a time that precedes the connection.
-func (c *Client) GetArrivalTimes() (dataAt, replyFragmentAt time.Time) {
-	return c.dataArrival.getTime(), c.replyFragmentArrival.getTime()
+// GetArrivals returns when the latest part of any update or reply arrived, and the latest part of an incomplete reply; before the first,
+// each precedes the connection. transferDuration is for how long an incomplete message had then been arriving, or 0.
+func (c *Client) GetArrivals() (dataAt, replyFragmentAt time.Time, transferDuration time.Duration) {
+	return c.arrivals.data.getTime(), c.arrivals.replyFragment.getTime(), time.Duration(c.arrivals.transferDuration.Load())
 }

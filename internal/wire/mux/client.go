@@ -29,8 +29,7 @@ type Client struct {
 
 	isSession     bool
 	resumeReading func()
-	// incoming, opened and frameAt belong to the read loop.
-	frameAt  time.Time
+	// incoming and opened belong to the read loop.
 	incoming assembler
 	opened   bool
 
@@ -42,8 +41,7 @@ type Client struct {
 	liveness    livenessPolicy
 	silentTicks atomic.Int32
 	pingQueued  atomic.Bool
-	// dataArrival and replyFragmentArrival hold the results of GetArrivalTimes.
-	dataArrival, replyFragmentArrival arrivalTime
+	arrivals    arrivalRecorder
 
 	mutex sync.Mutex
 	// calls holds each call until the server ends it, even if its caller has returned.
@@ -157,6 +155,10 @@ func (c *Client) runReader() {
 func (c *Client) readMessages() error {
 	for {
 		header, body, err := c.incoming.readMessage(c.transport, c.recordFrame)
+		// A small message may pass a large one, whose transfer continues.
+		if len(c.incoming.partial) == 0 || body.getSize() > MaxFragmentBytes {
+			c.arrivals.endTransfer()
+		}
 		if err == nil {
 			err = c.handleMessage(header, body)
 		}

@@ -115,13 +115,26 @@ func (s *serverSession) sendUpdates(resume func()) (isParked bool) {
 			s.periodicUpdate.Store(update)
 			continue
 		}
-		s.sendMutex.Lock()
-		// Earlier progress must not follow update.
-		s.periodicUpdate.Store(nil)
-		s.connection.outbox.sendMessage(s.encodeUpdate(update))
-		s.sendMutex.Unlock()
+		s.sendUpdate(update)
 	}
 	return false
+}
+
+func (s *serverSession) sendUpdate(update *kv.Update) {
+	var large message
+	if estimateSize(update) > blockBytes {
+		// Its encoding can outlast the client's silence timeout, so heartbeats must continue. A later update carries the Flow.
+		large = encodeMessage(s.connection.server.format, Header{Type: FrameSession}, update)
+	}
+	s.sendMutex.Lock()
+	defer s.sendMutex.Unlock()
+	// Earlier progress must not follow update.
+	s.periodicUpdate.Store(nil)
+	if large.payload != nil {
+		s.connection.outbox.sendMessage(s.chargeUpdate(large))
+	} else {
+		s.connection.outbox.sendMessage(s.encodeUpdate(update))
+	}
 }
 
 // waitForWindow counts as a transfer: a client can read its socket and still not consume its updates.
@@ -151,7 +164,10 @@ func (s *serverSession) encodeUpdate(update *kv.Update) message {
 		update.Flow = flow
 		s.flow.Store(flow)
 	}
-	next := encodeMessage(s.connection.server.format, Header{Type: FrameSession}, update)
+	return s.chargeUpdate(encodeMessage(s.connection.server.format, Header{Type: FrameSession}, update))
+}
+
+func (s *serverSession) chargeUpdate(next message) message {
 	// A larger update closes the window, so the backend's charge for it lasts until the client has consumed it.
 	next.charge = s.connection.account.ChargeUnsent(budget.Updates, min(next.getSize(), updateWindowBytes))
 	s.window.recordQueued(next.getSize())
