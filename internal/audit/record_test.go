@@ -186,6 +186,8 @@ type record struct {
 	LostDeletions []entry
 	// BackupAt is when the backup of a restore began, or 0. What was seen before is common to all branches.
 	BackupAt time.Duration
+	// BackupEndedAt is when that backup was complete, or 0.
+	BackupEndedAt time.Duration
 	// FinalRevision and FinalEntries are read from the target after the source is gone.
 	FinalRevision int64
 	FinalEntries  []entry

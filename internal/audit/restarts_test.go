@@ -52,6 +52,7 @@ func (r *auditRun) takeBackup(roles ...testbed.Role) (restore func()) {
 	r.recorder.updateRecord(func(record *record) { record.BackupAt = r.recorder.getTime() })
 	restoreDisks, err := r.testbed.Select(0, roles...).CopyDisks()
 	r.requireSuccess(err)
+	r.recorder.updateRecord(func(record *record) { record.BackupEndedAt = r.recorder.getTime() })
 	r.logEvent("backup of %v", roles)
 	return func() { r.logEvent("restore %v", roles); r.requireSuccess(restoreDisks()) }
 }
@@ -493,7 +494,14 @@ func checkRestartRecord(r record, c restartCase) []violation {
 		r.Leases[index].ValidUntil = 0 // A renewal may be lost. A lease that is kept alive must still survive.
 	}
 	r.Holds = slices.DeleteFunc(slices.Clone(r.Holds), func(hold lockHold) bool { return isLost(hold.Token) })
-	r.Operations = slices.DeleteFunc(slices.Clone(r.Operations), func(o operation) bool { return isLost(o.Revision) })
+	r.Operations = slices.Clone(r.Operations)
+	for index := range r.Operations {
+		// The backup may hold an unreleased attempt of a write whose retry was acknowledged in the lost history.
+		if o := &r.Operations[index]; isLost(o.Revision) && o.Start < r.BackupEndedAt && o.End > r.BackupAt && !o.isRead() {
+			o.Outcome, o.Revision, o.HadEffect, o.MustSucceed = outcomeUnknown, 0, false, false
+		}
+	}
+	r.Operations = slices.DeleteFunc(r.Operations, func(o operation) bool { return isLost(o.Revision) })
 	return append(all.violations, checkRecord(&r)...)
 }
 
@@ -565,6 +573,27 @@ func TestCheckerBoundsTheExemptionsOfALoss(t *testing.T) {
 		violations := checkRestartRecord(planted.record, restartCase{isLossy: true, isRevived: planted.isRevived})
 		if found := slices.ContainsFunc(violations, func(found violation) bool { return found.rule == planted.rule }); !found && (planted.rule != "" || len(violations) > 0) {
 			t.Errorf("%s: violations are %v, expected rule %q", planted.name, violations, planted.rule)
+		}
+	}
+}
+
+func TestOnlyAWriteFromDuringTheBackupMayReturnAtAnotherRevision(t *testing.T) {
+	jumpEnd := time.Now().UnixMicro()
+	events := []entry{{dataPrefix + "returned", "e 1", nextRevision, nextRevision, 1}, {rootPrefix + "kept/3", "", jumpEnd + 1, jumpEnd + 1, 1}}
+	for start, isValid := range map[time.Duration]bool{150: true, 170: false} {
+		r := createValidRecord()
+		r.FaultsSince, r.BackupAt, r.BackupEndedAt = jumpEnd-1, 140, 160
+		r.FinalRevision, r.FinalEntries = jumpEnd+1, append(r.FinalEntries, events...)
+		slices.SortFunc(r.FinalEntries, func(a, b entry) int { return cmp.Compare(a.Key, b.Key) })
+		for index := range r.Watches {
+			r.Watches[index].Batches = append(r.Watches[index].Batches, eventBatch{200, events})
+		}
+		r.Operations = append(r.Operations, operation{
+			Client: "e", Kind: kindPut, Key: events[0].Key, Value: events[0].Value,
+			Start: start, End: 180, Outcome: outcomeAcknowledged, Revision: nextRevision + 5, HadEffect: true,
+		})
+		if violations := checkRestartRecord(*r, restartCase{isLossy: true}); (len(violations) == 0) != isValid {
+			t.Errorf("a write from time %d has the violations %v, expected none: %t", start, violations, isValid)
 		}
 	}
 }
