@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"net"
+	"sync"
 	"testing"
 
 	"github.com/zorvanne/cutover/internal/codec"
@@ -23,9 +24,9 @@ func (relayToTarget) Confirm(context.Context, *replication.Empty) (*replication.
 func TestPreflightChecksWhereEachRelayLeads(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testsupport.RequireNoError(t, err)
-	served := make(chan error)
-	go func() { served <- wire.Serve(t.Context(), codec.V2, listener, wire.Backend{Relay: relayToTarget{}}) }()
-	t.Cleanup(func() { <-served })
+	var server sync.WaitGroup
+	server.Go(func() { _ = wire.Serve(t.Context(), codec.V2, listener, wire.Backend{Relay: relayToTarget{}}) })
+	t.Cleanup(server.Wait)
 	site := plan.Site{
 		Source: plan.Cluster{Name: "old", Version: codec.V2}, Target: plan.Cluster{Name: "new", Version: codec.V2},
 		Bridges: []plan.Bridge{{Name: "bridge", SourceRelay: listener.Addr().String(), TargetRelay: listener.Addr().String()}},
