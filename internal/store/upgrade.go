@@ -11,11 +11,15 @@ import (
 	"github.com/zorvanne/cutover/internal/wakeup"
 )
 
-const upgradeInterval = time.Second
+const (
+	upgradeInterval = 200 * time.Millisecond
+	// minSupportedRounds lets the node that was upgraded last hold the version.
+	minSupportedRounds = 4
+)
 
 // A cluster without a link knows no bridge, but an older one would exit at the upgrade, and with it its gateway. So a node that serves
 // such a gateway logs an Upgrade to the version in use, which any build applies without effect. It holds the version for versionHoldDuration.
-const versionHoldDuration = 3 * upgradeInterval
+const versionHoldDuration = 3 * time.Second
 
 func (n *Node) recordVersionHolds(commands []state.Command, current version.Number) {
 	for index := range commands {
@@ -27,10 +31,18 @@ func (n *Node) recordVersionHolds(commands []state.Command, current version.Numb
 
 // runUpgrades makes the primary's leader raise the feature version once every party's build supports a higher one.
 func (n *Node) runUpgrades(ctx context.Context) {
+	supportedRoundCount := 0
 	wakeup.RunEvery(ctx, upgradeInterval, func() {
-		if v := n.current.Load(); n.OlderGatewayCount.Load() > 0 && v.IsPrimary() && v.Control.GetFeatureVersion() < version.Current {
-			n.proposeVersion(ctx, v, v.Control.GetFeatureVersion())
-		} else if n.raft.GetState().IsLeader {
+		v := n.current.Load()
+		current := v.Control.GetFeatureVersion()
+		if supportedRoundCount++; n.raft.GetSupportedVersion() <= current {
+			supportedRoundCount = 0
+		}
+		switch {
+		case current >= version.Current || !v.IsPrimary():
+		case n.OlderGatewayCount.Load() > 0:
+			n.proposeVersion(ctx, v, current)
+		case supportedRoundCount >= minSupportedRounds && n.raft.GetState().IsLeader:
 			n.raiseFeatureVersion(ctx)
 		}
 	})

@@ -10,8 +10,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/internal/version"
+	"github.com/zorvanne/cutover/internal/wire"
 )
 
 // previousCommit is the release at feature version 2.
@@ -77,6 +81,14 @@ func TestRollingUpgradeFromThePreviousReleaseInSyncMode(t *testing.T) {
 
 func TestRollingUpgradeWithoutALinkWaitsForTheBridges(t *testing.T) {
 	s := startLoadedSite(t, buildPreviousRelease(t))
+	migration, err := plan.Load(s.steps.planPath)
+	testsupport.RequireNoError(t, err)
+	testsupport.WaitUntil(t, waitTimeout, "the last bridge's gateway has its sessions", func() bool {
+		client := wire.NewEndpointClient(codec.V1, migration.Sites[0].Bridges[1].Gateway, nil)
+		defer client.Close()
+		_, err := client.GetStatus(t.Context(), nil)
+		return err == nil
+	})
 	// The target is empty, and does not serve.
 	s.clusters = s.clusters[:1]
 	s.replaceProcesses(getOwnBinary(t), slices.Concat(s.sources, s.bridges[:1])...)
