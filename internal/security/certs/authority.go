@@ -45,6 +45,11 @@ type Authority struct {
 func OpenAuthority(root string) (*Authority, error) {
 	a := &Authority{root: root}
 	keyPath, certificatePath := filepath.Join(root, authorityDirectory, authorityKeyFile), filepath.Join(root, authorityDirectory, security.AuthorityFile)
+	if _, err := os.Stat(certificatePath); errors.Is(err, fs.ErrNotExist) {
+		if issued := findIssuedCertificate(root); issued != "" {
+			return nil, fmt.Errorf("%s is missing, and %s was signed by another authority than a new one; restore it, or use an empty directory", certificatePath, issued)
+		}
+	}
 	var err error
 	if a.key, a.certificate, err = openKeyPair(keyPath, certificatePath); err != nil || a.certificate != nil {
 		return a, err
@@ -61,6 +66,20 @@ func OpenAuthority(root string) (*Authority, error) {
 		return nil, err
 	}
 	return a, writePEM(certificatePath, certificateBlock, signed, os.Rename)
+}
+
+// findIssuedCertificate returns the path of one identity's certificate in the tree at root, or "".
+func findIssuedCertificate(root string) (found string) {
+	_ = fs.WalkDir(os.DirFS(root), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Name() == security.CertificateFile {
+			if _, err := security.ParseIdentity(filepath.Dir(path)); err == nil {
+				found = filepath.Join(root, path)
+				return fs.SkipAll
+			}
+		}
+		return nil
+	})
+	return found
 }
 
 // Request describes a certificate.
@@ -106,8 +125,12 @@ func (a *Authority) Issue(request Request) (isSigned bool, err error) {
 	if err != nil {
 		return false, fmt.Errorf("sign the certificate of %s: %w", request.Identity, err)
 	}
-	if err := writePEM(filepath.Join(directory, security.AuthorityFile), certificateBlock, a.certificate.Raw, os.Rename); err != nil {
-		return false, err
+	// During a change of authority the file has two certificates, and both must stay.
+	authorityPath := filepath.Join(directory, security.AuthorityFile)
+	if _, err := os.Stat(authorityPath); existing == nil || err != nil {
+		if err := writePEM(authorityPath, certificateBlock, a.certificate.Raw, os.Rename); err != nil {
+			return false, err
+		}
 	}
 	return true, writePEM(certificatePath, certificateBlock, signed, os.Rename)
 }
