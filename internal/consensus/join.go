@@ -62,13 +62,18 @@ func (n *Node) joinCluster(ctx context.Context) (joinDecision, error) {
 	}
 	if decision.term > 0 {
 		// A vote for itself keeps the node from voting again in this term.
-		state := n.getStateToWrite(&raftpb.HardState{Term: new(decision.term), Vote: new(uint64(n.members.self))})
-		if err := n.disk.AppendLog(state, nil, true); err != nil {
+		state := &raftpb.HardState{Term: new(decision.term), Vote: new(uint64(n.members.self))}
+		if err := n.saveHardState(state); err != nil {
 			return joinDecision{}, fmt.Errorf("save term %d: %w", decision.term, err)
 		}
 		n.storage.setVote(state.GetTerm(), state.GetVote())
 	}
 	return decision, nil
+}
+
+// saveHardState makes getStateToWrite(changed) durable. The appender must not be running.
+func (n *Node) saveHardState(changed *raftpb.HardState) error {
+	return n.disk.AppendLog(n.getStateToWrite(changed), nil, true)
 }
 
 // prepareDisk saves joined, and leaves a log that can be extended.

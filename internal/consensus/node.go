@@ -142,7 +142,7 @@ func (n *Node) Run(ctx context.Context) error {
 	err := group.Wait()
 	if errors.Is(err, errAbandonedHistory) {
 		// The stored commit index may lag by one write, and the next process must refuse too.
-		return errors.Join(err, n.disk.AppendLog(n.getStateToWrite(nil), nil, false))
+		return errors.Join(err, n.saveHardState(nil))
 	}
 	if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
 		return nil

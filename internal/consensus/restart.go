@@ -49,8 +49,6 @@ type restartRecord struct {
 	// This node's latest restart command has this term and index, and covers these processes.
 	term, index uint64
 	covered     []bootID
-	// provenIndex is the highest index of recordProvenCommit.
-	provenIndex uint64
 }
 
 // recordUnprovenStamp notes a peer's stamp, and reports whether it makes a restart command due.

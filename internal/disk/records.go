@@ -52,9 +52,10 @@ func (e *logEntry) convertToRaft() *raftpb.Entry {
 // appendEndMarker appends the empty frame that follows the last record of a segment with salt. The next record overwrites it,
 // so a log that lacks it has lost its end, or was being written during a crash. The inverted salt distinguishes it from a record.
 func (b *Backend) appendEndMarker(data []byte, salt uint64) []byte {
-	extended := append(data, make([]byte, b.Framing.GetHeaderSize())...)
-	b.Framing.SealFrame(extended[len(data):], ^salt)
-	return extended
+	offset := len(data)
+	data = append(data, make([]byte, b.Framing.GetHeaderSize())...)
+	b.Framing.SealFrame(data[offset:], ^salt)
+	return data
 }
 
 // startsWithEndMarker reports whether data starts with the result of appendEndMarker for salt.

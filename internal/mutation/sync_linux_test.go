@@ -44,7 +44,7 @@ var (
 var syncSites = map[string]crashTest{
 	"bench/writeback.go syncFilesystem Syncfs":           writebackTest,
 	"consensus/appender.go write AppendLog":              votesTest,
-	"consensus/join.go joinCluster AppendLog":            votesTest,
+	"consensus/join.go saveHardState AppendLog":          votesTest,
 	"disk/directory.go CreateDirectory SyncDirectory":    writesTest,
 	"disk/directory.go OpenSubdirectory SyncDirectory":   recoveryTest,
 	"disk/directory.go SyncDirectory syncPath":           writesTest,
