@@ -72,8 +72,8 @@ func Run(ctx context.Context, config Config) {
 func (d *direction) repeatTask(ctx context.Context, name string, task func(ctx context.Context, from, to *replication.Status) error) {
 	loggedError := ""
 	for wakeup.Sleep(ctx, idleInterval) {
-		from, fromFound := d.from.GetView().GetLeader()
-		to, toFound := d.to.GetView().GetLeader()
+		from, fromFound := d.from.GetView().GetLatest()
+		to, toFound := d.to.GetView().GetLatest()
 		if !fromFound || !toFound {
 			continue
 		}

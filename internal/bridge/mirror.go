@@ -78,7 +78,7 @@ func (d *direction) getBatchInterval(batch *replication.ChangeBatch) time.Durati
 		return 0
 	}
 	view := d.from.GetView()
-	from, found := view.GetLeader()
+	from, found := view.GetLatest()
 	if !found || from.Lag < minBacklogLag || from.Position.Sequence <= from.Acknowledged.Sequence {
 		return 0
 	}

@@ -71,10 +71,10 @@ func (d *direction) stageOnQuorum(ctx context.Context, seedID replication.SeedID
 	progressAt := time.Now()
 	for wakeup.Sleep(ctx, idleInterval) {
 		view := d.to.GetView()
-		if to, found := view.GetLeader(); found && (to.Control.Phase != replication.PhaseSeeding || to.Control.Link.SeedID != seedID) {
+		if to, found := view.GetLatest(); found && (to.Control.Phase != replication.PhaseSeeding || to.Control.Link.SeedID != seedID) {
 			return false
 		}
-		if from, found := d.from.GetView().GetLeader(); found && (from.Control.Link.State != replication.LinkSeeding || from.Control.Link.SeedID != seedID) {
+		if from, found := d.from.GetView().GetLatest(); found && (from.Control.Link.State != replication.LinkSeeding || from.Control.Link.SeedID != seedID) {
 			return false
 		}
 		completeCount, hasAdvanced := countStaged(view, seedID, highestChunks)

@@ -29,6 +29,8 @@ const (
 	retryInterval = 10 * time.Millisecond
 	// scanHedgeDelay is longer than a scan of a full-size store.
 	scanHedgeDelay = 10 * time.Second
+	// maxExecutorContactAge is the Status.PeerContactAge past which another node is preferred for a promote.
+	maxExecutorContactAge = 500 * time.Millisecond
 )
 
 // Address locates a cluster.
@@ -231,7 +233,21 @@ func (c *Client) Forward(ctx context.Context, request *replication.ForwardReques
 
 // Execute is replication.Endpoint's Execute on any node.
 func (c *Client) Execute(ctx context.Context, command *replication.Command) (*replication.Status, error) {
-	return callAny(ctx, *c.order.Load(), hedge.DefaultDelay, replication.Endpoint.Execute, command)
+	return callAny(ctx, c.listExecutors(command), hedge.DefaultDelay, replication.Endpoint.Execute, command)
+}
+
+// listExecutors returns the nodes in the order in which to try command. A node that does not reach the other cluster refuses a promote.
+func (c *Client) listExecutors(command *replication.Command) []peer {
+	order := *c.order.Load()
+	if command.Transition == nil || command.Transition.Kind != replication.Promote {
+		return order
+	}
+	view := c.GetView()
+	index := max(0, slices.IndexFunc(order, func(candidate peer) bool {
+		node := view.Nodes[candidate.index]
+		return node.IsFresh() && node.Status.Control.Link.IsRetaining() && node.Status.PeerContactAge <= maxExecutorContactAge
+	}))
+	return slices.Concat(order[index:], order[:index])
 }
 
 // ReadChanges is replication.Endpoint's ReadChanges on the preferred node.

@@ -54,5 +54,20 @@ func (v View) GetLeader() (*replication.Status, bool) {
 	return leader, leader != nil
 }
 
+// GetLatest returns the status of the leader of the highest term or, if that is not fresh, of the most advanced node that follows it.
+// Either is committed state, and may not be the newest.
+func (v View) GetLatest() (*replication.Status, bool) {
+	var latest *replication.Status
+	for _, status := range v.GetFresh() {
+		switch {
+		case !status.IsLeader && (status.Leader == "" || status.Recovering || status.IsLagging):
+		case latest == nil, status.Term > latest.Term,
+			status.Term == latest.Term && !latest.IsLeader && (status.IsLeader || status.CompareProgress(latest) > 0):
+			latest = status
+		}
+	}
+	return latest, latest != nil
+}
+
 // GetQuorumSize returns the number of nodes that make a majority.
 func (v View) GetQuorumSize() int { return len(v.Nodes)/2 + 1 }

@@ -1,10 +1,19 @@
 package replication
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/zorvanne/cutover/kv"
 )
+
+// CompareProgress orders the statuses of two nodes of one cluster by how much they have applied.
+func (s *Status) CompareProgress(other *Status) int {
+	return cmp.Or(
+		cmp.Compare(s.Control.Configuration.Epoch, other.Control.Configuration.Epoch),
+		cmp.Compare(s.Control.Link.SeedID, other.Control.Link.SeedID),
+		cmp.Compare(s.Position.Sequence, other.Position.Sequence))
+}
 
 // GetMirrorStart returns the first read of a mirror from the cluster whose leader reported from to the one
 // whose leader reported to. It returns nil unless both hold the stream of one seed.

@@ -301,6 +301,9 @@ type Status struct {
 	// PeerContactAge is the time since this node last got a Confirm from the other
 	// cluster through a bridge, or since the link was opened. Probes run every 100 ms.
 	PeerContactAge time.Duration `field:"15" json:"peer_contact_age_ns"`
+	// RelaySilence is the part of PeerContactAge in which no bridge has sent this node anything, not even the answer to a ping.
+	// That takes one round trip, and a Confirm about five. A build of feature version 2 reports 0.
+	RelaySilence time.Duration `field:"32" json:"-"`
 	// Lag is how long the oldest change that the standby lacks has been waiting, as
 	// far as this node knows. A primary and a standby both report it.
 	Lag time.Duration `field:"16" json:"lag_ns"`

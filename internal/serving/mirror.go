@@ -76,12 +76,27 @@ func (i *Intake) RecordProposal(selected *replication.ChangeBatch) {
 	i.proposed += replication.Sequence(len(selected.Changes))
 }
 
+// maxUnloggedRoundCount is for how many rounds a follower in async mode leaves a pending acknowledgement to the leader.
+const maxUnloggedRoundCount = 2
+
+// AcknowledgementLogger decides, once per round, whether a node logs the other cluster's position. The zero value is ready to use.
+type AcknowledgementLogger struct {
+	// unloggedRoundCount counts the rounds with a pending acknowledgement in which the log stayed at logged.
+	logged             replication.Position
+	unloggedRoundCount int
+}
+
 // GetAcknowledgementToLog returns the other cluster's position if the node should log it, which ends the retention of changes up to it.
 // In sync mode every node does: if the link is cut, only one may have heard of a write that it then
 // acknowledged, and the others' watches must not wait for the recovery to show it.
-func GetAcknowledgementToLog(v *state.View, isLeader bool) *replication.Acknowledgement {
-	if !v.Local.Gated && !isLeader {
+// In async mode a follower does only if the leader, which the bridges may not reach, does not.
+func (l *AcknowledgementLogger) GetAcknowledgementToLog(v *state.View, isLeader bool) *replication.Acknowledgement {
+	pending := v.GetPendingAcknowledgement()
+	if l.unloggedRoundCount++; pending == nil || v.Local.Acknowledged != l.logged {
+		*l = AcknowledgementLogger{logged: v.Local.Acknowledged}
+	}
+	if !v.Local.Gated && !isLeader && l.unloggedRoundCount <= maxUnloggedRoundCount {
 		return nil
 	}
-	return v.GetPendingAcknowledgement()
+	return pending
 }

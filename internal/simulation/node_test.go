@@ -36,6 +36,8 @@ type node struct {
 
 // nodeMemory is what a crash erases.
 type nodeMemory struct {
+	acknowledgementLogger serving.AcknowledgementLogger
+
 	machine      *state.Machine
 	appliedCount int
 	recovering   bool
@@ -228,7 +230,7 @@ func (n *node) runPeriodicTasks() {
 	if n.view.Control.Link.State != replication.LinkNone {
 		n.confirmWithPeer(func(*replication.Confirmation) {})
 	}
-	if acknowledgement := serving.GetAcknowledgementToLog(n.view, n.isLeader()); acknowledgement != nil {
+	if acknowledgement := n.acknowledgementLogger.GetAcknowledgementToLog(n.view, n.isLeader()); acknowledgement != nil {
 		n.propose(&state.Command{Acknowledge: acknowledgement})
 	}
 	if control := &n.view.Control; n.Now >= n.upgradeTime && n.isLeader() && n.view.IsPrimary() && control.GetFeatureVersion() < version.Current {

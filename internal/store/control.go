@@ -49,9 +49,6 @@ func (n *Node) Execute(ctx context.Context, command *replication.Command) (*repl
 		// No write to a new keyspace needs the rules of an older version.
 		n.raiseFeatureVersion(ctx)
 	}
-	if command.Init != nil {
-		n.raiseFeatureVersion(ctx) // A new keyspace has no history that needs the earlier rules.
-	}
 	return n.GetStatus(ctx, nil)
 }
 

@@ -75,6 +75,12 @@ func (h *healthState) getLag(now time.Time) time.Duration {
 	return h.judge.GetLag(now)
 }
 
+func (h *healthState) getContactAge(now time.Time) time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.judge.GetContactAge(now)
+}
+
 func (h *healthState) fillStatus(v *view, status *replication.Status) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

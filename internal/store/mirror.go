@@ -72,8 +72,9 @@ func (n *Node) Acknowledge(_ context.Context, acknowledgement *replication.Ackno
 }
 
 func (n *Node) runAcknowledgements(ctx context.Context) {
+	var logger serving.AcknowledgementLogger
 	wakeup.RunEvery(ctx, acknowledgeInterval, func() {
-		if acknowledgement := serving.GetAcknowledgementToLog(n.GetView(), n.raft.GetState().IsLeader); acknowledgement != nil {
+		if acknowledgement := logger.GetAcknowledgementToLog(n.GetView(), n.raft.GetState().IsLeader); acknowledgement != nil {
 			// A lost proposal is replaced by the next one.
 			_ = n.raft.Propose(ctx, state.EncodeCommand(n.format, state.Command{Acknowledge: acknowledgement}))
 		}

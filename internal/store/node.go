@@ -43,6 +43,10 @@ type Config struct {
 // RelayClient is a connection to a bridge.
 type RelayClient interface {
 	replication.Relay
+	// SendPing makes a running bridge advance GetLastArrival within one round trip.
+	SendPing()
+	// GetLastArrival returns when the bridge last sent anything, or the zero time without a connection.
+	GetLastArrival() time.Time
 	Close()
 }
 

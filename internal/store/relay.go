@@ -157,7 +157,20 @@ func (n *Node) runProbes(ctx context.Context) {
 		if link := &n.current.Load().Control.Link; link.State != replication.LinkNone {
 			n.confirmations.join()
 		}
+		if n.health.getContactAge(time.Now()) > 2*probeInterval {
+			for _, candidate := range n.relays.getRelays() {
+				candidate.Destination.SendPing()
+			}
+		}
 	})
+}
+
+// fillStatus sets status.RelaySilence. It needs status.PeerContactAge.
+func (s *relaySet) fillStatus(status *replication.Status) {
+	status.RelaySilence = status.PeerContactAge
+	for _, candidate := range s.getRelays() {
+		status.RelaySilence = min(status.RelaySilence, time.Since(candidate.Destination.GetLastArrival()))
+	}
 }
 
 // Confirm implements replication.Relay.

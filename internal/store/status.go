@@ -22,6 +22,7 @@ func (n *Node) GetStatus(context.Context, *replication.StatusRequest) (*replicat
 		ConnectedPeers: n.raft.ListConnectedPeers(), LogWriteAge: n.raft.GetLogWriteAge(), Headroom: *n.headroom.Load(),
 	}
 	n.health.fillStatus(v, status)
+	n.relays.fillStatus(status)
 	n.bulk.fillStatus(status)
 	n.config.Space.fillStatus(v.View, status)
 	n.fillGroups(status)

@@ -21,21 +21,27 @@ func (n *Node) write(ctx context.Context, request *kv.Request, senderEpoch repli
 	if request.Renew == nil {
 		defer n.writes.remove(n.writes.add())
 	}
-	if request.Renew == nil && request.ID.Writer == 0 {
+	needsFloor := request.Renew == nil && request.ID.Writer == 0
+	if needsFloor {
 		entry := n.ownWrites.add()
 		defer n.ownWrites.remove(entry)
 		request = new(*request)
 		request.ID = kv.RequestID{Writer: n.ownWriter, Sequence: entry.Value.(pendingWrite).sequence}
 		request.OldestPending = n.ownWrites.getOldest().sequence
 		request.FloorSequence = 0
-		if released := n.current.Load().GetReleased(); released.Revision >= request.Floor {
-			request.Floor, request.FloorSequence = released.Revision, kv.ChangeSequence(released.Sequence)
-		}
 	}
 	attempt := serving.Attempt{Request: request, SenderEpoch: senderEpoch}
 	for isRetry := false; ; isRetry = true {
 		v := n.current.Load()
-		switch response, err := n.runAttempt(ctx, v, &attempt, attempt.BeginWrite(v.View)); {
+		step := attempt.BeginWrite(v.View)
+		// The first copy that leaves this node fixes the floor of all retries.
+		if needsFloor && (step.Action == serving.Propose || step.Action == serving.Forward) {
+			if err := n.stampFloor(ctx, request); err != nil {
+				return nil, err
+			}
+			needsFloor = false
+		}
+		switch response, err := n.runAttempt(ctx, v, &attempt, step); {
 		case isRetry && errors.Is(err, kv.ErrOverloaded):
 			// The caller would take this as proof of no effect, but the primary has shed only the latest copy.
 			if !wakeup.Sleep(ctx, admission.RetryDelay) {
@@ -43,6 +49,22 @@ func (n *Node) write(ctx context.Context, request *kv.Request, senderEpoch repli
 			}
 		case !errors.Is(err, errRoleChanged):
 			return response, err
+		}
+	}
+}
+
+// stampFloor raises the floor of request to serving.GetWriteFloor, once that is known.
+func (n *Node) stampFloor(ctx context.Context, request *kv.Request) error {
+	for {
+		v := n.current.Load()
+		if floor, isKnown := serving.GetWriteFloor(v.View); isKnown {
+			if floor.Revision >= request.Floor {
+				request.Floor, request.FloorSequence = floor.Revision, kv.ChangeSequence(floor.Sequence)
+			}
+			return nil
+		}
+		if _, err := n.waitForConfirmation(ctx, v, false); err != nil {
+			return err
 		}
 	}
 }

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"context"
+	"time"
 
 	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/network"
@@ -25,6 +26,21 @@ func NewEndpointClient(format codec.Format, address string, dial network.DialFun
 
 // Close fails the calls in flight and all later ones with kv.CodeUnavailable.
 func (c *EndpointClient) Close() { c.connections.close() }
+
+// SendPing makes a running server advance GetLastArrival within one round trip. It does nothing without a connection.
+func (c *EndpointClient) SendPing() {
+	if client := c.connections.getLiveClient(); client != nil {
+		client.SendPing()
+	}
+}
+
+// GetLastArrival returns when the server last sent anything, or the zero time without a connection.
+func (c *EndpointClient) GetLastArrival() time.Time {
+	if client := c.connections.getLiveClient(); client != nil {
+		return client.GetLastArrival()
+	}
+	return time.Time{}
+}
 
 func callEndpoint[Response, Request any](ctx context.Context, c *EndpointClient, method mux.Method, request *Request) (*Response, error) {
 	client, err := c.connections.getClient(ctx)

@@ -23,6 +23,7 @@ const (
 	AlertMirrorUnknown      AlertKind = "mirror_unknown"
 	AlertPlanDiffers        AlertKind = "plan_differs"
 	AlertCopyMismatched     AlertKind = "copy_mismatched"
+	AlertSeedRefused        AlertKind = "seed_refused"
 )
 
 const (
@@ -49,6 +50,7 @@ var alertChecks = []struct {
 	{AlertDatabaseFull, (*statusFacts).checkDatabaseHasSpace},
 	{AlertDiskFull, (*statusFacts).checkDisksHaveSpace},
 	{AlertCopyMismatched, (*statusFacts).checkCopyMatches},
+	{AlertSeedRefused, (*statusFacts).checkReseed},
 	{AlertMirrorUnknown, (*statusFacts).checkMirrorReported},
 	{AlertDatabaseNearlyFull, (*statusFacts).checkDatabaseHeadroom},
 	{AlertPlanDiffers, (*statusFacts).checkPlan},

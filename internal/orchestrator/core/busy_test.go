@@ -11,16 +11,22 @@ import (
 // retransmissionDelay is what one lost packet costs a poll.
 const retransmissionDelay = 200 * time.Millisecond
 
+// congestLink delays the target's statuses, and lets no change or Confirm through in time. The bridges still answer pings.
+func (s *simulation) congestLink(pollDelay time.Duration) {
+	s.target.pollDelay, s.mirrorStalled, s.source.losesConfirms, s.target.losesConfirms = pollDelay, true, true, true
+}
+
 func TestBusyTargetCausesNoRecovery(t *testing.T) {
 	for name, test := range map[string]struct {
 		inject   func(*simulation)
 		duration time.Duration
 	}{
 		"confirmations are late": {func(s *simulation) { s.target.pollDelay, s.mirrorStalled = retransmissionDelay, true }, 20 * time.Second},
-		"probes are lost":        {func(s *simulation) { s.target.pollDelay, s.linkDown = retransmissionDelay, true }, 20 * time.Second},
+		"probes are lost":        {func(s *simulation) { s.congestLink(retransmissionDelay) }, 20 * time.Second},
 		"both are slightly late": {func(s *simulation) { s.target.pollDelay, s.linkDown = overloadDelay-1, true }, 1100 * time.Millisecond},
+		"pings are very late":    {func(s *simulation) { s.target.pollDelay, s.linkDown = time.Second, true }, 3 * time.Second},
 		"statuses are stale": {func(s *simulation) {
-			s.target.pollDelay, s.linkDown = time.Second, true
+			s.congestLink(time.Second)
 			for range 4 {
 				s.target.hidden = true
 				s.runFor(2 * time.Second)
@@ -40,7 +46,7 @@ func TestBusyTargetCausesNoRecovery(t *testing.T) {
 			s := startSyncModeWithSourceClients(t)
 			test.inject(s)
 			s.runFor(test.duration)
-			s.mirrorStalled, s.linkDown = false, false
+			s.mirrorStalled, s.linkDown, s.source.losesConfirms, s.target.losesConfirms = false, false, false, false
 			s.runFor(5 * time.Second)
 			s.expectTransitions("attach promote")
 		})
@@ -54,6 +60,7 @@ func TestFailureOfABusySiteIsStillRecoveredInTime(t *testing.T) {
 	}{
 		"target destroyed": {func(s *simulation) { s.target.pollDelay, s.target.down = retransmissionDelay, true }, "forced_rollback"},
 		"source lost":      {func(s *simulation) { s.target.pollDelay, s.source.down = retransmissionDelay, true }, "detach"},
+		"link lost":        {func(s *simulation) { s.target.pollDelay, s.linkDown = retransmissionDelay, true }, "forced_rollback"},
 		"source too slow":  {func(s *simulation) { s.mirrorStalled = true }, "detach"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -70,7 +77,7 @@ func TestFailureOfABusySiteIsStillRecoveredInTime(t *testing.T) {
 
 func TestOverloadHidesALostLinkOnlyForALimitedTime(t *testing.T) {
 	s := startSyncModeWithSourceClients(t)
-	s.target.pollDelay, s.linkDown = retransmissionDelay, true
+	s.congestLink(retransmissionDelay)
 	s.expectWritesResume(overloadStallTimeout + time.Second)
 	s.expectTransitions("attach promote forced_rollback")
 }

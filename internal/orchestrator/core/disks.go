@@ -18,7 +18,17 @@ const (
 
 // isWaitingForDisks reports whether every quorum includes a node whose log write has lasted minAge.
 func (c *clusterFacts) isWaitingForDisks(minAge time.Duration) bool {
-	return c.countNodes(func(status *replication.Status) bool { return status.LogWriteAge >= minAge }) > len(c.Endpoints)-c.getQuorumSize()
+	return c.getLogWriteAge() >= minAge
+}
+
+// getLogWriteAge returns for how long every quorum has included a node with a log write in progress.
+func (c *clusterFacts) getLogWriteAge() time.Duration {
+	ages := make([]time.Duration, max(len(c.Endpoints), len(c.fresh), 1))
+	for index, status := range c.fresh {
+		ages[index] = status.LogWriteAge
+	}
+	slices.Sort(ages)
+	return ages[c.getQuorumSize()-1]
 }
 
 // compareDisks detects a stall that the clusters share. One that waits for the other has nothing to write, so it gets an empty command.

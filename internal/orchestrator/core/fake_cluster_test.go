@@ -34,6 +34,7 @@ type fakeCluster struct {
 	pinnedSeed        replication.SeedID
 	seedStarted       time.Time
 	lastContact       time.Time
+	lastRelayFrame    time.Time
 	pollDelay         time.Duration
 	// behindSince is when the standby last held all of log.
 	behindSince time.Time
@@ -48,6 +49,8 @@ type fakeCluster struct {
 	unmanagedClients                               []string
 	freeDiskBytes, expiredLeaseCount, failedCount  int64
 	writeLatency                                   time.Duration
+	// losesConfirms fails only this cluster's own Confirm calls, and losesRelays also its pings. The mirror continues.
+	losesConfirms, losesRelays bool
 	// pollErr is the error of each poll and dial.
 	pollErr error
 	// The last hiddenNodeCount nodes answer no poll. They run unless they are among the last deadNodeCount.
@@ -156,7 +159,7 @@ type fakeSite struct {
 
 func newFakeSite(site plan.Site, now time.Time) *fakeSite {
 	newCluster := func(cluster plan.Cluster) *fakeCluster {
-		return &fakeCluster{Cluster: cluster, instance: replication.InstanceID(xxh3.HashString(cluster.Endpoints[0])), term: 1, lastContact: now, behindSince: now, freeDiskBytes: 1 << 30}
+		return &fakeCluster{Cluster: cluster, instance: replication.InstanceID(xxh3.HashString(cluster.Endpoints[0])), term: 1, lastContact: now, lastRelayFrame: now, behindSince: now, freeDiskBytes: 1 << 30}
 	}
 	s := &fakeSite{
 		Site: site, source: newCluster(site.Source), target: newCluster(site.Target), lastAcknowledged: now,
@@ -191,8 +194,11 @@ func (s *fakeSite) advanceTime(now time.Time) {
 			s.writeCount++
 			from.applyChange(replication.Change{Epoch: from.control.Configuration.Epoch, Digest: s.writeCount})
 		}
-		if connected || from.control.Link.State == replication.LinkNone {
+		if connected && !from.losesConfirms && !from.losesRelays || from.control.Link.State == replication.LinkNone {
 			from.lastContact = now
+		}
+		if !s.linkDown && !from.losesRelays || from.lastContact.Equal(now) {
+			from.lastRelayFrame = now
 		}
 		confirmed := connected && !s.mirrorStalled && s.runBridge(from, to, now)
 		if confirmed || !isPrimary || !from.control.Link.IsRetaining() {
@@ -279,7 +285,7 @@ func (s *fakeSite) getStatus(c *fakeCluster, index int, now time.Time) *replicat
 		IsLeader: index == c.leaderIndex && c.isAvailable(now), Serving: c.isAvailable(now),
 		Control: c.control, Position: position, Released: position,
 		Acknowledged:   replication.Position{Sequence: replication.Sequence(c.acknowledgedCount), Revision: kv.Revision(c.acknowledgedCount + 1)},
-		PeerContactAge: now.Sub(c.lastContact), Lag: now.Sub(c.behindSince), WriteLatency: c.writeLatency,
+		PeerContactAge: now.Sub(c.lastContact), RelaySilence: now.Sub(c.lastRelayFrame), Lag: now.Sub(c.behindSince), WriteLatency: c.writeLatency,
 		Headroom: headroom.Reading{Latency: c.writeLatency, Limit: 40 * time.Millisecond},
 		KeyCount: 1, LeaseCount: 60, DataBytes: 1 << 20, FreeDiskBytes: c.freeDiskBytes, PinnedSeed: c.pinnedSeed,
 		ExpiredLeaseCount: c.expiredLeaseCount, FailedRequestCount: c.failedCount,

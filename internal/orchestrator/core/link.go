@@ -74,6 +74,19 @@ func (t *tick) verifyAutomatically() {
 	}
 }
 
+// checkReseed fails if the standby needs a seed that a gate keeps maintainLink from opening.
+// Unhealthy clusters and a quarantine are reported by their own checks.
+func (f *siteFacts) checkReseed() *refusal {
+	if f.isStandalone() || f.checkClusters() != nil || f.checkQuarantine() != nil || f.findReseedReason() == "" {
+		return nil
+	}
+	failed := f.checkSeed()
+	if failed != nil {
+		failed.reason = fmt.Sprintf("cluster %s needs a seed, but %s", f.standby.Name, failed.reason)
+	}
+	return failed
+}
+
 // findReseedReason says why the open link can no longer lead to a current copy, or returns "".
 func (f *siteFacts) findReseedReason() string {
 	link := f.primary.getLink()

@@ -76,10 +76,7 @@ func summarizeCluster(cluster plan.Cluster, role Role, views []NodeView) *cluste
 		if status.IsLeader && status.Term == facts.term {
 			facts.leader, facts.leaderName = status, status.Node
 		}
-		order := cmp.Or(
-			cmp.Compare(status.Control.Configuration.Epoch, facts.getEpoch()),
-			cmp.Compare(status.Control.Link.SeedID, facts.getLink().SeedID),
-			cmp.Compare(status.Position.Sequence, facts.latest.Position.Sequence))
+		order := status.CompareProgress(facts.latest)
 		if index == 0 || order > 0 || order == 0 && status == facts.leader {
 			facts.latest = status
 		}
@@ -127,13 +124,17 @@ func (c *clusterFacts) describeMismatch(view NodeView) string {
 		view.Address, view.Status.Version, view.Status.Cluster, c.Version, c.Name)
 }
 
-// describeNodeProblem says why a node does not count toward a quorum, or returns "".
+// describeNodeProblem says why a node is not ready, or returns "".
 func (c *clusterFacts) describeNodeProblem(view NodeView) string {
 	switch {
 	case c.describeMismatch(view) != "":
 		return c.describeMismatch(view)
 	case c.isFresh(view) && view.Status.Recovering:
 		return view.Address + " is recovering"
+	case c.isFresh(view) && view.Status.BuildVersion < c.latest.Control.FeatureVersion:
+		return fmt.Sprintf("%s supports only feature version %d, and cluster %s is at %d", view.Address, view.Status.BuildVersion, c.Name, c.latest.Control.FeatureVersion)
+	case c.isFresh(view) && c.isWithoutLeader(view.Status):
+		return view.Address + " has no leader"
 	case c.isFresh(view):
 		return ""
 	case view.Err != nil && view.DialErr == nil && view.Status == nil:
@@ -167,6 +168,10 @@ func (c *clusterFacts) countVoters() int {
 	return c.countNodes(func(status *replication.Status) bool { return !status.Recovering })
 }
 
+func (c *clusterFacts) countReadyNodes() int {
+	return len(slices.DeleteFunc(slices.Clone(c.views), func(view NodeView) bool { return c.describeNodeProblem(view) != "" }))
+}
+
 func (c *clusterFacts) hasQuorum() bool { return c.countVoters() >= c.getQuorumSize() }
 
 // isHealthy reports whether the cluster can execute a command. Followers forward it to an unobserved leader.
@@ -178,10 +183,32 @@ func (c *clusterFacts) isLeaderObserved() bool { return c.leader != nil && c.has
 // getContactAge returns the time since any node last heard from the other cluster's
 // quorum, or 0 if no node can tell.
 func (c *clusterFacts) getContactAge() time.Duration {
+	return c.getMinLinkAge(func(status *replication.Status) time.Duration { return status.PeerContactAge })
+}
+
+// getRelaySilence returns the time since any node last heard from a bridge, or 0 if no node can tell.
+func (c *clusterFacts) getRelaySilence() time.Duration {
+	return c.getMinLinkAge(func(status *replication.Status) time.Duration { return status.RelaySilence })
+}
+
+// isUsingLink reports whether the measurements in status describe the cluster's current link. A node that
+// has not applied that link measures another or none, and one without the others' leader serves no client.
+func (c *clusterFacts) isUsingLink(status *replication.Status) bool {
+	link := &status.Control.Link
+	return !status.Recovering && link.State != replication.LinkNone && link.SeedID == c.getLink().SeedID && !c.isWithoutLeader(status)
+}
+
+// isWithoutLeader reports whether the node that reported status knows no leader although the cluster has one.
+func (c *clusterFacts) isWithoutLeader(status *replication.Status) bool {
+	return status.Leader == "" && c.leaderName != ""
+}
+
+// getMinLinkAge returns the lowest getAge of the nodes that use the current link, or 0 if there are none.
+func (c *clusterFacts) getMinLinkAge(getAge func(*replication.Status) time.Duration) time.Duration {
 	var ages []time.Duration
 	for _, status := range c.fresh {
-		if !status.Recovering {
-			ages = append(ages, status.PeerContactAge)
+		if c.isUsingLink(status) {
+			ages = append(ages, getAge(status))
 		}
 	}
 	if len(ages) == 0 {
@@ -190,14 +217,15 @@ func (c *clusterFacts) getContactAge() time.Duration {
 	return slices.Min(ages)
 }
 
-func (c *clusterFacts) getLag() time.Duration { return cmp.Or(c.leader, c.latest).Lag }
-
-func (c *clusterFacts) getMedianLag() time.Duration {
+// getLag returns the leader's lag, or that of most nodes if it is lower: a leader that misses acknowledgements does not make the standby slow.
+func (c *clusterFacts) getLag() time.Duration {
 	var lags []time.Duration
 	for _, status := range c.fresh {
-		lags = append(lags, status.Lag)
+		if c.isUsingLink(status) {
+			lags = append(lags, status.Lag)
+		}
 	}
-	return getMedian(lags)
+	return min(cmp.Or(c.leader, c.latest).Lag, getMedian(lags))
 }
 
 // getDelay returns by how much the replies of the leader, or of most nodes, have recently been late.

@@ -86,7 +86,7 @@ func (f *siteFacts) listChecks() (checks []Check, firstFailure *refusal) {
 		addGate("identity", f.checkIdentity(), "%d of %d nodes answered, each with the planned cluster name and version", answeredCount, len(views))
 	}
 	for _, cluster := range []*clusterFacts{f.source, f.target} {
-		addGate("quorum", cluster.checkHealth(), "cluster %s (%s) has %d of %d nodes ready", cluster.Name, cluster.Version, cluster.countVoters(), len(cluster.Endpoints))
+		addGate("quorum", cluster.checkHealth(), "cluster %s (%s) has %d of %d nodes ready", cluster.Name, cluster.Version, cluster.countReadyNodes(), len(cluster.Endpoints))
 		for _, view := range cluster.views {
 			if problem := cluster.describeNodeProblem(view); problem != "" && cluster.hasQuorum() {
 				addWarning("node", "%s", problem)

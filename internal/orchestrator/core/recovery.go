@@ -67,11 +67,12 @@ func (f *siteFacts) getStallTimeout(stall time.Duration) time.Duration {
 	return min(timeout+replication.DelayFactor*max(f.source.getDelay(), f.target.getDelay()), maxRecoveryDelay)
 }
 
-// isTargetOverloaded reports whether the target answers late, and both clusters still answer. No recovery would help:
+// isTargetOverloaded reports whether the target answers late, and both clusters and a bridge still answer. No recovery would help:
 // the target would be no faster without the source, and the source would be as busy with its load.
 func (f *siteFacts) isTargetOverloaded() bool {
 	maxAge := max(maxRecoveryDelay-confirmationPeriod, replication.DelayFactor*max(f.source.getDelay(), f.target.getDelay()))
-	return f.target.getDelay() >= overloadDelay && f.source.hasAnsweredWithin(maxAge) && f.target.hasAnsweredWithin(maxAge)
+	return f.target.getDelay() >= overloadDelay && f.source.hasAnsweredWithin(maxAge) && f.target.hasAnsweredWithin(maxAge) &&
+		max(f.source.getRelaySilence(), f.target.getRelaySilence()) <= maxAge
 }
 
 // isOverdue reports whether stall, the time without progress, calls for recovery.
@@ -86,9 +87,16 @@ func (t *tick) isOverdue(name string, stall time.Duration) bool {
 
 // measureWriteStall returns for how long cluster has had a waiting write and released
 // nothing, once that exceeds extendedStallTimeout. It detects a hung disk or apply loop.
+//
+// A client's timeout ends its write's wait. The log write goes on, and a hung apply loop also answers no Confirm.
 func (t *tick) measureWriteStall(cluster *clusterFacts) time.Duration {
 	unchanged := t.measureCondition("released position of "+string(cluster.Name), uint64(cluster.latest.Released.Sequence))
-	if stall := t.discountStall(min(unchanged, cluster.getWriteLatency())); stall >= extendedStallTimeout {
+	waited := cluster.getWriteLatency()
+	if waited >= diskStallAge {
+		retried := t.measureCondition("waiting writes of "+string(cluster.Name), 0)
+		waited = max(waited, min(retried, t.getOtherCluster(cluster).getContactAge()))
+	}
+	if stall := t.discountStall(min(unchanged, max(waited, cluster.getLogWriteAge()))); stall >= extendedStallTimeout {
 		return stall
 	}
 	return 0
@@ -166,14 +174,16 @@ func (t *tick) recoverSyncMode() {
 		return
 	}
 
-	// A leader that misses acknowledgements does not make the source slow.
-	stall := max(t.target.getContactAge(), min(t.target.getLag(), t.target.getMedianLag()))
+	stall := max(t.target.getContactAge(), t.target.getLag())
 	if writeStall := t.measureWriteStall(t.target); writeStall > stall && stall < StallTimeout && canForce &&
 		(!t.isTargetOverloaded() || writeStall >= overloadStallTimeout) {
 		t.forceRollback(epoch, fmt.Sprintf("cluster %s has completed no write for %s", t.target.Name, roundDuration(writeStall)))
 		return
 	}
 	if !t.isOverdue("confirmations", stall) {
+		if canForce && t.isSourceNeeded() && t.isSourceCutOff() {
+			t.forceRollback(epoch, fmt.Sprintf("cluster %s has not reached %s for %s, and is still needed", t.source.Name, t.target.Name, roundDuration(t.source.getContactAge())))
+		}
 		return
 	}
 	reason := fmt.Sprintf("cluster %s has confirmed nothing for %s", t.source.Name, roundDuration(stall))
@@ -186,6 +196,16 @@ func (t *tick) recoverSyncMode() {
 		return
 	}
 	t.detachSource(reason)
+}
+
+// isSourceCutOff reports whether the source's own calls to the target are overdue. It then serves no client, even if it confirms every change.
+// While a bridge answers it, the cause may be load.
+func (t *tick) isSourceCutOff() bool {
+	if silence := t.source.getRelaySilence(); silence >= replication.DelayFactor*t.source.getDelay() && t.isOverdue("source's relays", silence) {
+		return true
+	}
+	age := t.discountBulkWrite(t.source.getContactAge())
+	return age >= overloadStallTimeout && t.isOverdue("source's contact", age)
 }
 
 func (t *tick) detachSource(reason string) {

@@ -52,7 +52,7 @@ func (f *siteFacts) checkRollback() *refusal {
 func (f *siteFacts) checkReattach() *refusal {
 	failed := f.checkClusters()
 	if failed == nil {
-		failed = cmp.Or(f.checkQuarantine(), f.checkContact())
+		failed = cmp.Or(f.checkQuarantine(), f.checkReseed(), f.checkContact())
 	}
 	if failed == nil && f.isMismatched() {
 		failed = f.checkVerified()

@@ -227,7 +227,7 @@ func DescribeSite(site plan.Site, settings plan.Settings, observation Observatio
 func (c *clusterFacts) describeCluster() ClusterStatus {
 	status := ClusterStatus{
 		Name: c.Name, Version: c.Version.String(), Healthy: c.isHealthy(), Phase: describePhase(c.latest), Epoch: c.getEpoch(),
-		ReadyNodeCount: c.countVoters(), NodeCount: len(c.Endpoints), WriteLatency: c.getWriteLatency(),
+		ReadyNodeCount: c.countReadyNodes(), NodeCount: len(c.Endpoints), WriteLatency: c.getWriteLatency(),
 		Revision: c.latest.Released.Revision, KeyCount: c.latest.KeyCount, LeaseCount: c.latest.LeaseCount,
 		Leader: c.leaderName, UnmanagedClients: c.listUnmanagedClients(),
 	}
@@ -247,6 +247,9 @@ func (c *clusterFacts) describeCluster() ClusterStatus {
 func (f *siteFacts) describeWriteBlock() string {
 	if failed := f.checkPrimary(); failed != nil {
 		return failed.reason
+	}
+	if age := f.primary.getLogWriteAge(); age > StallTimeout {
+		return fmt.Sprintf("the disks of cluster %s have completed no log write on a quorum for %s", f.primary.Name, roundDuration(age))
 	}
 	stall := max(f.primary.getContactAge(), f.primary.getLag())
 	if f.configuration.Mode == replication.ModeSync && stall > maxContactAge {

@@ -23,6 +23,8 @@ type arrivalRecorder struct {
 	// These hold the results of GetArrivals.
 	data, replyFragment arrivalTime
 	transferDuration    atomic.Int64
+	// anyPart holds the result of GetLastArrival.
+	anyPart arrivalTime
 
 	frameAt time.Time
 	// transferStartedAt is zero while no message is incomplete.
@@ -47,6 +49,7 @@ func (r *arrivalRecorder) endTransfer() {
 func (c *Client) recordFrame(frame Frame) {
 	c.silentTicks.Store(0)
 	now := time.Now()
+	c.arrivals.anyPart.setTime(now)
 	switch c.arrivals.frameAt = now; {
 	case frame.Remaining > 0:
 		c.arrivals.recordPart(now, frame.Type == FrameReply)
@@ -64,6 +67,7 @@ type PartialReadSource interface {
 func (c *Client) recordPartialRead() {
 	c.silentTicks.Store(0)
 	now := time.Now()
+	c.arrivals.anyPart.setTime(now)
 	// The type of the frame is not known yet. One that is this slow is a reply, or delays every reply.
 	c.arrivals.recordPart(now, now.Sub(c.arrivals.frameAt) > kv.ActiveHeartbeatInterval)
 }
@@ -73,3 +77,6 @@ func (c *Client) recordPartialRead() {
 func (c *Client) GetArrivals() (dataAt, replyFragmentAt time.Time, transferDuration time.Duration) {
 	return c.arrivals.data.getTime(), c.arrivals.replyFragment.getTime(), time.Duration(c.arrivals.transferDuration.Load())
 }
+
+// GetLastArrival returns when the latest part of a frame of any type arrived.
+func (c *Client) GetLastArrival() time.Time { return c.arrivals.anyPart.getTime() }

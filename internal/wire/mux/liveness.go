@@ -43,8 +43,15 @@ func (c *Client) checkLiveness() {
 		c.failConnection(kv.NewError(kv.CodeUnavailable, "connection to %s has been silent for %s", c.address, silence))
 		return
 	}
-	if silentTicks >= c.liveness.pingTicks && !c.pingQueued.Swap(true) {
-		c.outbox.sendMessage(message{Header: Header{Type: FramePing}, priority: true})
+	if silentTicks >= c.liveness.pingTicks {
+		c.SendPing()
 	}
 	c.scheduleLivenessCheck()
+}
+
+// SendPing asks for a frame from the server's read loop, which waits for no backend.
+func (c *Client) SendPing() {
+	if !c.pingQueued.Swap(true) {
+		c.outbox.sendMessage(message{Header: Header{Type: FramePing}, priority: true})
+	}
 }
