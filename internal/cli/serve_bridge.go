@@ -74,6 +74,10 @@ func serveBridge(ctx context.Context, site plan.Site, name string, policy securi
 	dial := certs.NewSiteDialer(policy.Credentials, network.NewDialer(network.ClassLink), site)
 	source := cluster.New(cluster.Address{Format: site.Source.Version, Endpoints: site.Source.Endpoints}, dial)
 	target := cluster.New(cluster.Address{Format: site.Target.Version, Endpoints: site.Target.Endpoints}, dial)
+	for _, planned := range site.Bridges {
+		target.PlannedRelays += planned.SourceRelay + " "
+		source.PlannedRelays += planned.TargetRelay + " "
+	}
 	etcdClients := &drain.Table{IsGateway: true}
 	source.NewStatusRequest = func() *replication.StatusRequest {
 		view := source.GetView()

@@ -45,6 +45,8 @@ type Client struct {
 	PollInterval time.Duration
 	// NewStatusRequest, if set before Run, returns the request of each poll.
 	NewStatusRequest func() *replication.StatusRequest
+	// PlannedRelays, if set before any call, is the Confirmation.PlannedRelays of a bridge that relays calls to this cluster.
+	PlannedRelays string
 
 	nodes []*wire.EndpointClient
 	// order lists the nodes by preference. Its writer holds mutex.
@@ -222,6 +224,7 @@ func (c *Client) Confirm(ctx context.Context, request *replication.Empty) (*repl
 	confirmation, err := callOnce(ctx, c, replication.Endpoint.Confirm, request)
 	if err == nil {
 		confirmation.SupportedVersion = min(confirmation.SupportedVersion, version.Current)
+		confirmation.PlannedRelays = c.PlannedRelays
 	}
 	return confirmation, err
 }

@@ -74,6 +74,9 @@ type Confirmation struct {
 	// Cluster and Instance name the cluster that answered. A build of feature version 2 omits them.
 	Cluster  kv.ClusterName `field:"30"`
 	Instance InstanceID     `field:"31"`
+	// PlannedRelays lists the relay addresses in the relaying bridge's plan, or is empty if they are unknown.
+	// Spaces separate them, so that a Confirmation stays comparable.
+	PlannedRelays string `field:"32"`
 }
 
 // ForwardRequest carries a client's request to the other cluster, once.

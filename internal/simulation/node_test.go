@@ -274,6 +274,11 @@ func (n *node) buildStatus() *replication.Status {
 		BuildVersion: version.Current, FreeDiskBytes: 1 << 30, Staged: n.staged.progress,
 	}
 	n.health.FillStatus(n.GetTime(), n.view, status)
+	if status.IsLeader {
+		status.Leader = n.address
+	} else if n.hasLeader() {
+		status.Leader = n.leader.address
+	}
 	if n.leader != n {
 		status.Term--
 	}

@@ -28,7 +28,12 @@ const (
 	probeInterval  = 100 * time.Millisecond
 )
 
-type relay = hedge.Peer[RelayClient]
+type relay = hedge.Peer[addressedRelay]
+
+type addressedRelay struct {
+	RelayClient
+	address string
+}
 
 // relaySet holds the node's connections to the bridges. Its confirmations are their failure detector.
 type relaySet struct {
@@ -58,7 +63,7 @@ func (s *relaySet) setAddresses(addresses []string) {
 	}
 	var relays []*relay
 	for _, index := range rand.Perm(len(addresses)) {
-		relays = append(relays, &relay{Destination: s.dial(addresses[index])})
+		relays = append(relays, &relay{Destination: addressedRelay{s.dial(addresses[index]), addresses[index]}})
 	}
 	s.addresses = addresses
 	s.relays.Store(&relays)
@@ -116,7 +121,7 @@ func (n *Node) forward(ctx context.Context, v *view, request *kv.Request) (*kv.R
 	}
 	roleContext, cancel := withRole(ctx, v)
 	defer cancel()
-	response, err := hedge.CallPeer(roleContext, relays[0], RelayClient.Forward, serving.NewForward(v.View, request))
+	response, err := hedge.CallPeer(roleContext, relays[0], addressedRelay.Forward, serving.NewForward(v.View, request))
 	switch {
 	case errors.Is(err, kv.ErrUnavailable):
 		// One confirmation finds a working path for all waiting requests.

@@ -3,6 +3,9 @@ package store
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/replication"
@@ -53,8 +56,6 @@ func (n *Node) raiseFeatureVersion(ctx context.Context) {
 	if supported <= v.Control.GetFeatureVersion() || !v.IsPrimary() {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
-	defer cancel()
 	if v.Control.Link.State != replication.LinkNone {
 		supported = min(supported, n.relays.getSupportedVersion(ctx, &v.Control.Link))
 	} else if heldAt := n.versionHeldAt.Load(); heldAt != nil && time.Since(*heldAt) < versionHoldDuration {
@@ -73,17 +74,35 @@ func (n *Node) proposeVersion(ctx context.Context, v *view, number version.Numbe
 }
 
 // getSupportedVersion returns the lowest version among the builds of the bridges and the other cluster, or 0 if one does not answer.
-func (s *relaySet) getSupportedVersion(ctx context.Context, link *replication.Link) (lowest version.Number) {
-	for index, relay := range s.getRelays() {
-		reply, err := relay.Destination.Confirm(ctx, &replication.Empty{})
-		if err != nil || reply.Keyspace != link.Keyspace {
+// Only a seed changes the link's relays, so a bridge that the plan of every answering one omits is not waited for.
+func (s *relaySet) getSupportedVersion(ctx context.Context, link *replication.Link) version.Number {
+	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
+	defer cancel()
+	relays := s.getRelays()
+	replies := make([]*replication.Confirmation, len(relays))
+	var group sync.WaitGroup
+	for index, relay := range relays {
+		group.Go(func() {
+			if reply, err := relay.Destination.Confirm(ctx, &replication.Empty{}); err == nil && reply.Keyspace == link.Keyspace {
+				replies[index] = reply
+			}
+		})
+	}
+	group.Wait()
+	var versions []version.Number
+	for index, relay := range relays {
+		if replies[index] != nil {
+			versions = append(versions, replies[index].SupportedVersion)
+		} else if slices.ContainsFunc(replies, func(reply *replication.Confirmation) bool {
+			return reply != nil && (reply.PlannedRelays == "" || slices.Contains(strings.Fields(reply.PlannedRelays), relay.Destination.address))
+		}) {
 			return 0
 		}
-		if index == 0 || reply.SupportedVersion < lowest {
-			lowest = reply.SupportedVersion
-		}
 	}
-	return lowest
+	if len(versions) == 0 {
+		return 0
+	}
+	return slices.Min(versions)
 }
 
 // recordFeatureVersion makes the data directory, and with it this node's listeners, refuse builds below the replicated version.

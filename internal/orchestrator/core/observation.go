@@ -124,17 +124,13 @@ func (c *clusterFacts) describeMismatch(view NodeView) string {
 		view.Address, view.Status.Version, view.Status.Cluster, c.Version, c.Name)
 }
 
-// describeNodeProblem says why a node is not ready, or returns "".
+// describeNodeProblem says why a node does not count toward a quorum, or returns "".
 func (c *clusterFacts) describeNodeProblem(view NodeView) string {
 	switch {
 	case c.describeMismatch(view) != "":
 		return c.describeMismatch(view)
 	case c.isFresh(view) && view.Status.Recovering:
 		return view.Address + " is recovering"
-	case c.isFresh(view) && view.Status.BuildVersion < c.latest.Control.FeatureVersion:
-		return fmt.Sprintf("%s supports only feature version %d, and cluster %s is at %d", view.Address, view.Status.BuildVersion, c.Name, c.latest.Control.FeatureVersion)
-	case c.isFresh(view) && c.isWithoutLeader(view.Status):
-		return view.Address + " has no leader"
 	case c.isFresh(view):
 		return ""
 	case view.Err != nil && view.DialErr == nil && view.Status == nil:
@@ -144,6 +140,19 @@ func (c *clusterFacts) describeNodeProblem(view NodeView) string {
 		return fmt.Sprintf("%s does not answer: %v", view.Address, view.Err)
 	}
 	return view.Address + " does not answer"
+}
+
+// describeUnreadyNode is describeNodeProblem for reports. It includes a node that may vote, but that its peers refuse or do not reach.
+func (c *clusterFacts) describeUnreadyNode(view NodeView) string {
+	switch problem := c.describeNodeProblem(view); {
+	case problem != "":
+		return problem
+	case view.Status.BuildVersion < c.latest.Control.FeatureVersion:
+		return fmt.Sprintf("%s supports only feature version %d, and cluster %s is at %d", view.Address, view.Status.BuildVersion, c.Name, c.latest.Control.FeatureVersion)
+	case c.isWithoutLeader(view.Status):
+		return view.Address + " has no leader"
+	}
+	return ""
 }
 
 func (c *clusterFacts) getEpoch() replication.Epoch { return c.latest.Control.Configuration.Epoch }
@@ -169,7 +178,7 @@ func (c *clusterFacts) countVoters() int {
 }
 
 func (c *clusterFacts) countReadyNodes() int {
-	return len(slices.DeleteFunc(slices.Clone(c.views), func(view NodeView) bool { return c.describeNodeProblem(view) != "" }))
+	return len(slices.DeleteFunc(slices.Clone(c.views), func(view NodeView) bool { return c.describeUnreadyNode(view) != "" }))
 }
 
 func (c *clusterFacts) hasQuorum() bool { return c.countVoters() >= c.getQuorumSize() }

@@ -88,7 +88,7 @@ func (f *siteFacts) listChecks() (checks []Check, firstFailure *refusal) {
 	for _, cluster := range []*clusterFacts{f.source, f.target} {
 		addGate("quorum", cluster.checkHealth(), "cluster %s (%s) has %d of %d nodes ready", cluster.Name, cluster.Version, cluster.countReadyNodes(), len(cluster.Endpoints))
 		for _, view := range cluster.views {
-			if problem := cluster.describeNodeProblem(view); problem != "" && cluster.hasQuorum() {
+			if problem := cluster.describeUnreadyNode(view); problem != "" && cluster.hasQuorum() {
 				addWarning("node", "%s", problem)
 			}
 		}

@@ -237,7 +237,7 @@ func (c *clusterFacts) describeCluster() ClusterStatus {
 		status.Phase = "recovering" // A node looks empty until it has replayed its log.
 	}
 	for _, view := range c.views {
-		if problem := c.describeNodeProblem(view); problem != "" {
+		if problem := c.describeUnreadyNode(view); problem != "" {
 			status.Problems = append(status.Problems, problem)
 		}
 	}
