@@ -29,7 +29,9 @@ func TestRenewalWaitsForNoAbandonedOrLargerRound(t *testing.T) {
 		startRenewal(t.Context(), maxRoundItemCount)
 		startRenewal(t.Context(), 1)
 		cancel()
-		<-results
+		if <-results == nil {
+			t.Fatal("the cancelled renewal succeeded")
+		}
 		go n.renewals.run(t.Context())
 		for range 2 {
 			if err := <-results; err != nil {
