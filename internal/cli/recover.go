@@ -54,17 +54,37 @@ migration. With TLS it needs the orchestrator's certificate.`,
 			return err
 		}
 		if *isDirect {
-			return takeOverStandalone(command, migration, sites[0], step.Primary)
+			message, err := takeOverStandalone(command, migration, sites[0], step.Primary)
+			return options.printDirectResult(command, core.Progress{Site: sites[0].Name, Step: step, Outcome: core.OutcomeDone, Message: message}, err)
 		}
 		return options.submitStep(command, migration, sites, step)
 	}
 	return command
 }
 
-func takeOverStandalone(command *cobra.Command, migration *plan.Plan, site plan.Site, name kv.ClusterName) error {
+var errRecoverRefused = errors.New("recover refused")
+
+// printDirectResult prints the result of a step that ran without the orchestrator as submitStep would. err is the step's failure.
+func (o *planOptions) printDirectResult(command *cobra.Command, result core.Progress, err error) error {
+	switch {
+	case errors.Is(err, errRecoverRefused):
+		result.Outcome, result.Message = core.OutcomeRefused, err.Error()
+	case err != nil:
+		result.Outcome, result.Message = core.OutcomeInterrupted, err.Error()
+	case !o.asJSON:
+		printLine(command.OutOrStdout(), "%s: %s", result.Site, result.Message)
+	}
+	if o.asJSON {
+		return errors.Join(err, printIndentedJSON(command.OutOrStdout(), []core.Progress{result}))
+	}
+	return err
+}
+
+func takeOverStandalone(command *cobra.Command, migration *plan.Plan, site plan.Site, name kv.ClusterName) (message string, err error) {
+	const resultFormat = "cluster %s is the standalone primary at epoch %d"
 	policy, err := loadPolicy(command, migration.Certs, certs.Orchestrator)
 	if err != nil {
-		return err
+		return "", fmt.Errorf("%w: %w", errRecoverRefused, err)
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), takeoverTimeout)
 	defer cancel()
@@ -73,21 +93,24 @@ func takeOverStandalone(command *cobra.Command, migration *plan.Plan, site plan.
 	client := orchestrator.NewClient(migration, certs.NewDialer(policy.Credentials, network.DialTCP, migration))
 	defer client.Close()
 	index, leader, leaderErr := client.FindLeader(ctx)
-	role, takeover, err := core.NewStandaloneTakeover(time.Now(), site, observers[0].GetObservation(), name)
+	observation := observers[0].GetObservation()
+	role, takeover, err := core.NewStandaloneTakeover(time.Now(), site, observation, name)
+	if err == nil && takeover == nil {
+		return fmt.Sprintf("already done: "+resultFormat, name, core.DescribeSite(site, migration.Settings, observation, core.OrchestratorView{}).Epoch), nil
+	}
 	if err == nil && leaderErr == nil {
 		err = fmt.Errorf("replica %s at %s leads the orchestrator, which may have made the other cluster the primary, so omit --without-orchestrator",
 			leader.Name, migration.Orchestrators[index])
 	}
 	if err != nil {
-		return fmt.Errorf("recover refused: %w; nothing changed", err)
+		return "", fmt.Errorf("%w: %w; nothing changed", errRecoverRefused, err)
 	}
 	status, err := observers[0].GetCluster(role).Execute(ctx, takeover)
 	if err != nil {
-		return fmt.Errorf("cluster %s did not confirm the takeover: %w", name, err)
+		return "", fmt.Errorf("cluster %s did not confirm the takeover: %w", name, err)
 	}
 	wakeup.Sleep(command.Context(), core.MinOverrideInterval) // The operator's next override must outrank this one.
-	printLine(command.OutOrStdout(), "%s: cluster %s is the standalone primary at epoch %d", site.Name, name, status.Control.Configuration.Epoch)
-	return nil
+	return fmt.Sprintf(resultFormat, name, status.Control.Configuration.Epoch), nil
 }
 
 func parseRevisionRange(text string) (core.RevisionRange, error) {

@@ -50,6 +50,7 @@ func TestRecoverWithoutOrchestratorLeavesTheMigration(t *testing.T) {
 
 	f.requireOutput(false, "the certificate is for operator/default", append(override, "--identity="+certs.GetDirectory(f.bed.Plan.Certs, certs.DefaultOperator))...)
 	f.waitForOutput(true, "cluster target is the standalone primary", override...)
+	f.waitForOutput(true, `(?s)^\[.*"outcome": "done".*already done: cluster target is the standalone primary`, append(override, "--json")...)
 	f.requireOutput(true, "^acknowledged", "kv", "get", "key", f.planFlag)
 	f.requireOutput(true, "", "kv", "put", "key", "later", f.planFlag)
 

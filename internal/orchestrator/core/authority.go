@@ -41,7 +41,8 @@ func (t *tick) runPromote() {
 	case t.primary == t.target && t.settings.AsyncReverseMirror:
 		t.reportActivity("waiting for cluster %s to be detached, because the plan sets async_reverse_mirror", t.source.Name)
 	case t.primary == t.target:
-		t.finishTask("cluster %s is the primary at epoch %d, and rollback is available", t.target.Name, t.configuration.Epoch)
+		t.finishTask("cluster %s is the primary at epoch %d, in sync mode", t.target.Name, t.configuration.Epoch)
+	case !t.record.Operation.TaskStarted && t.record.Operation.hasTask(taskBake) && t.checkCutover() == nil && !t.recordBaseline():
 	default:
 		t.startTransition(t.checkCutover(), replication.Promote, t.target, replication.ModeSync)
 	}

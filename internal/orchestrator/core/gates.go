@@ -143,7 +143,8 @@ func (f *siteFacts) checkMove(destination *clusterFacts) *refusal {
 		// The standby may be lost, and the primary is the only possible destination.
 		return f.checkPrimary()
 	case destination == f.source:
-		return f.checkMirror()
+		// gates.max_lag is left out, because its failure is a reason to move back.
+		return cmp.Or(f.checkClusters(), f.checkCopy(), f.checkContact())
 	}
 	return f.checkCutover()
 }

@@ -12,13 +12,14 @@ const (
 	// recentSampleCount samples give the current rates, and all kept ones the baseline.
 	recentSampleCount = 8
 	maxSampleCount    = 120
+	// minSampleCount samples span a second, the shortest period of a rate.
+	minSampleCount = 5
 )
 
-// healthLevels holds the measurements that a move must not raise.
-type healthLevels struct {
-	errorsPerSecond, expiriesPerSecond float64
-	// hasRates is false until enough samples exist, as just after an election of the orchestrator.
-	hasRates bool
+// HealthLevels holds the measurements that a move must not raise.
+type HealthLevels struct {
+	ErrorsPerSecond   float64 `json:"errors_per_second"`
+	ExpiriesPerSecond float64 `json:"expiries_per_second"`
 }
 
 type counters struct{ errorCount, expiryCount int64 }
@@ -36,6 +37,9 @@ type rateTracker struct {
 }
 
 func (r *rateTracker) addSample(now time.Time, facts *siteFacts) {
+	if len(r.nodes) == 0 {
+		r.samples = nil // An interval without counters would count as one without errors.
+	}
 	var latest sample
 	if len(r.samples) > 0 {
 		latest = r.samples[len(r.samples)-1]
@@ -67,40 +71,77 @@ func (r *rateTracker) addSample(now time.Time, facts *siteFacts) {
 }
 
 // computeRates returns the mean rates over the latest sampleCount intervals.
-func (r *rateTracker) computeRates(sampleCount int) healthLevels {
+func (r *rateTracker) computeRates(sampleCount int) HealthLevels {
 	first, last := r.samples[max(0, len(r.samples)-1-sampleCount)], r.samples[len(r.samples)-1]
 	seconds := max(last.time.Sub(first.time), time.Second).Seconds()
-	return healthLevels{
-		errorsPerSecond:   float64(last.errorCount-first.errorCount) / seconds,
-		expiriesPerSecond: float64(last.expiryCount-first.expiryCount) / seconds,
+	return HealthLevels{
+		ErrorsPerSecond:   float64(last.errorCount-first.errorCount) / seconds,
+		ExpiriesPerSecond: float64(last.expiryCount-first.expiryCount) / seconds,
 	}
 }
 
-func (r *rateTracker) getBaseline() healthLevels {
+func (r *rateTracker) getBaseline() HealthLevels {
 	overall, recent := r.computeRates(maxSampleCount), r.computeRates(recentSampleCount)
-	return healthLevels{
-		errorsPerSecond:   max(overall.errorsPerSecond, recent.errorsPerSecond),
-		expiriesPerSecond: max(overall.expiriesPerSecond, recent.expiriesPerSecond),
-		hasRates:          len(r.samples) > recentSampleCount+1,
+	return HealthLevels{
+		ErrorsPerSecond:   max(overall.ErrorsPerSecond, recent.ErrorsPerSecond),
+		ExpiriesPerSecond: max(overall.ExpiriesPerSecond, recent.ExpiriesPerSecond),
 	}
+}
+
+func (r *rateTracker) hasRates() bool { return len(r.samples) >= minSampleCount }
+
+// waitForRates reports whether too few samples exist to judge the site, as after an election of the orchestrator.
+func (t *tick) waitForRates() bool {
+	isWaiting := !t.rates.hasRates()
+	if isWaiting {
+		t.reportActivity("measuring the rates of failed requests and lease expiries")
+	}
+	return isWaiting
+}
+
+// recordBaseline adds the present levels to the next decision. It returns false while they are unknown.
+func (t *tick) recordBaseline() bool {
+	if t.waitForRates() {
+		return false
+	}
+	t.next.Operation.Baseline = new(t.rates.getBaseline())
+	return true
 }
 
 // findHealthProblem says why a move to the target should not continue, or returns "".
-func (t *tick) findHealthProblem() string {
-	if failed := t.checkMove(t.target); failed != nil {
-		return failed.reason
+// isKnown is false if the task must wait for more samples, or for a decision of this tick.
+func (t *tick) findHealthProblem() (problem string, isKnown bool) {
+	operation := t.next.Operation
+	switch failed := t.checkMove(t.target); {
+	case failed != nil:
+		return failed.reason, true
+	case !t.rates.hasRates() && operation.isAtTask(taskMove) && !operation.ExceedsBaseline:
+		return "", true
+	case t.waitForRates():
+		return "", false
+	case operation.Baseline == nil: // A leader of feature version 2 started the task.
+		t.recordBaseline()
+		t.decide(DecisionAdvance, "measured the baseline of the gates")
+		return "", false
 	}
-	if !t.task.baseline.hasRates {
-		t.task.baseline = t.rates.getBaseline()
+	problem = t.findRateProblem()
+	if operation.ExceedsBaseline != (problem != "") {
+		operation.ExceedsBaseline = problem != ""
+		t.decide(DecisionAdvance, "%s", cmp.Or(problem, "failed requests and lease expiries are within their gates again"))
+		return "", false
 	}
-	recent, baseline, gates := t.rates.computeRates(recentSampleCount), t.task.baseline, t.settings.Gates
-	if recent.errorsPerSecond > baseline.errorsPerSecond+*gates.MaxErrorRate {
+	return problem, true
+}
+
+func (t *tick) findRateProblem() string {
+	recent, baseline, gates := t.rates.computeRates(recentSampleCount), t.record.Operation.Baseline, t.settings.Gates
+	if recent.ErrorsPerSecond > baseline.ErrorsPerSecond+*gates.MaxErrorRate {
 		return fmt.Sprintf("failed requests rose from %.0f/s to %.0f/s, by more than gates.max_error_rate %g",
-			baseline.errorsPerSecond, recent.errorsPerSecond, *gates.MaxErrorRate)
+			baseline.ErrorsPerSecond, recent.ErrorsPerSecond, *gates.MaxErrorRate)
 	}
-	if recent.expiriesPerSecond > baseline.expiriesPerSecond+*gates.MaxLeaseExpiryRate {
+	if recent.ExpiriesPerSecond > baseline.ExpiriesPerSecond+*gates.MaxLeaseExpiryRate {
 		return fmt.Sprintf("lease expiries rose from %.0f/s to %.0f/s, by more than gates.max_lease_expiry_rate %g",
-			baseline.expiriesPerSecond, recent.expiriesPerSecond, *gates.MaxLeaseExpiryRate)
+			baseline.ExpiriesPerSecond, recent.ExpiriesPerSecond, *gates.MaxLeaseExpiryRate)
 	}
 	return ""
 }
@@ -108,9 +149,9 @@ func (t *tick) findHealthProblem() string {
 // pauseIfUnhealthy reports whether the current task must wait. If the problem
 // persists, it replaces the remaining tasks with a move of group back to the source.
 func (t *tick) pauseIfUnhealthy(group string) bool {
-	problem := t.findHealthProblem()
+	problem, isKnown := t.findHealthProblem()
 	if problem == "" {
-		return false
+		return !isKnown
 	}
 	paused := t.measureCondition("unhealthy", t.task.serial)
 	t.reportActivity("paused for %s of %s because %s", paused.Round(time.Second), *t.settings.Gates.RollbackAfter, problem)
@@ -129,7 +170,7 @@ func (t *tick) pauseIfUnhealthy(group string) bool {
 		t.next.StepSerial++ // No delayed admission may follow the move back.
 	}
 	operation.Tasks = append(slices.Clip(operation.Tasks[:operation.TaskIndex]), Task{Kind: taskMoveBack, Group: group})
-	t.next.LastRecovery = fmt.Sprintf("moved group %q back: %s", group, failure)
+	t.next.LastRecovery = fmt.Sprintf("decided to move group %q back: %s", group, failure)
 	t.decide(DecisionAdvance, "%s", t.next.LastRecovery)
 	return true
 }

@@ -55,6 +55,9 @@ func (t *tick) runMove(group string, destination *clusterFacts) {
 			t.blockTask(failed)
 			return
 		}
+		if isForward && !t.recordBaseline() {
+			return
+		}
 		t.startTask()
 		t.decide(DecisionMove, "moving %d clients of group %q to cluster %s", remaining, group, destination.Name)
 		return
@@ -77,6 +80,8 @@ func (t *tick) runMove(group string, destination *clusterFacts) {
 	case isForward && t.pauseIfUnhealthy(group):
 	case !isForward && t.checkMove(destination) != nil:
 		t.blockTask(t.checkMove(destination))
+	case isFenced && !isForward && t.hasRoutesToReturn():
+		t.deferDrain()
 	case isFenced:
 		t.waitForDrain(group, origin)
 	default:
@@ -121,6 +126,25 @@ func (t *tick) completeMove(group string, destination *clusterFacts) {
 		return
 	}
 	t.finishTask("%q is on %s", group, destination.Name)
+}
+
+// hasRoutesToReturn reports whether a later task may still have to route a group to the source.
+func (t *tick) hasRoutesToReturn() bool {
+	operation := t.record.Operation
+	return slices.ContainsFunc(operation.Tasks[operation.TaskIndex+1:], func(task Task) bool {
+		return task.Kind == taskListUnplanned || task.Kind == taskMoveBack && !t.isRoutedTo(task.Group, t.source)
+	})
+}
+
+// deferDrain repeats the current task after the other moves, so that its last clients hold up no other group.
+func (t *tick) deferDrain() {
+	operation := t.next.Operation
+	index := len(operation.Tasks)
+	if operation.hasTask(taskCloseLink) {
+		index-- // Those clients need the link.
+	}
+	operation.Tasks = slices.Insert(slices.Clone(operation.Tasks), index, operation.Tasks[operation.TaskIndex])
+	t.finishTask("")
 }
 
 func (t *tick) waitForDrain(group string, origin *clusterFacts) {

@@ -81,6 +81,10 @@ type Operation struct {
 	PredatesRestart bool `json:"predates_restart,omitempty"`
 	// Notes holds the result of each finished task.
 	Notes []string `json:"notes,omitempty"`
+	// Baseline is the site's health before the latest move or promote. A new leader would measure levels that have already risen.
+	Baseline *HealthLevels `json:"baseline,omitempty"`
+	// ExceedsBaseline is true while a rate fails its gate, so that a new leader keeps the move paused until it has measured.
+	ExceedsBaseline bool `json:"exceeds_baseline,omitempty"`
 	// Failure is set while the remaining tasks undo a move that a gate has stopped.
 	Failure string `json:"failure,omitempty"`
 }
@@ -153,8 +157,6 @@ type taskMemory struct {
 	index     int
 	// serial is the value of the task's timers.
 	serial uint64
-	// baseline is the site's health before the task, or before the move that it bakes.
-	baseline healthLevels
 	// clientCount is the group's size when the move began, and admitted its
 	// position in thousandths.
 	clientCount int64
@@ -203,11 +205,8 @@ func (t *tick) advanceOperation() {
 }
 
 func (t *tick) resetTaskMemory(task Task) {
-	operation, baseline := t.record.Operation, t.task.baseline
-	if task.Kind != taskBake || t.task.operation != operation.ID {
-		baseline = t.rates.getBaseline()
-	}
-	t.task = taskMemory{operation: operation.ID, index: operation.TaskIndex, serial: t.task.serial + 1, baseline: baseline}
+	operation := t.record.Operation
+	t.task = taskMemory{operation: operation.ID, index: operation.TaskIndex, serial: t.task.serial + 1}
 	if task.Kind == taskVerify {
 		t.verification = nil
 	}

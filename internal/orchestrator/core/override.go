@@ -106,6 +106,7 @@ func (f *statusFacts) checkVouching() *refusal {
 
 // NewStandaloneTakeover returns the override for a site without an orchestrator: the unproven cluster
 // named name leaves the migration as a standalone primary. It fails if the other cluster is seen to be the primary.
+// The command is nil if an earlier override has had that effect.
 func NewStandaloneTakeover(now time.Time, site plan.Site, observation Observation, name kv.ClusterName) (Role, *replication.Command, error) {
 	f := newSiteFacts(site, plan.Settings{}, Record{}, observation)
 	cluster, failed := f.findCluster(name)
@@ -113,6 +114,9 @@ func NewStandaloneTakeover(now time.Time, site plan.Site, observation Observatio
 		return 0, nil, errors.New(failed.reason)
 	}
 	switch other, control := f.getOtherCluster(cluster), &cluster.latest.Control; {
+	case control.IsPrimary(name) && control.Configuration.Mode == replication.ModeStandalone &&
+		cluster.getEpoch() > overrideEpochStep && cluster.getEpoch() > other.getEpoch():
+		return cluster.role, nil, nil
 	case !control.HoldsCopy() || control.IsUsable():
 		return 0, nil, fmt.Errorf("cluster %s is %s, expected unproven or fenced", name, describePhase(cluster.latest))
 	case other.latest.Control.IsPrimary(other.Name):

@@ -45,7 +45,7 @@ func TestAsyncReverseMirrorNeverForcesARollback(t *testing.T) {
 func TestClearingAsyncReverseMirrorEntersSyncMode(t *testing.T) {
 	s := newAsyncSimulation(t)
 	s.plan.AsyncReverseMirror = false
-	s.expectOutcome(s.submitStep("promote"), OutcomeDone, "rollback is available")
+	s.expectOutcome(s.submitStep("promote"), OutcomeDone, "in sync mode")
 	s.expectTransitions("attach promote detach reattach")
 }
 
