@@ -77,7 +77,10 @@ func (t *tick) verifyAutomatically() {
 // checkReseed fails if the standby needs a seed that a gate keeps maintainLink from opening.
 // Unhealthy clusters and a quarantine are reported by their own checks.
 func (f *siteFacts) checkReseed() *refusal {
-	if f.isStandalone() || f.checkClusters() != nil || f.checkQuarantine() != nil || f.findReseedReason() == "" {
+	// A status cannot see that the standby is rewound, but a quorum of older builds proves it.
+	required := f.primary.latest.Control.FeatureVersion
+	isOutdated := f.standby.countNodes(func(status *replication.Status) bool { return status.BuildVersion < required }) >= f.standby.getQuorumSize()
+	if f.isStandalone() || f.checkClusters() != nil || f.checkQuarantine() != nil || f.findReseedReason() == "" && !isOutdated {
 		return nil
 	}
 	failed := f.checkSeed()

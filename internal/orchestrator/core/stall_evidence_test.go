@@ -101,20 +101,27 @@ func TestLagOfALeaderWithoutAcknowledgementsRefusesNoMove(t *testing.T) {
 }
 
 func TestRollbackNamesTheGateThatRefusesTheSourcesSeed(t *testing.T) {
-	s := newSimulation(t, 1)
-	s.runSteps("run")
-	s.source.down = true
-	s.runFor(3 * time.Second)
-	s.source.eraseDisks()
-	s.source.down, s.source.modifyStatus = false, func(status *replication.Status) { status.BuildVersion = 2 }
-	s.runFor(3 * time.Second)
-	status := s.describeSite()
-	if status.Rollback != RollbackUnavailable || !slices.ContainsFunc(status.Alerts, func(alert Alert) bool { return alert.Kind == AlertSeedRefused }) {
-		t.Errorf("rollback is %s with the alerts %v, expected %s and %s", status.Rollback, status.Alerts, RollbackUnavailable, AlertSeedRefused)
+	for name, damage := range map[string]func(*fakeCluster){
+		"erased":   (*fakeCluster).eraseDisks,
+		"restored": func(c *fakeCluster) { c.log = c.log[:len(c.log)-5] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSimulation(t, 1)
+			s.runSteps("run")
+			s.source.down = true
+			s.runFor(3 * time.Second)
+			damage(s.source)
+			s.source.down, s.source.modifyStatus = false, func(status *replication.Status) { status.BuildVersion = 2 }
+			s.runFor(3 * time.Second)
+			status := s.describeSite()
+			if status.Rollback != RollbackUnavailable || !slices.ContainsFunc(status.Alerts, func(alert Alert) bool { return alert.Kind == AlertSeedRefused }) {
+				t.Errorf("rollback is %s with the alerts %v, expected %s and %s", status.Rollback, status.Alerts, RollbackUnavailable, AlertSeedRefused)
+			}
+			s.expectOutcome(s.submitStep("rollback all"), OutcomeRefused, "feature version", "upgrade those nodes")
+			s.source.modifyStatus = nil
+			s.runSteps("rollback all")
+		})
 	}
-	s.expectOutcome(s.submitStep("rollback all"), OutcomeRefused, "feature version", "upgrade those nodes")
-	s.source.modifyStatus = nil
-	s.runSteps("rollback all")
 }
 
 func TestNodeOutsideItsClusterIsNotCountedAsReady(t *testing.T) {
