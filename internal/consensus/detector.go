@@ -87,6 +87,7 @@ func (v *liveness) recordKeepalive(peer nodeID, term uint64) {
 func (r *replica) tick(isElectionTick bool) {
 	status := r.raft.BasicStatus()
 	r.liveness.observe(nodeID(status.Lead), status.GetTerm())
+	r.backoffTickCount = max(r.backoffTickCount-1, 0)
 	trustedCount := 1
 	for id := range r.liveness.detectors {
 		r.liveness.detectors[id].tick()
@@ -100,13 +101,18 @@ func (r *replica) tick(isElectionTick bool) {
 	case status.Lead == raft.None && isElectionTick || status.LeadTransferee != raft.None:
 		r.raft.Tick()
 	case status.RaftState == raft.StateLeader && trustedCount < getQuorumSize(len(r.others)+1):
-		// The first check forgets which followers have answered, and the second steps down.
-		r.stepLocal(raftpb.MsgCheckQuorum)
-		r.stepLocal(raftpb.MsgCheckQuorum)
+		r.stepDown()
 	case status.RaftState == raft.StateFollower && r.liveness.detectors[status.Lead].isSuspected():
 		r.startFailover()
 	}
 	r.tickFailover()
+}
+
+// stepDown makes a leader with peers a follower.
+func (r *replica) stepDown() {
+	// The first check forgets which followers have answered, and the second steps down.
+	r.stepLocal(raftpb.MsgCheckQuorum)
+	r.stepLocal(raftpb.MsgCheckQuorum)
 }
 
 // stepLocal delivers one of the messages that Raft's clock would. RawNode accepts them from its storage threads only.

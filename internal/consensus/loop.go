@@ -55,6 +55,7 @@ type loop struct {
 	// electionCount counts the changes of term since the commit index last advanced.
 	electionCount int
 	stall         stallDetector
+	commitStall   commitStallDetector
 	delays        delayTable
 	tickCount     uint64
 	readRounds    readRounds
@@ -98,6 +99,7 @@ func newLoop(n *Node, decision joinDecision, appender *appender, applier *applie
 		readRounds:    newReadRounds(),
 		leaderRounds:  leaderRounds{window: pacing.Window{Quantum: roundQuantum, MaxDelay: tickInterval}},
 		delays:        newDelayTable(len(n.members.peers)),
+		commitStall:   newCommitStallDetector(),
 		roundTimer:    time.NewTimer(0),
 		retention:     logRetention{tailBytes: n.tuning.tailBytes, maxBytes: n.retentionLimit, resumeIndexes: make([]uint64, len(n.members.peers))},
 		throttle:      newCatchUpThrottle(len(n.members.peers)),
@@ -264,6 +266,7 @@ func (l *loop) handleEnvelope(from nodeID, received *envelope) {
 	l.replica.recordFinalCommit(received.FinalCommit)
 	if received.Message.Type == raftpb.MsgHeartbeatResp {
 		l.delays.delays[from] = received.Delay
+		l.commitStall.recordReport(from, received.CanLead)
 	} else if received.Message.Type == raftpb.MsgHeartbeat && from == l.leader {
 		l.node.sharedSlowness.Store(int64(received.Delay))
 	}
@@ -334,6 +337,7 @@ func (l *loop) tick(now time.Time) {
 				l.replica.raft.ReportSnapshot(uint64(peer), raft.SnapshotFailure)
 			}
 		}
+		l.stepDownIfStalled(lastIndex, status.GetCommit())
 	}
 	if count := l.node.proposals.dropExpired(now); count > 0 {
 		l.node.logger.Warn("dropped proposals that no leader accepted", "count", count, "timeout", proposalTimeout)
@@ -454,6 +458,7 @@ func (l *loop) publishLeadership(ready raft.Ready) {
 	l.leader, l.term, l.isLeaderBusy = leader, term, false
 	l.readRounds.restart()
 	l.leaderRounds.inFlight, l.answer, l.delays = nil, followerAnswer{}, newDelayTable(len(l.node.members.peers))
+	l.commitStall = newCommitStallDetector()
 	l.throttle.dropAll()
 	l.assumeLagAfterAbsence()
 	close(l.node.leadership.Swap(&leadership{leader: leader, term: term, changed: make(chan struct{})}).changed)

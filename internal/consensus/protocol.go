@@ -83,6 +83,8 @@ type envelope struct {
 	Keepalive *keepalive `field:"13"`
 	// FinalCommit, in the messages of an election, is the last entry that the sender committed in a term that it has stopped leading.
 	FinalCommit *entryID `field:"14"`
+	// CanLead, in a heartbeat's response, means that the follower is current, and that neither its disk nor its machine is slow.
+	CanLead bool `field:"15"`
 }
 
 // keepalive shows that the sender's process runs.

@@ -71,6 +71,8 @@ type replica struct {
 	isStalled bool
 	// isDiskSlow means that this node's own vote would delay an election.
 	isDiskSlow bool
+	// backoffTickCount is the number of ticks until this node may campaign again.
+	backoffTickCount int
 	// unsavedSnapshotCount counts the accepted snapshots whose writes have not finished.
 	unsavedSnapshotCount int
 
@@ -153,7 +155,7 @@ func (r *replica) replaceFloor(decision joinDecision) (becameUnproven bool) {
 	return becameUnproven
 }
 
-func (r *replica) canCampaign() bool { return !r.isBehind && !r.isStalled }
+func (r *replica) canCampaign() bool { return !r.isBehind && !r.isStalled && r.backoffTickCount == 0 }
 
 // getStamp returns the stamp for a message to peer. pollCount must be read
 // after the state that the message acknowledges became visible to polls.
