@@ -177,7 +177,9 @@ func serveNode(ctx context.Context, options nodeOptions) error {
 		<-ctx.Done()
 		return nil
 	}
-	return runTogether(ctx, node.Run, runDrain, measureOutages, func(ctx context.Context) error { return wire.Serve(ctx, options.version, listener, backend) })
+	serveContext, stopServing := etcdClients.NewServeContext(ctx)
+	defer stopServing()
+	return runTogether(serveContext, node.Run, runDrain, measureOutages, func(ctx context.Context) error { return wire.Serve(ctx, options.version, listener, backend) })
 }
 
 func getMemberStatus(node *store.Node) etcdapi.MemberStatus {

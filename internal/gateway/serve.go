@@ -6,7 +6,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"time"
 
 	"google.golang.org/grpc"
 
@@ -23,9 +22,6 @@ import (
 	"github.com/zorvanne/cutover/internal/wire/etcdapi"
 	"github.com/zorvanne/cutover/kv"
 )
-
-// shutdownTimeout bounds the wait for clients to finish their calls and leave.
-const shutdownTimeout = 6 * time.Second
 
 // Serve runs the gateway of bridge on listener. When ctx ends, it lets its clients leave and returns nil.
 // It completes no handshake until it has reached a cluster, so clients use their other endpoints.
@@ -75,16 +71,12 @@ func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net
 			return status
 		},
 	}
-	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	serveContext, stopServing := etcdClients.NewServeContext(ctx)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer stopServing()
 	tasks.Go(func() { queue.Run(serveContext) })
 	tasks.Go(func() { etcdClients.MeasureOutages(serveContext, service, service.isServing) })
-	defer context.AfterFunc(ctx, func() {
-		defer stopServing()
-		etcdClients.CloseConnections(serveContext, shutdownTimeout)
-	})()
 	return wire.Serve(serveContext, codec.V1, listener, wire.Backend{
 		RegisterGRPC: func(server *grpc.Server) { etcdapi.Register(server, admittedService{service, queue}, member) },
 		EtcdClients:  etcdClients,

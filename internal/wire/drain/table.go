@@ -26,6 +26,8 @@ const (
 	// A retired server closes one connection each closeInterval on average, and all within maxCloseSpread.
 	closeInterval  = 2 * time.Millisecond
 	maxCloseSpread = 4 * time.Second
+	// shutdownTimeout bounds the wait for clients to finish their calls and leave.
+	shutdownTimeout = 6 * time.Second
 	// CircuitBreakerPeriod is for how long the npm package avoids a host after three failures. A gateway that stops serves it for that
 	// long first, because in a rolling restart the client may still avoid the gateway that has just returned.
 	CircuitBreakerPeriod = 5 * time.Second
@@ -40,6 +42,8 @@ type Table struct {
 
 	// isUnusable spares each call the mutex.
 	isUnusable atomic.Bool
+	// isStopping keeps the table retired.
+	isStopping atomic.Bool
 	// outageCheckCount counts the checks since the server last served or completed a request.
 	outageCheckCount atomic.Int64
 	// peerBusyAt is when a bridge last reported a busy server of the site.
@@ -109,7 +113,7 @@ func (t *Table) Run(ctx context.Context, getState func() replication.DrainState)
 func (t *Table) SetState(state replication.DrainState) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if state == t.state {
+	if state == t.state || t.isStopping.Load() && !state.Retired {
 		return
 	}
 	t.state = state
@@ -146,9 +150,23 @@ func (t *Table) getMaxCloseDelay() (delay time.Duration) {
 	return delay
 }
 
+// NewServeContext returns the context of a server that lets its clients finish their calls and leave when ctx ends.
+func (t *Table) NewServeContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	serveContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, func() {
+		defer cancel()
+		t.CloseConnections(serveContext, shutdownTimeout)
+	})
+	return serveContext, func() {
+		stop()
+		cancel()
+	}
+}
+
 // CloseConnections refuses new connections and closes the others gracefully. It returns when none is left,
 // when ctx ends, or after timeout, which starts after any CircuitBreakerPeriod.
 func (t *Table) CloseConnections(ctx context.Context, timeout time.Duration) {
+	t.isStopping.Store(true)
 	t.SetState(replication.DrainState{Admitted: replication.FullAdmission, Retired: true})
 	ctx, cancel := context.WithTimeout(ctx, t.getMaxCloseDelay()+timeout)
 	defer cancel()
