@@ -15,6 +15,10 @@ const (
 	// minSegmentCount makes a sample of the loss rate meaningful, and maxLossRate keeps the delay finite.
 	minSegmentCount = 1000
 	maxLossRate     = 0.5
+	// The host's loss rate counts up to responsiveLossFactor times that of the responsive connections, which is known only
+	// once they have recovered. Their counts fall by responsiveDecay with each sample.
+	responsiveLossFactor = 4
+	responsiveDecay      = 0.75
 
 	// From congestedLossRate on, reads wait maxReadDelay. That suspends most of the node's packets for as long, so that
 	// retransmissions, dials and writes get through. The delay then falls by readDrainRate, which paces the backlog.
@@ -34,6 +38,10 @@ const (
 	returningRate = 0.01
 	// Above maxSharedSlowness another node is slow too, and moving clients would only add to an overload.
 	maxSharedSlowness = 2 * delayStep
+	// All clients leave while the process has been paused for maxPauseExcess longer than it has run: it has too few
+	// samples to raise the share gradually. One pause counts as at most maxCountedPause.
+	maxPauseExcess  = 600 * time.Millisecond
+	maxCountedPause = 400 * time.Millisecond
 )
 
 // Sample is what a node observes at one time.
@@ -43,6 +51,8 @@ type Sample struct {
 	Interval time.Duration
 	// SentCount and RetransmittedCount are the host's totals of TCP segments.
 	SentCount, RetransmittedCount uint64
+	// ResponsiveSentCount and ResponsiveRetransmittedCount are the totals of this process's connections, each up to the last data that it received.
+	ResponsiveSentCount, ResponsiveRetransmittedCount uint64
 	// BusyTime and StolenTime are the totals of the host's processors.
 	BusyTime, StolenTime time.Duration
 	// QueueDelay is the wait of a group that is within its share. It shows a lack of CPU, since admission keeps timers on time.
@@ -54,11 +64,15 @@ type Sample struct {
 // Meter derives a NodeLoad from the lateness of a timer, the host's counters and the admission queue.
 type Meter struct {
 	delay, slowness, machineSlowness peak.Estimate
-	sampledAt                        time.Time
+	previous                         Sample
 	// The current counts of segments and of CPU time began at these samples.
 	segmentStart, cpuStart Sample
 	stealDelay, readDelay  time.Duration
 	leavingShare           float64
+	// pauseExcess is by how much the recent pauses exceed the time between them.
+	pauseExcess time.Duration
+	// These decaying counts are those of the responsive connections.
+	recentSentCount, recentRetransmittedCount float64
 }
 
 // NewMeter returns a Meter for which one sample, such as a pause of the process, stays below delayStep.
@@ -72,13 +86,17 @@ func NewMeter() *Meter {
 
 // RecordSample returns the load after sample, without ActiveSessionCount.
 func (m *Meter) RecordSample(sample Sample) NodeLoad {
-	if m.sampledAt.IsZero() || sample.SentCount < m.segmentStart.SentCount || sample.RetransmittedCount < m.segmentStart.RetransmittedCount {
-		m.sampledAt, m.segmentStart, m.cpuStart = sample.At, sample, sample
+	if m.previous.At.IsZero() || sample.SentCount < m.segmentStart.SentCount || sample.RetransmittedCount < m.segmentStart.RetransmittedCount {
+		m.previous, m.segmentStart, m.cpuStart = sample, sample, sample
 	}
-	lateness := sample.At.Sub(m.sampledAt) - sample.Interval
-	m.sampledAt, m.readDelay = sample.At, max(m.readDelay-time.Duration(readDrainRate*float64(sample.Interval)), 0)
+	lateness := sample.At.Sub(m.previous.At) - sample.Interval
+	m.recordPause(sample, lateness)
+	responsiveLossRate := m.updateResponsiveLossRate(sample)
+	m.previous, m.readDelay = sample, max(m.readDelay-time.Duration(readDrainRate*float64(sample.Interval)), 0)
 	if count := sample.SentCount - m.segmentStart.SentCount; count >= minSegmentCount {
 		lossRate := float64(sample.RetransmittedCount-m.segmentStart.RetransmittedCount) / float64(count)
+		// Retransmissions to a host that has failed are no congestion.
+		lossRate = min(lossRate, responsiveLossFactor*responsiveLossRate)
 		if lateness = max(lateness, getLossDelay(lossRate)); lossRate >= congestedLossRate {
 			m.readDelay = maxReadDelay
 		}
@@ -104,8 +122,29 @@ func (m *Meter) RecordSample(sample Sample) NodeLoad {
 	default:
 		m.leavingShare = max(m.leavingShare-returningRate*sample.Interval.Seconds(), 0)
 	}
-	load.LeavingShare, load.ReadDelay = m.leavingShare, m.readDelay
+	load.LeavingShare, load.ReadDelay, load.WasPaused = m.leavingShare, m.readDelay, m.pauseExcess > 0
+	if m.pauseExcess >= maxPauseExcess {
+		load.LeavingShare = 1
+	}
 	return load
+}
+
+// recordPause counts a timer's lateness as a pause if no other node is nearly as slow.
+func (m *Meter) recordPause(sample Sample, lateness time.Duration) {
+	switch {
+	case sample.SharedSlowness > maxSharedSlowness:
+		m.pauseExcess = 0
+	case lateness > 2*sample.SharedSlowness+delayStep:
+		m.pauseExcess = min(m.pauseExcess, maxPauseExcess) + min(lateness, maxCountedPause)
+	default:
+		m.pauseExcess = max(m.pauseExcess-(sample.Interval+lateness), 0)
+	}
+}
+
+func (m *Meter) updateResponsiveLossRate(sample Sample) float64 {
+	m.recentSentCount = responsiveDecay*m.recentSentCount + float64(sample.ResponsiveSentCount-m.previous.ResponsiveSentCount)
+	m.recentRetransmittedCount = responsiveDecay*m.recentRetransmittedCount + float64(sample.ResponsiveRetransmittedCount-m.previous.ResponsiveRetransmittedCount)
+	return m.recentRetransmittedCount / max(m.recentSentCount, 1)
 }
 
 // getLossDelay returns half the time of the retransmissions that a message may need beyond

@@ -35,15 +35,21 @@ type NodeLoad struct {
 	ReadDelay time.Duration
 	// LeavingShare, from 0 to 1, is the share of the clients that should use another node.
 	LeavingShare float64
+	// WasPaused is true shortly after a pause of this process alone. A queue's delay is then no reason for a client to wait.
+	WasPaused bool
 }
 
 // GetFlow returns what to tell client, which was last told previous and has requestCount requests on the node.
 func GetFlow(client kv.ClientID, previous kv.Flow, requestCount int64, group GroupLoad, node NodeLoad) kv.Flow {
 	interval := (time.Duration(node.ActiveSessionCount) * heartbeatSpacing).Round(delayStep)
+	delay := max(node.SharedDelay, node.ReadDelay/2)
+	if !node.WasPaused {
+		delay = max(delay, group.QueueDelay)
+	}
 	return kv.Flow{
 		Credit:            getCredit(previous.Credit, requestCount, group, node.ActiveSessionCount),
 		HeartbeatInterval: min(min(max(interval, kv.ActiveHeartbeatInterval), maxBaseInterval)+2*roundDelay(node.Delay), kv.MaxHeartbeatInterval),
-		Delay:             roundDelay(max(group.QueueDelay, node.SharedDelay, node.ReadDelay/2)),
+		Delay:             roundDelay(delay),
 		// The high bits of an ID order a move, so the low ones select the clients of all its steps alike.
 		ShouldLeave: float64(uint16(client)) < node.LeavingShare*(1<<16),
 	}

@@ -58,6 +58,8 @@ func (f *meterFixture) runSamples(count int, lateness time.Duration, retransmitt
 		f.sample.At = f.sample.At.Add(f.sample.Interval + lateness)
 		f.sample.SentCount += 2000
 		f.sample.RetransmittedCount += retransmittedCount
+		f.sample.ResponsiveSentCount += 2000
+		f.sample.ResponsiveRetransmittedCount += retransmittedCount
 		load = f.RecordSample(f.sample)
 	}
 	return load

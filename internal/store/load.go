@@ -6,6 +6,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/admission"
 	"github.com/zorvanne/cutover/internal/hoststat"
+	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -23,6 +24,7 @@ func (n *Node) runLoadMeasurements(ctx context.Context) {
 			At: now, Interval: loadInterval, SharedSlowness: n.raft.GetState().SharedSlowness, SentCount: host.SentCount, RetransmittedCount: host.RetransmittedCount,
 			BusyTime: time.Duration(host.BusySeconds * float64(time.Second)), StolenTime: time.Duration(host.StolenSeconds * float64(time.Second)),
 		}
+		sample.ResponsiveSentCount, sample.ResponsiveRetransmittedCount = socket.GetResponsiveCounts()
 		_, sample.QueueDelay = n.admission.ListLoads()
 		load := meter.RecordSample(sample)
 		load.ActiveSessionCount = n.sessions.countActive()

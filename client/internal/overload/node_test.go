@@ -86,6 +86,7 @@ func newNode(s *site) *node {
 	n.runPeriodically(loadInterval, func() {
 		n.load = loadMeter.RecordSample(admission.Sample{
 			At: n.GetTime(), Interval: loadInterval, SentCount: n.link.sentCount, RetransmittedCount: n.link.retransmittedCount,
+			ResponsiveSentCount: n.link.deliveredSentCount, ResponsiveRetransmittedCount: n.link.deliveredRetransmittedCount,
 			QueueDelay: n.status.QueueDelay, SharedSlowness: n.getSharedSlowness(),
 		})
 		n.sessions = slices.DeleteFunc(n.sessions, func(s *session) bool { return s.isClosedOnNode })

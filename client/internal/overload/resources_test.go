@@ -64,6 +64,8 @@ type link struct {
 	*resource
 	// sentCount and retransmittedCount are the node's TCP counters.
 	sentCount, retransmittedCount uint64
+	// These count a segment's transmissions only once it has arrived.
+	deliveredSentCount, deliveredRetransmittedCount uint64
 }
 
 // pipe is one direction of a TCP connection. It has one segment in flight, and merges what is sent meanwhile into the next.
@@ -74,6 +76,8 @@ type pipe struct {
 	isBusy     bool
 	messages   []func()
 	byteCount  int
+	// lostCount counts the dropped packets of the segment in flight.
+	lostCount uint64
 }
 
 func (p *pipe) send(byteCount int, deliver func()) {
@@ -97,12 +101,18 @@ func (p *pipe) transmitSegment(messages []func(), packetCount int, timeout time.
 	if delay := time.Duration(float64(p.link.backlog) / p.link.speed); delay > maxLinkDelay/2 && delay > maxLinkDelay/2+p.drawDuration(maxLinkDelay/2) {
 		if p.isFromNode {
 			p.link.retransmittedCount += uint64(packetCount)
+			p.lostCount += uint64(packetCount)
 		}
 		p.Schedule(timeout, func() { p.transmitSegment(messages, packetCount, min(2*timeout, maxRetransmissionTimeout)) })
 		return
 	}
 	p.link.addJob(time.Duration(packetCount)*packetCost, func() {
 		p.Schedule(linkLatency, func() {
+			if p.isFromNode {
+				p.link.deliveredSentCount += uint64(packetCount) + p.lostCount
+				p.link.deliveredRetransmittedCount += p.lostCount
+				p.lostCount = 0
+			}
 			for _, deliver := range messages {
 				deliver()
 			}

@@ -20,7 +20,7 @@ func (r *Router) findDestination() *Session {
 	assigned, assignedHealth := r.findBest(r.getAssignedCluster())
 	if !r.hasFailed(r.active) {
 		if assignedHealth == healthServing && !r.isAssigned(r.active.Cluster) &&
-			(!r.fellBack || r.hasPassed(assigned.servingChangedAt.Add(r.returnDelay))) {
+			(!r.fellBack || r.hasPassed(r.getReturnTime(assigned))) {
 			return assigned
 		}
 		return r.findRebalanceDestination()
@@ -45,6 +45,16 @@ func (r *Router) findDestination() *Session {
 		return best
 	}
 	return nil
+}
+
+// getReturnTime returns when a client that fell back may use s, which is Serving.
+func (r *Router) getReturnTime(s *Session) time.Time {
+	recoveredAt := s.servingChangedAt
+	if failedAt := r.clusters[s.Cluster].failedAt; recoveredAt.Equal(s.openedAt) && failedAt.Before(recoveredAt) && recoveredAt.Sub(failedAt) < minReturnDelay+returnDelayJitter {
+		// The node recovered during the backoff, which has already spread the clients.
+		recoveredAt = failedAt
+	}
+	return getLater(s.servingChangedAt.Add(minReturnDelay), recoveredAt.Add(r.returnDelay))
 }
 
 func (r *Router) chooseCandidate() {

@@ -31,9 +31,11 @@ func (s *Session) initializeDetector() {
 	s.flow = kv.Flow{Credit: kv.MaxCredit, HeartbeatInterval: kv.ActiveHeartbeatInterval}
 	// A client has only about one sample a second, so its memory is long.
 	s.delay = peak.Estimate{HalfLife: 16 * time.Second, MaxGrowth: 400 * time.Millisecond}
+	// A sample of another node may cost a dial, so it lasts until this one is punctual again.
+	s.otherDelay = peak.Estimate{HalfLife: 2 * time.Minute, MaxGrowth: s.delay.MaxGrowth}
 }
 
-// getMargin returns what to add to every timeout of s, which may be nil: twice the delay that the node announces or the client sees.
+// getMargin returns what to add to every timeout of s, which may be nil: twice the delay that the node announces or the client sees on several nodes.
 // It also grows with an incomplete message, because a link that is congested enough to prolong one stalls for whole retransmission timeouts.
 func (r *Router) getMargin(s *Session) time.Duration {
 	if s == nil {
@@ -60,18 +62,21 @@ func (r *Router) HandleMessage(now time.Time, id SessionID) {
 	switch {
 	case !s.open:
 		// A dial takes at least two round trips.
-		s.delay.RecordSample(now, now.Sub(s.dialedAt)/2)
+		r.recordDelay(s, now.Sub(s.dialedAt)/2)
 	case s.silent && now.Sub(s.silentAt) >= silentRetention:
 	case s.isProbed:
-		s.recordDelay(now, now.Sub(s.probedAt))
+		r.recordDelay(s, now.Sub(s.probedAt))
 	case r.isAttached(s):
 		// A message before the heartbeat is due says nothing of its own delay.
 		if lateness := now.Sub(s.receivedAt) - s.flow.HeartbeatInterval; lateness > -normalDelay/2 {
-			s.recordDelay(now, lateness)
+			r.recordDelay(s, lateness)
 		}
 	}
+	if s.delay.Get(now) < normalDelay {
+		s.otherDelay.Halve()
+	}
 	// The margin is constant between two messages, so a deadline does not move.
-	s.observedDelay = max(s.delay.Get(now)-normalDelay, 0)
+	s.observedDelay = s.getCorroboratedDelay(now)
 	s.receivedAt, s.silent, s.isProbed, s.answered = now, false, false, true
 	if now.Sub(s.dialedAt) > stableSessionAge {
 		r.clusters[s.Cluster].failureCount = 0
@@ -85,14 +90,6 @@ func (r *Router) HandleArrivals(id SessionID, dataAt, replyFragmentAt time.Time,
 		s.silent = s.silent && !dataAt.After(s.dataAt)
 		s.dataAt, s.replyFragmentAt, s.transferDuration = dataAt, replyFragmentAt, transferDuration
 	}
-}
-
-// recordDelay lets a punctual message shorten the timeouts, so that a past burst does not slow the next failover.
-func (s *Session) recordDelay(now time.Time, delay time.Duration) {
-	if delay < normalDelay/2 {
-		s.delay.Halve()
-	}
-	s.delay.RecordSample(now, delay)
 }
 
 // probeSession asks for a message, unless one is awaited already.
@@ -120,11 +117,14 @@ func (r *Router) detectFailures() {
 		}
 		margin := r.getMargin(s)
 		if len(s.sendTimes) > 0 && !s.isProbed {
-			// After an answered probe, heartbeats are nearly as frequent as further probes would be.
-			if s.probedAt.Before(s.sendTimes[0]) && r.hasPassed(getLater(s.sendTimes[0], s.receivedAt).Add(probeDelay+2*s.flow.Delay)) ||
+			// After an answered probe, punctual heartbeats are nearly as frequent as further probes would be.
+			if (s.probedAt.Before(s.sendTimes[0]) || s.isLateAlone()) && r.hasPassed(getLater(s.sendTimes[0], s.receivedAt).Add(probeDelay+2*s.flow.Delay)) ||
 				!r.isAttached(s) && r.hasPassed(getLater(s.sendTimes[0], s.receivedAt).Add(s.flow.HeartbeatInterval+margin)) {
 				r.probeSession(s)
 			}
+		}
+		if s == r.active && s.isLateAlone() {
+			r.compareDelays(s)
 		}
 		var deadline time.Time
 		switch {

@@ -24,6 +24,8 @@ const (
 	minRedialDelay       = 200 * time.Millisecond
 	maxUrgentBackoff     = time.Second
 	maxBackgroundBackoff = 8 * time.Second
+	// maxReturnBackoff replaces it while the assigned cluster refuses dials. With its jitter it stays within returnDelayJitter.
+	maxReturnBackoff = returnDelayJitter * 4 / 5
 	// urgentDialCount is how many dials look urgently for a Serving node in a cluster that answers.
 	urgentDialCount = 2
 	// backoffMemory is the time without a dial after which the dial interval is reset.
@@ -65,6 +67,8 @@ type cluster struct {
 	// changedAt is the time of the latest dial or failure, and hasFailed tells which.
 	changedAt time.Time
 	hasFailed bool
+	// failedAt is the time of the latest failure.
+	failedAt time.Time
 	// jitter scales the current backoff; it is in [0.75, 1.25).
 	jitter float64
 	// margin is added to it.
@@ -88,6 +92,8 @@ func (r *Router) getNextDialTime(index int, level demand) time.Time {
 		if r.hasPendingDial(index) {
 			limit = maxPendingBackoff
 		}
+	} else if c.hasFailed && r.isAssigned(index) {
+		limit = maxReturnBackoff
 	}
 	base, doublings := minDialInterval, c.dialCount-1
 	if c.dialCount == 1 && level == demandUrgent && !r.hasPendingDial(index) {
@@ -129,6 +135,7 @@ func (r *Router) recordChange(c *cluster, hasFailed bool) {
 func (r *Router) recordFailure(index int) {
 	c := &r.clusters[index]
 	c.failureCount++
+	c.failedAt = r.now
 	c.dialCount = max(c.dialCount-1, 0)
 	r.recordChange(c, true)
 }
@@ -141,6 +148,8 @@ func (r *Router) getDemand(index int) demand {
 		case overallHealth == healthServing && r.isDialDeferred(best):
 			return demandNone
 		case best != nil && r.isStalled(best) && r.countUsable() < 2:
+			return demandUrgent
+		case bestHealth == healthElecting && overallHealth == healthElecting && r.hasOutlastedElection(best):
 			return demandUrgent
 		case bestHealth >= healthElecting:
 			return demandNone
@@ -161,6 +170,16 @@ func (r *Router) getDemand(index int) demand {
 		return demandBackground
 	}
 	return demandNone
+}
+
+// hasOutlastedElection reports whether a request has waited on s for as long as an election takes, and no other node
+// of its cluster has answered a dial. An isolated node says late that it is not Serving, and the two waits must not add up.
+func (r *Router) hasOutlastedElection(s *Session) bool {
+	if len(s.sendTimes) == 0 || s.Notice.Disconnected ||
+		slices.ContainsFunc(r.sessions, func(other *Session) bool { return other != s && other.Cluster == s.Cluster && other.open }) {
+		return false
+	}
+	return r.hasPassed(s.sendTimes[0].Add(maxElectionWait + r.getMargin(s)))
 }
 
 func (r *Router) countUsable() int {
@@ -213,6 +232,11 @@ func (r *Router) dialEndpoint(index, endpoint int) SessionID {
 	r.clusters[index].totalDialCount++
 	s := &Session{ID: r.lastID, Cluster: index, Endpoint: endpoint, dialedAt: r.now, usedAt: r.now}
 	s.initializeDetector()
+	for _, other := range r.sessions {
+		if other.Cluster != index || other.Endpoint != endpoint {
+			s.otherDelay.RecordSample(r.now, other.delay.Get(r.now))
+		}
+	}
 	r.sessions = append(r.sessions, s)
 	r.emitAction(Dial, s)
 	return s.ID
@@ -281,6 +305,9 @@ func (r *Router) chooseEndpoint(index int) (endpoint int, found bool) {
 }
 
 func (r *Router) closeSession(s *Session) {
+	if !s.open && s.isConnected {
+		r.recordDelay(s, r.now.Sub(s.dialedAt)/2)
+	}
 	r.emitAction(Close, s)
 	r.removeSession(s)
 }

@@ -23,6 +23,8 @@ const (
 	// A node may be not Serving for minElectionTimeout, plus jitter, before clients leave it.
 	minElectionTimeout    = 700 * time.Millisecond
 	electionTimeoutJitter = 200 * time.Millisecond
+	// maxElectionWait is how long a request waits on such a node, including the time before its Notice.
+	maxElectionWait = time.Second
 	// fallbackDelay is how long the assigned cluster has to provide a session before the other is used.
 	fallbackDelay = 250 * time.Millisecond
 	// A client that fell back returns when the assigned cluster has served for minReturnDelay, plus jitter.

@@ -36,9 +36,9 @@ type Session struct {
 	flow     kv.Flow
 	// sendTimes holds the start of each request in progress, oldest first.
 	sendTimes []time.Time
-	// delay estimates how late the node's messages arrive, and observedDelay is its abnormal part at the last one.
-	delay         peak.Estimate
-	observedDelay time.Duration
+	// delay estimates how late the node's messages arrive, and otherDelay those of other nodes. observedDelay is getCorroboratedDelay at the last message.
+	delay, otherDelay peak.Estimate
+	observedDelay     time.Duration
 
 	dialedAt         time.Time
 	openedAt         time.Time

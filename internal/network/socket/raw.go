@@ -41,6 +41,8 @@ type rawConnection struct {
 	isPeer     atomic.Bool
 	// isDrained is true if the last read did not fill its buffer. reader.mutex guards it.
 	isDrained bool
+	// segments belongs to the holder of reader.mutex too.
+	segments segmentCounter
 
 	mutex                       sync.Mutex
 	isClient, isClosed          bool
@@ -172,6 +174,9 @@ func (c *rawConnection) Read(buffer []byte) (int, error) {
 	count, err := c.reader.finish("read", err)
 	if count == 0 && err == nil {
 		err = io.EOF
+	}
+	if count > 0 {
+		c.segments.recordResponse(c)
 	}
 	return count, err
 }

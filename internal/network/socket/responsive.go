@@ -1,0 +1,36 @@
+package socket
+
+import (
+	"net"
+	"sync/atomic"
+	"time"
+)
+
+// minStatisticsInterval bounds the system calls of a busy connection.
+const minStatisticsInterval = 100 * time.Millisecond
+
+var responsiveSentCount, responsiveRetransmittedCount atomic.Uint64
+
+// GetResponsiveCounts returns the segments that the connections of WrapRaw have sent, and the retransmissions among them.
+// A segment counts once its connection has received data afterwards, so those to a failed host never do.
+func GetResponsiveCounts() (sentCount, retransmittedCount uint64) {
+	return responsiveSentCount.Load(), responsiveRetransmittedCount.Load()
+}
+
+// segmentCounter holds what one connection has added to GetResponsiveCounts.
+type segmentCounter struct {
+	counted   Statistics
+	countedAt time.Time
+}
+
+func (c *segmentCounter) recordResponse(conn net.Conn) {
+	if time.Since(c.countedAt) < minStatisticsInterval {
+		return
+	}
+	c.countedAt = time.Now()
+	if current := GetStatistics(conn); current != (Statistics{}) {
+		responsiveSentCount.Add(uint64(current.SentCount - c.counted.SentCount))
+		responsiveRetransmittedCount.Add(uint64(current.RetransmittedCount - c.counted.RetransmittedCount))
+		c.counted = current
+	}
+}
