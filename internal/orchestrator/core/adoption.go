@@ -193,3 +193,26 @@ func isAwaitingRelease(status *replication.Status) bool {
 func (t *tick) endAdoption() {
 	t.next.IsUnproven, t.next.Ballot, t.next.Keyspace = false, t.ballot, t.getKeyspace()
 }
+
+// holdOverride reports whether a takeover by the cluster called name must wait. Its gates need the site's
+// epoch, so it replaces an adoption only if that keeps failing, and no other primary is seen to work.
+func (t *tick) holdOverride(name kv.ClusterName) bool {
+	cluster, unknown := t.findCluster(name)
+	if unknown != nil || !t.needsAdoption() || t.record.Operation.TaskStarted {
+		return false
+	}
+	other, hasEpoch := t.getOtherCluster(cluster), max(t.record.Transition.To.Epoch, t.getObservedConfiguration().Epoch) > 0
+	switch failed := cmp.Or(cluster.checkSingleInstance(), t.checkNoLaterMigration()); {
+	case failed != nil:
+		t.blockTask(failed)
+	case hasEpoch && t.checkAdoption() == nil:
+		t.blockTask(refuseTemporarily(commandStatus, "the clusters have not confirmed their epoch yet"))
+	case other.acceptsWritesAlone() && !t.isForeign(other, other.latest):
+		t.blockTask(refuseTemporarily("stop its nodes first", "cluster %s is running as the primary of epoch %d", other.Name, other.getEpoch()))
+	case t.measureCondition("no adoption", t.task.serial) < gateTimeout:
+		t.reportActivity("waiting for cluster %s to answer", other.Name)
+	default:
+		return false
+	}
+	return true
+}

@@ -60,6 +60,10 @@ func (f *siteFacts) isTransitionPending() bool {
 func (f *siteFacts) getKeyspace() kv.KeyspaceID {
 	keyspace, decided := f.source.getLink().Keyspace, f.record.Transition.To
 	if decided.Mode != replication.ModeStandalone || decided.Primary == f.target.Name || keyspace == 0 {
+		// Release v0.1.0 recorded no keyspace. A source that knows of no seed has then lost the one that was seeded.
+		if f.record.Seed != 0 && f.source.getLink().SeedID == 0 && f.target.getLink().SeedID != 0 {
+			keyspace = 0
+		}
 		keyspace = cmp.Or(f.record.Keyspace, keyspace)
 	}
 	if link := f.target.getLink(); keyspace == 0 && link.GetMember(f.source.Name).Name != "" {

@@ -186,7 +186,9 @@ func (t *tick) advanceOperation() {
 		t.resetTaskMemory(task)
 	}
 	if task.Kind == taskTakeover {
-		t.runTakeover(operation.Step.Primary)
+		if !t.holdOverride(operation.Step.Primary) {
+			t.runTakeover(operation.Step.Primary)
+		}
 		return
 	}
 	if t.needsAdoption() {

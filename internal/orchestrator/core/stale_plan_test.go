@@ -204,3 +204,54 @@ func TestRestoredLogDoesNotUndoTheFenceOfALaterMigration(t *testing.T) {
 		}
 	}
 }
+
+func TestOverrideOfAnEmptyLogKeepsAWorkingPrimary(t *testing.T) {
+	for _, electionDuration := range []time.Duration{0, time.Second} {
+		s := newSimulation(t, 1)
+		s.runSteps("seed", "cancel")
+		s.eraseLog()
+		s.source.startElection(s.now.Add(electionDuration))
+		s.views = Observation{}
+		s.state, _ = s.state.Apply(Entry{Submission: &Submission{ID: "a", Plan: s.plan, Sites: []string{s.Name}, Step: Step{Action: ActionRecover, Primary: "new"}}})
+		s.expectOutcome("a", OutcomeRefused, "cluster old is a working primary")
+	}
+}
+
+func TestPlanWithAReplacedSourceDoesNotUndoACancel(t *testing.T) {
+	for _, isLogRestored := range []bool{false, true} {
+		s := newSimulation(t, 1)
+		planSource := func(source *fakeCluster) {
+			s.source, s.plan.Sites[0].Source, s.Source, s.views = source, source.Cluster, source.Cluster, Observation{}
+			s.replaceLeader()
+		}
+		s.runSteps("run")
+		backup, replaced, spare := s.state, s.source, s.newSpareCluster()
+		spare.Name, spare.Version = replaced.Name, replaced.Version
+		planSource(spare)
+		s.runSteps("resume")
+		s.runUntil("the spare is reattached", func() bool { return spare.control.Configuration.Mode == replication.ModeSync })
+		s.runSteps("cancel")
+		planSource(replaced)
+		if isLogRestored {
+			s.restoreLog(backup)
+		}
+		s.submitStep("resume")
+		s.runFor(time.Minute)
+		s.expectTransitions("attach promote detach reattach rollback retire")
+	}
+}
+
+func TestRecordWithoutAKeyspaceTakesThatOfItsSeed(t *testing.T) {
+	s := newSimulation(t, 1)
+	initial := s.source.control
+	s.plan.AsyncReverseMirror = true
+	s.runSteps("run")
+	// Release v0.1.0 recorded no keyspace, and made an emptied source a primary, which gets a new id.
+	record := s.getRecord()
+	record.Keyspace, initial.Link.Keyspace = 0, 8
+	s.source.control = initial
+	s.pollNodes(s.now, 0, true)
+	if keyspace := newSiteFacts(s.Site, s.plan.Settings, record, s.views).getKeyspace(); keyspace != 7 {
+		t.Errorf("the keyspace is %d, expected the target's, 7", keyspace)
+	}
+}
