@@ -12,6 +12,8 @@ The source then diverged at the next mirrored change, and a diverged standby is 
 - The result is replicated state, because the fence or seed that follows drops the retained changes.
 - A branch records its base's digest and first uncertain revision. A copy that ends at an uncertain revision is erased only after a matching digest.
 
+A backup of version 2 compares nothing, but a later epoch or feature version on the other copy refutes its tail as well. A site whose clusters are both still at version 2 keeps the old rule.
+
 **Rejected.** A quarantine at every uncertain revision would need an operator after a power loss with one node missing. The tail's digests in the branch would make a status unbounded.
 
 **Cost.** One more log entry and status poll after a restart with a lagging standby. An intact standby is quarantined if it ends inside the uncertain revisions and returns only after the link has broken.

@@ -111,6 +111,8 @@ func (s *Status) GetCompareCommand(other *Status) *CompareCommand {
 func (s *Status) IsTailRefutedBy(other *Status) bool {
 	own, copied := s.GetHistory(), other.GetCopy().History
 	shared, continuation := copied.findFork(own)
-	return s.Control.IsUnproven() && continuation.ID != 0 && continuation.Base == s.Control.Restart.Position &&
-		shared.Sequence == copied.Position.Sequence && own.matchEnd(copied, continuation) == MatchDifferent
+	// A change begins each epoch and feature version. That also refutes a backup of version 2, which compares no digests.
+	lacksChange := other.Control.Configuration.Epoch > s.Control.Configuration.Epoch || other.Control.GetFeatureVersion() > s.Control.GetFeatureVersion()
+	return s.Control.IsUnproven() && other.Control.HoldsCopy() && continuation.ID != 0 && continuation.Base == s.Control.Restart.Position &&
+		shared.Sequence == copied.Position.Sequence && (lacksChange || own.matchEnd(copied, continuation) == MatchDifferent)
 }

@@ -166,3 +166,35 @@ func TestFencedPrimaryContinuesIfItsStandbyFailsBeforeTheTakeover(t *testing.T) 
 		s.requireWrites()
 	})
 }
+
+func TestTailOfABackupAtFeatureVersion2ReplacesNoWrite(t *testing.T) {
+	runSequence(t, func(s *site) {
+		s.upgradeTime = time.Hour
+		s.requireSteps(core.ActionRun)
+		old := s.target.saveDisksWithTail(100)
+		s.upgradeTime = 0
+		s.RunFor(time.Second)
+		s.cutPower()
+		s.replaceDisks(s.target, old)
+		s.requireLossless()
+		s.restorePower()
+	})
+}
+
+// At feature version 2 only the branch of a change keeps a standby from applying it.
+func TestForkedStandbyAtFeatureVersion2AppliesNothing(t *testing.T) {
+	runSequence(t, func(s *site) {
+		s.upgradeTime = time.Hour
+		s.requireSteps(core.ActionSeed)
+		s.replaceDisks(s.source, s.saveDisks(s.source))
+		s.target.hidden = true
+		s.RunFor(time.Second)
+		s.source.restartAll()
+		s.requireWrites()
+		s.source.commitWrites(100)
+		s.RunFor(time.Second)
+		s.target.hidden = false
+		s.RunFor(3 * time.Second)
+		s.requireAlert(core.AlertQuarantined)
+	})
+}

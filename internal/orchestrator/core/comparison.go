@@ -19,6 +19,8 @@ func isComplete(status, other *replication.Status) bool {
 		return true
 	case other.IsTailRefutedBy(status):
 		return true
+	case status.IsTailRefutedBy(other):
+		return false
 	case other.Control.HoldsCopy() && other.Control.Configuration.Epoch > control.Configuration.Epoch:
 		// Each epoch begins with a change. Only this shows a forced rollback of release v0.1.0, which began no branch.
 		return false
