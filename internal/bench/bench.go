@@ -44,6 +44,8 @@ type Options struct {
 	Directory string
 	// Plan, if set, describes an existing topology to use instead of starting one.
 	Plan *plan.Plan
+	// HasExternalFaults declares that Plan's topology gets faults from outside the scenario, which explain any revision jump.
+	HasExternalFaults bool
 	// RemoteGeneratorCount generators connect to GeneratorAddress and replace the local ones.
 	RemoteGeneratorCount int
 	GeneratorAddress     string
@@ -155,6 +157,9 @@ func (o *Options) validate() error {
 	}
 	if o.Scenario.LimitsNetwork() && (o.Plan != nil || o.RemoteGeneratorCount > 0) {
 		return errors.New("a limit_network event needs local servers and generators")
+	}
+	if o.HasExternalFaults && o.Plan == nil {
+		return errors.New("--external-faults needs --plan")
 	}
 	if o.ClockError < 0 {
 		return fmt.Errorf("the clock error must not be negative, got %v", o.ClockError)

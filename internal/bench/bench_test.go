@@ -237,6 +237,9 @@ func TestRemoteGeneratorsOnABackgroundTopology(t *testing.T) {
 	if hosts := report.Steps[0].Hosts; len(hosts) != 2 || !strings.HasSuffix(hosts[1].Name, " 127.0.0.1") || hosts[1].PacketsPerS == 0 || len(report.PacketsPerS) != 0 {
 		t.Errorf("the hosts are %+v and the packets by role %v, expected the harness's host, the generators' and no roles", hosts, report.PacketsPerS)
 	}
+	if manifest, err := os.ReadFile(filepath.Join(report.Directory, bench.HistoryDirectory, "manifest.json")); err != nil || bytes.Contains(manifest, []byte("has_unknown_faults")) {
+		t.Errorf("the manifest excuses every revision jump, or is unreadable: %v", err)
+	}
 	if report.WriteCount == 0 || slices.ContainsFunc(generators, func(generator *exec.Cmd) bool { return generator.Wait() != nil }) {
 		t.Errorf("the run has %d writes, or a generator failed", report.WriteCount)
 	}

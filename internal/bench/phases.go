@@ -108,7 +108,7 @@ func (r *run) establishLoad(ctx context.Context) error {
 	r.manifest = history.Manifest{
 		Keyspaces: workload.ListKeyspaces(r.scenario), Sites: make([]history.Site, len(r.sites)),
 		ShardCount: 1 + len(r.generators.controllers), ClockError: r.options.ClockError, Limits: r.scenario.Limits.Limits,
-		HasUnknownFaults: r.testbed == nil,
+		HasUnknownFaults: r.options.HasExternalFaults,
 	}
 	r.progress.beginPhase("preloading keys")
 	seed := r.random.Uint64()

@@ -71,6 +71,7 @@ func newBenchCommand() *cobra.Command {
 	reports.addFlags(command)
 	flags.StringVar(&options.Directory, "dir", "", "keep the logs and the history in this empty directory (default: temporary, kept only on failure)")
 	flags.StringVar(&planPath, "plan", "", "run against the existing topology of this plan file, and really migrate it")
+	flags.BoolVar(&options.HasExternalFaults, "external-faults", false, "with --plan, accept revision jumps, because you inject faults yourself")
 	flags.IntVar(&options.RemoteGeneratorCount, "generators", 0, "wait for this many 'cutover generator --connect' processes instead of starting local ones")
 	flags.StringVar(&options.GeneratorAddress, "listen", "127.0.0.1:7400", "address at which --generators connect")
 	flags.BoolVar(&options.TLS, "tls", false, "issue certificates and use mutual TLS on every connection")

@@ -103,7 +103,7 @@ func (d *decoder) decodeRecord() {
 	case recordEvents:
 		r.watch, r.items = d.readWatch(), d.readItems()
 	case recordEndWatch:
-		r.watch, r.reason, r.revision = d.readWatch(), WatchEnd(d.readBounded("reason", 1, int64(WatchFailed))), d.readRevision()
+		r.watch, r.reason, r.revision = d.readWatch(), WatchEnd(d.readBounded("reason", 1, int64(WatchBehind))), d.readRevision()
 	case recordLeaseLost, recordFirstRenewalTimeout:
 		r.client, r.lease = d.readClient(), kv.LeaseID(d.readNumber())
 	case recordToken:

@@ -31,6 +31,14 @@ func TestDrainTimeout(t *testing.T) {
 			s.carol.putSlowly(keyB, 3, scriptLoadTime+timeout)
 			s.recordScan(Scan{Revision: 1, Final: true})
 		}},
+		{"watch that is behind", []Rule{RuleDrainTimeout}, func(s *script) {
+			s.alice.putKey(keyA, 2)
+			s.bob.writer.EndWatch(s.bob.writer.OpenWatch(s.bob.id, dataPrefix, 1, false), WatchBehind, 2)
+		}},
+		{"watch that is behind and lacks no event", nil, func(s *script) {
+			s.alice.putKey(keyA, 2)
+			s.bob.writer.EndWatch(s.bob.writer.OpenWatch(s.bob.id, Scope{ScopeKey, keyB}, 1, false), WatchBehind, 2)
+		}},
 		{"write without a reply", []Rule{RuleDrainTimeout}, func(s *script) {
 			s.alice.invokeCall(Invocation{Type: Put, Keys: []Key{keyA}})
 			s.now += scriptLoadTime + timeout

@@ -12,11 +12,14 @@ import (
 // A record file is a header (magic, version, shard) and then blocks (length,
 // CRC-32C, records). A record is its type, the microseconds since the previous
 // record, and its fields as varints. The last record is recordClose.
+// A block's CRC covers the records of all blocks up to it, so a dropped or repeated block fails.
 const (
-	formatVersion    = 1
-	fileMagic        = "cutover-history\n"
-	fileHeaderBytes  = len(fileMagic) + 8
-	blockHeaderBytes = 8
+	formatVersion = 2
+	// In firstFormatVersion a CRC covers one block, and the manifest has none.
+	firstFormatVersion = 1
+	fileMagic          = "cutover-history\n"
+	fileHeaderBytes    = len(fileMagic) + 8
+	blockHeaderBytes   = 8
 
 	// The low bits of an OperationID are its shard, and the rest its sequence in the shard.
 	shardBits = 10
@@ -25,6 +28,13 @@ const (
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+func checkFormatVersion(version int) error {
+	if version < firstFormatVersion || version > formatVersion {
+		return fmt.Errorf("version is %d; this binary reads versions %d to %d", version, firstFormatVersion, formatVersion)
+	}
+	return nil
+}
 
 type recordType uint8
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -95,9 +96,12 @@ func TestDamagedHistoryIsRefused(t *testing.T) {
 		{shardName, func(data []byte) []byte { return append(data, 0) }, "follow the last record"},
 		{shardName, replaceText("group_2", "group_3"), "checksum mismatch"},
 		{shardName, replaceText("cutover", "CUTOVER"), "not a history file"},
-		{shardName, replaceText("\n\x01", "\n\x02"), "version is 2"},
-		{manifestFileName, replaceText(`"version": 1`, `"version": 2`), "version is 2"},
-		{manifestFileName, replaceText(`"shard_count": 2`, `"shard_count": 3`), "shard-0002.history"},
+		{shardName, replaceText("\n\x02", "\n\x03"), "version is 3"},
+		{manifestFileName, replaceText(`"version": 2`, `"version": 3`), "version is 3"},
+		{manifestFileName, func(data []byte) []byte {
+			fields, _, _ := bytes.Cut(data, []byte(checksumPrefix))
+			return appendChecksum(replaceText(`"shard_count": 2`, `"shard_count": 3`)(fields))
+		}, "shard-0002.history"},
 		{manifestFileName, replaceText(`"prefix_count": 2`, `"prefix_count": 0`), "prefix_count 0"},
 	} {
 		s := newScript(t)
@@ -112,6 +116,57 @@ func TestDamagedHistoryIsRefused(t *testing.T) {
 		}
 		if _, err := Check(t.Context(), s.directory); err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("error is %v; expected it to contain %q", err, test.expected)
+		}
+	}
+}
+
+func TestEveryFlippedBitOfAManifestIsRefused(t *testing.T) {
+	s := newScript(t)
+	s.finishHistory()
+	file, err := os.OpenFile(filepath.Join(s.directory, manifestFileName), os.O_RDWR, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	data, err := io.ReadAll(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for bit := range 8 * len(data) {
+		damaged := bytes.Clone(data)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		if _, err := file.WriteAt(damaged, 0); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := loadManifest(s.directory); err == nil {
+			t.Fatalf("the manifest loads with bit %d flipped:\n%s", bit, damaged)
+		}
+	}
+}
+
+func TestDroppedOrRepeatedBlockIsRefused(t *testing.T) {
+	directory := t.TempDir()
+	writer, err := NewWriter(directory, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for range 3 * blockBytes / 100 {
+		writer.RecordAnomaly(0, strings.Repeat("x", 100))
+	}
+	saveHistory(t, directory, &Manifest{Sites: []Site{{}}, ShardCount: 1, LoadStart: time.Now(), LoadEnd: time.Now()}, writer)
+	data, err := os.ReadFile(getShardPath(directory, 0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	getBlockEnd := func(start int) int { return start + blockHeaderBytes + int(binary.LittleEndian.Uint32(data[start:])) }
+	start := getBlockEnd(fileHeaderBytes)
+	end := getBlockEnd(start)
+	for copyCount := range 3 {
+		if err := os.WriteFile(getShardPath(directory, 0), slices.Concat(data[:start], bytes.Repeat(data[start:end], copyCount), data[end:]), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := Check(t.Context(), directory); (err == nil) != (copyCount == 1) {
+			t.Errorf("with %d copies of the second block the error is %v", copyCount, err)
 		}
 	}
 }

@@ -1,9 +1,11 @@
 package history
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"time"
@@ -32,7 +34,7 @@ type Manifest struct {
 	// Steps are the steps that were started, in order.
 	Steps  []Step  `json:"steps"`
 	Events []Event `json:"events"`
-	// HasUnknownFaults is true if the harness did not start the servers, so that Events may lack faults.
+	// HasUnknownFaults is true if the operator has declared faults that Events lacks.
 	HasUnknownFaults bool   `json:"has_unknown_faults,omitempty"`
 	Limits           Limits `json:"limits"`
 	// Violations are the failures that only the harness can see, such as a scan that
@@ -100,7 +102,15 @@ func (m *Manifest) Save(directory string) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(directory, manifestFileName), append(data, '\n'), 0o600)
+	return os.WriteFile(filepath.Join(directory, manifestFileName), appendChecksum(bytes.TrimSuffix(data, []byte("\n}"))), 0o600)
+}
+
+// checksumPrefix begins the last field of a manifest, which is the CRC-32C of the bytes before checksumPrefix.
+const checksumPrefix = ",\n  \"checksum\": "
+
+// appendChecksum returns a complete manifest. fields is a JSON object without its closing brace.
+func appendChecksum(fields []byte) []byte {
+	return fmt.Appendf(bytes.Clone(fields), "%s%d\n}\n", checksumPrefix, crc32.Checksum(fields, checksumTable))
 }
 
 func loadManifest(directory string) (*Manifest, error) {
@@ -116,6 +126,10 @@ func loadManifest(directory string) (*Manifest, error) {
 	if err := manifest.validate(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	fields, _, hasChecksum := bytes.Cut(data, []byte(checksumPrefix))
+	if (hasChecksum || manifest.Version > firstFormatVersion) && !bytes.Equal(data, appendChecksum(fields)) {
+		return nil, fmt.Errorf("%s: checksum mismatch; the file was damaged or edited", path)
+	}
 	return &manifest, nil
 }
 
@@ -123,9 +137,9 @@ func loadManifest(directory string) (*Manifest, error) {
 const maxLoadDuration = 30 * 24 * time.Hour
 
 func (m *Manifest) validate() error {
-	switch {
-	case m.Version != formatVersion:
-		return fmt.Errorf("version is %d; this binary reads version %d", m.Version, formatVersion)
+	switch err := checkFormatVersion(m.Version); {
+	case err != nil:
+		return err
 	case len(m.Sites) == 0:
 		return errors.New("sites is empty")
 	case len(m.Keyspaces) > MaxKeyspaceCount:

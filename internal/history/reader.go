@@ -40,13 +40,15 @@ func (d *decoder) readFile(ctx context.Context, file *io.LimitedReader) error {
 	if string(header[:len(fileMagic)]) != fileMagic {
 		return errors.New("not a history file")
 	}
-	if version := binary.LittleEndian.Uint32(header[len(fileMagic):]); version != formatVersion {
-		return fmt.Errorf("version is %d; this binary reads version %d", version, formatVersion)
+	version := int(binary.LittleEndian.Uint32(header[len(fileMagic):]))
+	if err := checkFormatVersion(version); err != nil {
+		return err
 	}
 	if shard := binary.LittleEndian.Uint32(header[len(fileMagic)+4:]); int(shard) != d.shard {
 		return fmt.Errorf("the file holds shard %d; expected shard %d", shard, d.shard)
 	}
 	var block []byte
+	var checksum uint32
 	for !d.isClosed {
 		if err := ctx.Err(); err != nil {
 			return err
@@ -57,7 +59,10 @@ func (d *decoder) readFile(ctx context.Context, file *io.LimitedReader) error {
 		if block, err = readBytes(file, block, int(binary.LittleEndian.Uint32(header))); err != nil {
 			return err
 		}
-		if crc32.Checksum(block, checksumTable) != binary.LittleEndian.Uint32(header[4:]) {
+		if version == firstFormatVersion {
+			checksum = 0
+		}
+		if checksum = crc32.Update(checksum, checksumTable, block); checksum != binary.LittleEndian.Uint32(header[4:]) {
 			return fmt.Errorf("checksum mismatch in the block after record %d", d.recordCount)
 		}
 		if err := d.decodeBlock(block); err != nil {

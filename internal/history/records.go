@@ -185,9 +185,8 @@ type WatchEnd uint8
 
 // The reasons. The watches of a crashed client need no EndWatch; every other watch does.
 const (
-	// WatchDrained claims that the watch was given time to deliver every event up to
-	// the revision passed to EndWatch. Use it even if that wait timed out, and for
-	// slow consumers too, after lifting their rate limit.
+	// WatchDrained claims that the watch has delivered every event up to the revision
+	// passed to EndWatch. Use it for slow consumers too, after lifting their rate limit.
 	WatchDrained WatchEnd = iota + 1
 	// WatchCompacted is a compacted error. The resynchronized watch is a new OpenWatch.
 	WatchCompacted
@@ -195,6 +194,8 @@ const (
 	WatchCanceled
 	// WatchFailed is any other error, which violates P3.
 	WatchFailed
+	// WatchBehind means that the watch had not reached the revision passed to EndWatch after DrainTimeout.
+	WatchBehind
 )
 
 // Scan describes a read of all keys of one cluster at one revision.

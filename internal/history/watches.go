@@ -151,11 +151,16 @@ func (s *shard) verifyNothingMissed(w *watch, revision kv.Revision, key Key, now
 
 func (s *shard) verifyWatchEnd(w *watch, reason WatchEnd, through kv.Revision, now microseconds) {
 	w.hasEnded = true
+	through = min(max(through, w.client.site.lastLoadRevision), w.client.site.head)
 	switch {
 	case now >= w.client.crashed:
 		s.measureUndeliveredChange(w, w.client.crashed)
 	case reason == WatchDrained:
-		s.verifyNothingMissed(w, min(max(through, w.client.site.lastLoadRevision), w.client.site.head)+1, 0, now)
+		s.verifyNothingMissed(w, through+1, 0, now)
+	case reason == WatchBehind:
+		if pending, found := w.getPending().dropChangesBefore(through+1, 0); found {
+			s.addViolation(RuleDrainTimeout, w.getSubject(pending, now), "%v had not reached %v after a wait of %v", s.describeWatch(w), s.describeItem(pending), DrainTimeout)
+		}
 	case reason == WatchCompacted:
 		s.meter.countCompactedWatch(w, now)
 	case reason == WatchCanceled:

@@ -82,14 +82,15 @@ func readOrigin(getTime func() time.Time) time.Time {
 func (w *Writer) writeBlocks(file *os.File) error {
 	header := binary.LittleEndian.AppendUint32([]byte(fileMagic), formatVersion)
 	_, err := file.Write(binary.LittleEndian.AppendUint32(header, uint32(w.shard)))
-	blockCount := 0
+	blockCount, checksum := 0, uint32(0)
 	for block := range w.blocks {
 		if err != nil {
 			continue
 		}
 		records := block[blockHeaderBytes:]
 		binary.LittleEndian.PutUint32(block, uint32(len(records)))
-		binary.LittleEndian.PutUint32(block[4:], crc32.Checksum(records, checksumTable))
+		checksum = crc32.Update(checksum, checksumTable, records)
+		binary.LittleEndian.PutUint32(block[4:], checksum)
 		_, err = file.Write(block)
 		if blockCount++; err == nil && blockCount%blocksPerSync == 0 {
 			err = file.Sync()

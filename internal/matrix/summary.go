@@ -45,7 +45,14 @@ func (r Result) formatLine() string {
 	if r.Failure != "" {
 		verdict = "FAILED: " + r.Failure
 	}
-	return fmt.Sprintf("%-22s write %5.5g ms, read %5.5g ms, staleness %5.5g ms: %s", r.Name, r.WriteMS, r.ReadMS, r.StalenessMS, verdict)
+	return fmt.Sprintf("%-22s write %5s ms, read %5s ms, staleness %5s ms: %s", r.Name, formatWait(r.WriteMS), formatWait(r.ReadMS), formatWait(r.StalenessMS), verdict)
+}
+
+func formatWait(milliseconds float64) string {
+	if milliseconds == history.InfiniteMS {
+		return "infinite"
+	}
+	return fmt.Sprintf("%.5g", milliseconds)
 }
 
 // WriteSummary writes the waits for each action and role, and returns an error if a case failed.
@@ -73,8 +80,8 @@ func WriteSummary(output io.Writer, results []Result) error {
 		for _, w := range waits {
 			longest = Waits{w.WriteMS, max(longest.ReadMS, w.ReadMS), max(longest.StalenessMS, w.StalenessMS)}
 		}
-		fmt.Fprintf(table, "%s\t%s\t%d\t%.4g\t%.4g\t%.4g\t%.4g\n", key.action, key.target, len(waits),
-			waits[len(waits)/2].WriteMS, longest.WriteMS, longest.ReadMS, longest.StalenessMS)
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\t%s\t%s\n", key.action, key.target, len(waits),
+			formatWait(waits[len(waits)/2].WriteMS), formatWait(longest.WriteMS), formatWait(longest.ReadMS), formatWait(longest.StalenessMS))
 	}
 	fmt.Fprintf(table, "\n%d of %d cases passed\n", len(results)-len(failedNames), len(results))
 	if err := table.Flush(); err != nil || len(failedNames) == 0 {

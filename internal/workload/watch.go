@@ -148,17 +148,21 @@ func (w *watch) recordEnd(reason history.WatchEnd, through kv.Revision) {
 }
 
 // tryDrain ends the watch if it has delivered everything up to through, or if
-// force is set; the checker then reports the missing events.
+// force is set; the checker then reports a drain_timeout.
 func (w *watch) tryDrain(through kv.Revision, force bool) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.draining = true
 	w.consumeEventsLocked()
-	if !force && w.id != 0 && (w.handle == nil || !w.handle.finishThrough(through)) {
-		return false
+	reason := history.WatchDrained
+	if w.id != 0 && (w.handle == nil || !w.handle.finishThrough(through)) {
+		if !force {
+			return false
+		}
+		reason = history.WatchBehind
 	}
 	w.ended = true
-	w.recordEnd(history.WatchDrained, through)
+	w.recordEnd(reason, through)
 	return true
 }
 
