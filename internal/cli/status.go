@@ -98,18 +98,19 @@ func startObservers(ctx context.Context, sites []plan.Site, dial network.DialFun
 
 func collectStatus(ctx context.Context, client *orchestrator.Client, migration *plan.Plan, sites []plan.Site, observers []*orchestrator.Observer) statusReport {
 	var report statusReport
+	var logStall *core.LogStall
 	orchestrations := map[string]*core.Orchestration{}
 	if status, err := client.GetStatus(ctx); err != nil {
 		report.OrchestratorError = err.Error()
 	} else {
-		report.OrchestratorLeader = status.Leader
+		report.OrchestratorLeader, logStall = status.Leader, status.LogStall
 		for _, site := range status.Sites {
 			orchestrations[site.Name] = site.Orchestration
 		}
 	}
 	report.Time = time.Now()
 	for index, site := range sites {
-		view := core.OrchestratorView{HasLeader: report.OrchestratorError == "", Orchestration: orchestrations[site.Name]}
+		view := core.OrchestratorView{HasLeader: report.OrchestratorError == "", LogStall: logStall, Orchestration: orchestrations[site.Name]}
 		status := core.DescribeSite(site, migration.Settings, observers[index].GetObservation(), view)
 		if len(migration.Sites) > 1 {
 			status.AddSiteFlag()
@@ -173,14 +174,14 @@ func writeSiteSummary(table io.Writer, site core.SiteStatus) {
 	}
 	printLine(table, "  rollback\t%s", rollback)
 	if site.Orchestration != nil {
-		writeOrchestration(table, site.Orchestration)
+		writeOrchestration(table, site.Orchestration, site.StepWarning)
 	}
 	for _, alert := range site.Alerts {
 		printLine(table, "  ALERT\t%s: %s; next: %s", alert.Kind, alert.Message, alert.Next)
 	}
 }
 
-func writeOrchestration(table io.Writer, orchestration *core.Orchestration) {
+func writeOrchestration(table io.Writer, orchestration *core.Orchestration, stepWarning string) {
 	if decided := orchestration.Transition; !orchestration.Applied && decided.To.Epoch > 0 {
 		printLine(table, "  decided\t%s to epoch %d, not yet applied by %s", decided.Kind, decided.To.Epoch, decided.To.Primary)
 	}
@@ -191,6 +192,9 @@ func writeOrchestration(table io.Writer, orchestration *core.Orchestration) {
 		printLine(table, "  running\t%s: %s", running.Step, formatProgress(*running))
 	} else if finished := orchestration.Finished; finished != nil {
 		printLine(table, "  last step\t%s %s: %s", finished.Step, finished.Outcome, finished.Message)
+	}
+	if stepWarning != "" {
+		printLine(table, "  \t%s", stepWarning)
 	}
 	if orchestration.LastRecovery != "" {
 		printLine(table, "  last recovery\t%s", orchestration.LastRecovery)

@@ -105,36 +105,50 @@ func connectClient(t *testing.T, site plan.Site, group string) {
 	testsupport.RequireNoError(t, err)
 }
 
+type topology struct {
+	*testbed.Testbed
+	t         *testing.T
+	monitor   *testbed.Monitor
+	directory string
+}
+
+func startTopology(t *testing.T, config testbed.Config) topology {
+	config.Binary, config.Directory = os.Args[0], t.TempDir()
+	bed, err := testbed.Start(config, func(err error) { t.Errorf("a process failed: %v", err) })
+	testsupport.RequireNoError(t, err)
+	t.Cleanup(func() { bed.Close() })
+	monitor := testbed.StartMonitor(bed.Plan, nil)
+	t.Cleanup(monitor.Close)
+	testsupport.RequireNoError(t, monitor.WaitUntilReady(t.Context()))
+	return topology{bed, t, monitor, config.Directory}
+}
+
+// runStep repeats a refused step, because a slow machine may fail a gate. Unless isAwaited, it returns at the first count or estimate.
+func (p topology) runStep(site string, step core.Step, isAwaited bool) {
+	p.t.Helper()
+	testsupport.RequireNoError(p.t, testbed.WaitUntil(p.t.Context(), waitTimeout, func(ctx context.Context) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		hasStarted := false
+		_, err := p.monitor.Orchestrator.RunStep(ctx, site, step, func(progress core.Progress) {
+			if hasStarted = !isAwaited && (progress.Total > 0 || progress.Remaining > 0); hasStarted {
+				cancel()
+			}
+		})
+		if hasStarted {
+			return nil
+		}
+		return err
+	}))
+}
+
 func TestDashboardFollowsAMigration(t *testing.T) {
 	// At this pace a move lasts until the test raises it.
 	const clientCount = 100
 	settings := plan.Settings{Pace: plan.Pace{ClientsPerSecond: new(1)}}
-	config := testbed.Config{Binary: os.Args[0], Directory: t.TempDir(), SiteCount: 1, Groups: []string{plannedGroup}, Settings: settings}
-	bed, err := testbed.Start(config, func(err error) { t.Errorf("a process failed: %v", err) })
-	testsupport.RequireNoError(t, err)
-	t.Cleanup(func() { bed.Close() })
+	bed := startTopology(t, testbed.Config{SiteCount: 1, Groups: []string{plannedGroup}, Settings: settings})
+	monitor := bed.monitor
 	bed.Plan.Sites[0].Name = siteName
-	monitor := testbed.StartMonitor(bed.Plan, nil)
-	t.Cleanup(monitor.Close)
-	testsupport.RequireNoError(t, monitor.WaitUntilReady(t.Context()))
-	// runStep repeats a refused step, because a slow machine may fail a gate. It returns at the first progress unless isAwaited.
-	runStep := func(step core.Step, isAwaited bool) {
-		t.Helper()
-		testsupport.RequireNoError(t, testbed.WaitUntil(t.Context(), waitTimeout, func(ctx context.Context) error {
-			ctx, cancel := context.WithCancel(ctx)
-			defer cancel()
-			hasStarted := false
-			_, err := monitor.Orchestrator.RunStep(ctx, siteName, step, func(progress core.Progress) {
-				if hasStarted = !isAwaited && progress.Total > 0; hasStarted {
-					cancel()
-				}
-			})
-			if hasStarted {
-				return nil
-			}
-			return err
-		}))
-	}
 	connectClient(t, bed.Plan.Sites[0], unlistedGroup)
 	for range clientCount {
 		connectClient(t, bed.Plan.Sites[0], plannedGroup)
@@ -149,23 +163,23 @@ func TestDashboardFollowsAMigration(t *testing.T) {
 	b.waitForText("main", "No site yet")
 	b.requireTrue(`getComputedStyle(document.querySelector("header")).display === "flex"`)
 
-	runStep(core.Step{Action: core.ActionSeed}, true)
+	bed.runStep(siteName, core.Step{Action: core.ActionSeed}, true)
 	b.waitForText("h2", siteName)
 	b.waitForText(".writes strong", "source")
 	b.waitForText(".tiles", "following", ", verified", "seed: done")
 	b.waitForText(".groups", plannedGroup, unlistedGroup+" (not in the plan)")
 
 	move := core.Step{Action: core.ActionMove, Group: plannedGroup}
-	runStep(move, false)
+	bed.runStep(siteName, move, false)
 	b.waitForText(".groups", "moving to target")
 	b.waitForText(".step", "Running", move.String())
 	b.saveScreenshot("moving")
 	bed.Plan.Pace.ClientsPerSecond = new(1000)
 	monitor.Orchestrator.ReplacePlan = true
-	runStep(move, true)
+	bed.runStep(siteName, move, true)
 	b.waitForText(".groups td:nth-child(4)", fmt.Sprint(clientCount))
 
-	runStep(core.Step{Action: core.ActionPromote}, true)
+	bed.runStep(siteName, core.Step{Action: core.ActionPromote}, true)
 	b.waitForText(".writes.target", "target", "sync")
 	b.waitForText(".rollback.good", "available")
 	b.waitForText("svg .mark text", move.String())

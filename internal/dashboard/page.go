@@ -46,6 +46,8 @@ type Page struct {
 	// Start and End bound the timelines.
 	Start, End time.Time
 	Sites      []Site
+	// MayLackSites is true if the replica cannot tell that Sites is complete.
+	MayLackSites bool
 	// Figures precede the sites, and Tables follow them.
 	Figures []Figure
 	Tables  []Table

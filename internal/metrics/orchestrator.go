@@ -44,12 +44,15 @@ func (s Site) writeMetrics(w sampleWriter) {
 	w.writeFlag("site_rollback_available", "Whether a rollback would lose nothing and could run now.",
 		s.Rollback == core.RollbackAvailable || s.Rollback == core.RollbackUnnecessary)
 	for _, kind := range core.ListAlertKinds() {
+		if kind == core.AlertPlanDiffers {
+			continue // A replica has no plan file to compare.
+		}
 		isRaised := slices.ContainsFunc(s.Alerts, func(alert core.Alert) bool { return alert.Kind == kind })
 		w.addLabel("kind", string(kind)).writeFlag("site_alert", "Whether the site's status has an alert of this kind.", isRaised)
 	}
 	w.writeFlag("site_is_verified", "Whether the standby's current copy passed its comparison.", s.Verified)
 	w.writeFlag("site_is_paused", "Whether an operator paused the site.", s.Orchestration.Paused)
-	w.writeFlag("site_step_running", "Whether a step is running.", s.Orchestration.Running != nil)
+	w.writeFlag("site_step_running", "Whether a step is running, and the orchestrator can advance it.", s.Orchestration.Running != nil && s.StepWarning == "")
 	finished := s.Orchestration.Finished
 	w.writeFlag("site_step_interrupted", "Whether the latest step ended early, and no other has started.",
 		s.Orchestration.Running == nil && finished != nil && finished.Outcome == core.OutcomeInterrupted)

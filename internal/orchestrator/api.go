@@ -36,8 +36,12 @@ func (e *StepError) Error() string {
 type Status struct {
 	Leader string            `json:"leader"`
 	Sites  []core.SiteStatus `json:"sites"`
+	// LogStall is nil while the log takes entries.
+	LogStall *core.LogStall `json:"log_stall,omitempty"`
 }
 
 type errorBody struct {
 	Error string `json:"error"`
+	// HasNoEffect is true if the request was refused before anything was proposed.
+	HasNoEffect bool `json:"has_no_effect,omitempty"`
 }

@@ -39,6 +39,9 @@ type rejectedError struct {
 
 func (e *rejectedError) Error() string { return e.message }
 
+// unavailableError is a replica's answer to a request that has had no effect, and that a retry may fix.
+type unavailableError struct{ error }
+
 // Client calls the orchestrator replicas of a plan. It is safe for concurrent use.
 type Client struct {
 	// ReplacePlan lets a step replace a running plan that differs from the client's. Set it between calls.
@@ -167,21 +170,24 @@ func (c *Client) waitForOutcome(ctx context.Context, site string, id core.Operat
 
 // callLeader retries a request until a leader answers it.
 func (c *Client) callLeader(ctx context.Context, path string, request, response any) error {
-	deadline := time.Now().Add(unreachableTimeout)
+	deadline, warning := time.Now().Add(unreachableTimeout), ""
 	for {
 		address, err := c.getLeaderAddress(ctx)
 		if err == nil {
 			err = c.callReplica(ctx, address, path, request, response)
+			if _, hasNoEffect := errors.AsType[unavailableError](err); request != nil && !hasNoEffect {
+				warning = "; the step may still run, so check cutover status"
+			}
 		}
 		if _, rejected := errors.AsType[*rejectedError](err); rejected || err == nil {
 			return err
 		}
 		c.setLeaderAddress("")
 		if time.Now().After(deadline) {
-			return err
+			return fmt.Errorf("%w%s", err, warning)
 		}
 		if !wakeup.Sleep(ctx, retryInterval) {
-			return fmt.Errorf("%w; last attempt: %w", ctx.Err(), err)
+			return fmt.Errorf("%w; last attempt: %w%s", ctx.Err(), err, warning)
 		}
 	}
 }
@@ -242,6 +248,9 @@ func (c *Client) callReplica(ctx context.Context, address, path string, request,
 	var failure errorBody
 	if err := decoder.Decode(&failure); err != nil {
 		return fmt.Errorf("%s answered %s", address, httpResponse.Status)
+	}
+	if failure.HasNoEffect {
+		return unavailableError{fmt.Errorf("%s: %s", address, failure.Error)}
 	}
 	if httpResponse.StatusCode >= http.StatusInternalServerError {
 		return fmt.Errorf("%s: %s", address, failure.Error)

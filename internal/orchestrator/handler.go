@@ -43,6 +43,11 @@ func writeError(writer http.ResponseWriter, statusCode int, format string, argum
 	writeJSON(writer, statusCode, errorBody{Error: fmt.Sprintf(format, arguments...)})
 }
 
+// writeUnavailable refuses a request that has had no effect and may be repeated.
+func writeUnavailable(writer http.ResponseWriter, reason string) {
+	writeJSON(writer, http.StatusServiceUnavailable, errorBody{Error: reason, HasNoEffect: true})
+}
+
 // confirmLeadership reports whether this replica leads, has a quorum and has applied every committed entry.
 func (s *server) confirmLeadership(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
@@ -53,7 +58,7 @@ func (s *server) confirmLeadership(ctx context.Context) bool {
 func (s *server) requireLeader(handler http.HandlerFunc) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		if !s.confirmLeadership(request.Context()) {
-			writeError(writer, http.StatusServiceUnavailable, "replica %s is not the leader", s.config.Name)
+			writeUnavailable(writer, fmt.Sprintf("replica %s is not the leader", s.config.Name))
 			return
 		}
 		handler(writer, request)
@@ -68,7 +73,7 @@ func (s *server) handleReplica(writer http.ResponseWriter, request *http.Request
 
 func (s *server) handleStatus(writer http.ResponseWriter, _ *http.Request) {
 	state := s.log.getSnapshot()
-	status := Status{Leader: s.config.Name, Sites: []core.SiteStatus{}}
+	status := Status{Leader: s.config.Name, Sites: []core.SiteStatus{}, LogStall: s.findLogStall()}
 	for _, name := range state.ListActiveSites() {
 		var observation core.Observation
 		var progress core.Progress
@@ -76,7 +81,7 @@ func (s *server) handleStatus(writer http.ResponseWriter, _ *http.Request) {
 			observation, progress = driver.observer.GetObservation(), *driver.progress.Load()
 		}
 		site := state.Sites[name]
-		view := core.OrchestratorView{HasLeader: true, Orchestration: site.DescribeOrchestration(progress)}
+		view := core.OrchestratorView{HasLeader: true, LogStall: status.LogStall, Orchestration: site.DescribeOrchestration(progress)}
 		status.Sites = append(status.Sites, core.DescribeSite(site.Site, site.Settings, observation, view))
 	}
 	writeJSON(writer, http.StatusOK, status)
@@ -131,6 +136,11 @@ func (s *server) handleSubmission(writer http.ResponseWriter, request *http.Requ
 		return
 	}
 
+	if stall := s.findLogStall(); stall != nil {
+		// A queued step would run whenever the disks recover, long after its command has failed.
+		writeUnavailable(writer, stall.String())
+		return
+	}
 	s.config.Logger.Info("received a step", "step", submission.Step.String(), "sites", submission.Sites, "id", submission.ID, "identity", origin.Identity, "client", origin.Address)
 	s.raiseLogFormat(request.Context())
 	refusals := s.reviewSubmission(request.Context(), submission)

@@ -2,7 +2,9 @@ package orchestrator
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/cluster"
@@ -12,8 +14,9 @@ import (
 	"github.com/zorvanne/cutover/internal/plan"
 )
 
-// firstAnswerTimeout is how long WaitForAnswers waits for a silent node.
-const firstAnswerTimeout = time.Second
+// firstAnswerTimeout is how long WaitForAnswers waits for a silent node. A first answer takes four round trips:
+// TCP, TLS, the protocol's handshake and the poll. Over a round trip of more than 500 ms no status stays fresh.
+const firstAnswerTimeout = 2200 * time.Millisecond
 
 // Observer polls every node and gateway of a site. It needs no orchestrator.
 type Observer struct {
@@ -61,7 +64,7 @@ func (o *Observer) GetObservation() core.Observation {
 	return observation
 }
 
-// WaitForAnswers returns once every node has answered, failed or stayed silent for a second, or ctx has ended.
+// WaitForAnswers returns once every node has answered, refused the connection or stayed silent for firstAnswerTimeout, or ctx has ended.
 func (o *Observer) WaitForAnswers(ctx context.Context) {
 	for role := range o.clusters {
 		for index := range o.GetObservation()[role] {
@@ -72,6 +75,8 @@ func (o *Observer) WaitForAnswers(ctx context.Context) {
 	}
 }
 
+// isAwaited does not trust a poll's error alone, because a poll gives up on a connection attempt that may still succeed.
 func isAwaited(node core.NodeView) bool {
-	return node.Status == nil && node.Err == nil && node.Age < firstAnswerTimeout
+	hasFailed := node.Err != nil && errors.As(node.DialErr, new(syscall.Errno))
+	return node.Status == nil && !hasFailed && node.Age < firstAnswerTimeout
 }

@@ -63,7 +63,7 @@ func (s *server) recordClusters(ctx context.Context, site plan.Site, recorder *s
 			progress = *driver.progress.Load()
 		}
 		raft := s.node.GetState()
-		view := core.OrchestratorView{HasLeader: raft.Leader != "" && !raft.Recovering, Orchestration: state.DescribeOrchestration(progress)}
+		view := core.OrchestratorView{HasLeader: raft.Leader != "" && !raft.Recovering, LogStall: s.findLogStall(), Orchestration: state.DescribeOrchestration(progress)}
 		status := core.DescribeSite(state.Site, state.Settings, observer.GetObservation(), view)
 		if running := status.Orchestration.Running; running != nil {
 			// Only the leader knows the activity within a task.
@@ -133,7 +133,9 @@ func (s *server) listRecordedSites(start time.Time) []dashboard.Site {
 
 func (s *server) getDashboardPage(start time.Time) dashboard.Page {
 	page := dashboard.Page{Title: "cutover", Subtitle: "replica " + s.config.Name, Sites: s.listRecordedSites(start)}
-	switch raft := s.node.GetState(); {
+	raft := s.node.GetState()
+	page.MayLackSites = raft.Leader == "" || raft.Recovering || len(page.Sites) < len(s.log.getSnapshot().ListActiveSites())
+	switch {
 	case raft.IsLeader:
 		page.Subtitle += ", the leader"
 	case raft.Leader != "":

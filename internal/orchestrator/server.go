@@ -49,9 +49,11 @@ type Config struct {
 }
 
 type server struct {
-	config Config
-	node   *consensus.Node
-	log    *decisionLog
+	config     Config
+	node       *consensus.Node
+	log        *decisionLog
+	proposals  proposalTracker
+	isDiskFull func() bool
 	// drivers maps site names to *siteDriver while this replica leads.
 	drivers sync.Map
 	// recorders maps site names to *siteRecorder.
@@ -71,7 +73,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return fmt.Errorf("encode the restart entry: %w", err)
 	}
-	s := &server{config: config, log: newDecisionLog(config.Logger)}
+	s := &server{config: config, log: newDecisionLog(config.Logger), isDiskFull: store.IsFull}
 	s.node, err = consensus.Open(consensus.Config{
 		Cluster: raftGroupName, Node: config.Name, Peers: config.Peers, Listener: config.PeerListener,
 		Dial: config.PeerDial, Disk: store, Machine: s.log, Logger: config.Logger,
@@ -94,6 +96,10 @@ func Run(ctx context.Context, config Config) error {
 	})
 	group.Go(func() error {
 		wakeup.RunEvery(ctx, formatCheckInterval, func() { s.raiseLogFormat(ctx) })
+		return nil
+	})
+	group.Go(func() error {
+		wakeup.RunEvery(ctx, logProbeInterval, func() { s.probeLog(ctx) })
 		return nil
 	})
 	group.Go(func() error {
@@ -186,6 +192,7 @@ func (s *server) proposeEntry(ctx context.Context, entry logEntry) {
 func (s *server) proposeRecord(ctx context.Context, format byte, entry logEntry) {
 	data, err := encodeRecord(format, entry)
 	if err == nil {
+		s.proposals.recordProposal(time.Now(), s.node.GetState().AppliedIndex)
 		err = s.node.Propose(ctx, data)
 	}
 	if err != nil && ctx.Err() == nil {

@@ -89,6 +89,9 @@ func (f *statusFacts) checkDisksHaveSpace() *refusal {
 			names = append(names, fmt.Sprintf("%s/%s", status.Cluster, status.Node))
 		}
 	}
+	if stall := f.orchestrator.LogStall; stall != nil && stall.IsDiskFull {
+		names = append(names, "orchestrator/"+stall.Replica)
+	}
 	if len(names) > 0 {
 		return refuseTemporarily("free or add space on the file system of --data-dir; the node then resumes by itself", "the disk is full on %s", strings.Join(names, ", "))
 	}
@@ -139,10 +142,7 @@ func (f *statusFacts) checkMirrorReported() *refusal {
 	if f.isStandalone() {
 		return nil
 	}
-	failed := f.primary.checkHealth()
-	if failed == nil && (f.primary.getLink().IsRetaining() || f.primary.getPhase() != replication.PhaseReady) {
-		failed = cmp.Or(f.standby.checkHealth(), f.checkContact())
-	}
+	failed := cmp.Or(f.primary.checkHealth(), f.standby.checkHealth(), f.checkContact())
 	if failed == nil {
 		return nil
 	}

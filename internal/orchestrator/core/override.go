@@ -94,7 +94,7 @@ func (f *statusFacts) checkVouching() *refusal {
 		}
 	}
 	switch {
-	case f.orchestrator.Orchestration != nil || f.configuration.Mode != replication.ModeSync:
+	case f.orchestrator.HasLeader && f.orchestrator.Orchestration != nil || f.configuration.Mode != replication.ModeSync:
 		return f.checkProof()
 	case f.describeWriteBlock() == "":
 		return nil

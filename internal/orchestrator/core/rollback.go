@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/zorvanne/cutover/internal/replication"
 )
@@ -18,7 +19,7 @@ const (
 	RollbackDelayed RollbackState = "delayed"
 	// RollbackUnavailable means that it would be refused.
 	RollbackUnavailable RollbackState = "unavailable"
-	// RollbackUnnecessary means that no migration is in progress, and the source is the primary.
+	// RollbackUnnecessary means that it would change nothing: the source is the primary, and has every group.
 	RollbackUnnecessary RollbackState = "unnecessary"
 )
 
@@ -63,6 +64,16 @@ func (f *siteFacts) checkReattach() *refusal {
 	return failed
 }
 
+// hasChangesToUndo reports whether "rollback all" would interrupt a step, or return write authority, a route or a client.
+func (f *statusFacts) hasChangesToUndo() bool {
+	orchestration := f.orchestrator.Orchestration
+	isMoved := func(group string) bool {
+		return !f.isRoutedTo(group, f.source) || f.target.sumClients(group).ActiveCount > 0
+	}
+	return f.primary == f.target || f.isTransitionPending() || orchestration != nil && orchestration.Running != nil ||
+		slices.ContainsFunc(slices.Concat(f.site.ListGroups(), f.listUnplannedGroups()), isMoved)
+}
+
 // describeRollback returns the state, and the reason for RollbackDelayed or RollbackUnavailable.
 func (f *statusFacts) describeRollback() (state RollbackState, reason string) {
 	switch failed := f.checkRollback(); {
@@ -72,8 +83,10 @@ func (f *statusFacts) describeRollback() (state RollbackState, reason string) {
 		return RollbackUnavailable, failed.reason
 	case f.isStandalone():
 		return RollbackUnnecessary, ""
-	case !f.orchestrator.HasLeader:
-		return RollbackUnavailable, "no orchestrator leader is reachable"
+	case f.orchestrator.describeOutage() != "":
+		return RollbackUnavailable, f.orchestrator.describeOutage()
+	case !f.hasChangesToUndo():
+		return RollbackUnnecessary, ""
 	case f.isDetached() && f.checkMirror() != nil:
 		return RollbackDelayed, fmt.Sprintf("cluster %s must catch up first: %s", f.source.Name, f.checkMirror().reason)
 	}

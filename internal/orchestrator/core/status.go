@@ -53,6 +53,8 @@ type SiteStatus struct {
 	EtcdHosts []EtcdHost `json:"etcd_hosts"`
 	// Orchestration is nil if the orchestrator did not answer or does not know the site.
 	Orchestration *Orchestration `json:"orchestration,omitempty"`
+	// StepWarning says why the running step cannot advance, or that the last one has been undone.
+	StepWarning string `json:"step_warning,omitempty"`
 	// Next is the command that continues the migration. It is empty after retire.
 	Next string `json:"next,omitempty"`
 }
@@ -94,10 +96,35 @@ func (g GroupStatus) GetClientCount() int64 { return g.SourceClientCount + g.Tar
 
 // OrchestratorView is what the orchestrator contributes to a site's status.
 type OrchestratorView struct {
-	// HasLeader is true if the orchestrator can run a step. Otherwise Orchestration may be out of date.
+	// HasLeader is true if a replica leads a quorum. Otherwise Orchestration may be out of date.
 	HasLeader bool
+	// LogStall is nil unless the log takes no entries, which a leader with a quorum does not rule out.
+	LogStall *LogStall
 	// Orchestration is nil if the orchestrator did not answer or does not know the site.
 	Orchestration *Orchestration
+}
+
+// LogStall describes an entry of the orchestrator's log that is overdue.
+type LogStall struct {
+	Replica string        `json:"replica"`
+	Age     time.Duration `json:"age_ns"`
+	// IsDiskFull describes Replica's own disk.
+	IsDiskFull bool `json:"is_disk_full"`
+}
+
+func (s LogStall) String() string {
+	return fmt.Sprintf("orchestrator replica %s has waited %s for its log to take an entry; check the replicas' disks", s.Replica, s.Age.Round(time.Second))
+}
+
+// describeOutage says why no step or recovery runs, or returns "".
+func (v OrchestratorView) describeOutage() string {
+	switch {
+	case !v.HasLeader:
+		return "no orchestrator leader is reachable"
+	case v.LogStall != nil:
+		return v.LogStall.String()
+	}
+	return ""
 }
 
 // Orchestration is the part of a site's status that only the orchestrator knows.
@@ -164,7 +191,8 @@ func newStatusFacts(site plan.Site, settings plan.Settings, observation Observat
 	undecided := record
 	undecided.Transition = replication.Transition{}
 	f.siteFacts, f.applied = newSiteFacts(site, settings, record, observation), newSiteFacts(site, settings, undecided, observation)
-	if f.needsAdoption() {
+	// The record of a replica that is cut off from the others falls behind the clusters.
+	if f.needsAdoption() || !orchestrator.HasLeader && f.applied.configuration.Epoch > f.configuration.Epoch {
 		f.siteFacts = f.applied
 	} else if record.Applied {
 		f.applied = f.siteFacts
@@ -195,7 +223,8 @@ func DescribeSite(site plan.Site, settings plan.Settings, observation Observatio
 	if f.isConfigurationKnown() {
 		status.Primary, status.Mode = f.configuration.Primary, f.configuration.Mode.String()
 		if f.checkMirrorReported() == nil {
-			status.Link, status.IsMirroring = f.primary.getLink().State.String(), f.primary.getLink().IsRetaining()
+			link := f.getEffectiveLink()
+			status.Link, status.IsMirroring = link.State.String(), link.IsRetaining()
 			status.Lag, status.LagRevisions = new(status.MinLag), new(f.countUnacknowledgedRevisions())
 		}
 	}
@@ -206,7 +235,8 @@ func DescribeSite(site plan.Site, settings plan.Settings, observation Observatio
 	case f.isDetachedByPlan(), f.isDetached() && status.Rollback == RollbackAvailable:
 		status.RollbackWarning = f.describeAsyncRisk()
 	}
-	if f.isDetached() && f.checkReattach() != nil && status.Next != commandStatus {
+	status.StepWarning = f.describeStepWarning()
+	if f.isDetached() && f.checkPrimary() == nil && f.checkReattach() != nil && status.Next != commandStatus {
 		status.Next = "repair the source or the bridges to restore rollback, or continue without it: " + status.Next
 	}
 	routes := f.primary.latest.Control.Routes
@@ -224,6 +254,41 @@ func DescribeSite(site plan.Site, settings plan.Settings, observation Observatio
 	return status
 }
 
+// getEffectiveLink returns the primary's link, as broken if the standby takes no changes. The primary itself only keeps retaining them.
+func (f *siteFacts) getEffectiveLink() *replication.Link {
+	link, phase := *f.primary.getLink(), f.standby.getPhase()
+	if link.State == replication.LinkFollowing && (phase == replication.PhaseFenced || phase == replication.PhaseEmpty) ||
+		link.IsRetaining() && f.checkQuarantineIsFinal() != nil {
+		link.State = replication.LinkBroken
+	}
+	return &link
+}
+
+func (f *statusFacts) describeStepWarning() string {
+	orchestration := f.orchestrator.Orchestration
+	switch outage := f.orchestrator.describeOutage(); {
+	case orchestration == nil:
+	case orchestration.Running != nil && outage != "":
+		return "stalled: " + outage
+	case orchestration.Running == nil && orchestration.Finished != nil && orchestration.Finished.Outcome == OutcomeDone && f.isConfigurationKnown():
+		return f.describeUndoneStep(orchestration.Finished.Step)
+	}
+	return ""
+}
+
+// describeUndoneStep says which effect of the finished step a recovery has reversed, or returns "".
+func (f *siteFacts) describeUndoneStep(step Step) string {
+	if (step.Action == ActionPromote || step.Action == ActionRun) && f.primary == f.source {
+		return fmt.Sprintf("undone: cluster %s is the primary again", f.source.Name)
+	}
+	for _, task := range listTasks(step, f.site.ListGroups(), f.settings) {
+		if task.Kind == taskMove && f.isRoutedTo(task.Group, f.source) {
+			return fmt.Sprintf("undone: group %q is routed to cluster %s", task.Group, f.source.Name)
+		}
+	}
+	return ""
+}
+
 func (c *clusterFacts) describeCluster() ClusterStatus {
 	status := ClusterStatus{
 		Name: c.Name, Version: c.Version.String(), Healthy: c.isHealthy(), Phase: describePhase(c.latest), Epoch: c.getEpoch(),
@@ -235,6 +300,8 @@ func (c *clusterFacts) describeCluster() ClusterStatus {
 		status.Phase = Unknown
 	} else if c.countVoters() == 0 {
 		status.Phase = "recovering" // A node looks empty until it has replayed its log.
+	} else if !c.hasQuorum() {
+		status.Phase = "no quorum"
 	}
 	for _, view := range c.views {
 		if problem := c.describeUnreadyNode(view); problem != "" {
@@ -248,7 +315,7 @@ func (f *siteFacts) describeWriteBlock() string {
 	if failed := f.checkPrimary(); failed != nil {
 		return failed.reason
 	}
-	if age := f.primary.getLogWriteAge(); age > StallTimeout {
+	if age := f.primary.getCommitStall(); age > StallTimeout {
 		return fmt.Sprintf("the disks of cluster %s have completed no log write on a quorum for %s", f.primary.Name, roundDuration(age))
 	}
 	stall := max(f.primary.getContactAge(), f.primary.getLag())
@@ -256,6 +323,16 @@ func (f *siteFacts) describeWriteBlock() string {
 		return fmt.Sprintf("cluster %s has confirmed nothing for %s", f.standby.Name, roundDuration(stall))
 	}
 	return ""
+}
+
+// getCommitStall is getLogWriteAge for a healthy cluster, and counts no node that is down as one that writes.
+func (c *clusterFacts) getCommitStall() time.Duration {
+	ages := make([]time.Duration, len(c.listUnobservedPeers()))
+	for _, status := range c.fresh {
+		ages = append(ages, status.LogWriteAge)
+	}
+	slices.Sort(ages)
+	return ages[c.getQuorumSize()-1]
 }
 
 // countUnacknowledgedRevisions does not count the revisions that a jump has skipped.

@@ -1,0 +1,58 @@
+package orchestrator
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/orchestrator/core"
+)
+
+const (
+	// logStallTimeout outlasts an election.
+	logStallTimeout = 2 * time.Second
+	// logProbeInterval is how long a proposal may have no effect before an empty entry tests whether it was only lost.
+	logProbeInterval = 500 * time.Millisecond
+)
+
+// proposalTracker measures for how long nothing has been applied since a proposal.
+// Replicas whose disks are full or hung keep their leader and pass its read barriers, so nothing else shows that.
+type proposalTracker struct {
+	mutex sync.Mutex
+	// proposedAt is the time of the first proposal at appliedIndex.
+	proposedAt   time.Time
+	appliedIndex uint64
+}
+
+func (p *proposalTracker) recordProposal(now time.Time, appliedIndex uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.proposedAt.IsZero() || appliedIndex > p.appliedIndex {
+		p.proposedAt, p.appliedIndex = now, appliedIndex
+	}
+}
+
+// getPendingAge returns 0 unless a proposal is pending.
+func (p *proposalTracker) getPendingAge(now time.Time, appliedIndex uint64) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.proposedAt.IsZero() || appliedIndex > p.appliedIndex {
+		return 0
+	}
+	return now.Sub(p.proposedAt)
+}
+
+func (s *server) probeLog(ctx context.Context) {
+	if raft := s.node.GetState(); raft.Leader != "" && s.proposals.getPendingAge(time.Now(), raft.AppliedIndex) > logProbeInterval {
+		s.proposeEntry(ctx, logEntry{})
+	}
+}
+
+// findLogStall returns nil unless a proposal or a log write of this replica is overdue.
+func (s *server) findLogStall() *core.LogStall {
+	age := max(s.proposals.getPendingAge(time.Now(), s.node.GetState().AppliedIndex), s.node.GetLogWriteAge())
+	if age < logStallTimeout {
+		return nil
+	}
+	return &core.LogStall{Replica: s.config.Name, Age: age, IsDiskFull: s.isDiskFull()}
+}

@@ -1,0 +1,19 @@
+# Full orchestrator disks went unreported
+
+**Found by.** A model tester of the operator's tools.
+
+**Symptom.** `status` said `rollback available` with no alert, and `rollback all` failed as not committed. It then ran by itself when space
+returned.
+
+**Cause.** Leadership was confirmed by a read barrier, which needs no disk. A submission was proposed whatever the state of the log, and its
+timeout read like a refusal.
+
+**Fix.** Each replica measures for how long a proposal or a log write has been pending, and tells a lost proposal from a stall with an empty
+entry. From 2 s on rollback is `unavailable`, a running step is `stalled`, a full disk raises `disk_full`, and steps are refused unproposed.
+A command whose submission may be in the log says that it may still run. Probing an idle log was rejected, because it would use up the last
+space that a recovery needs.
+
+**Cost.** Nothing shows until some entry is overdue. `disk_full` names only the reporting replica's own disk.
+
+**Test.** `TestProposalIsPendingUntilAnEntryIsApplied` and `TestFailedSubmissionSaysWhetherItMayStillRun` in `internal/orchestrator`, and
+`TestStatusShowsThatTheOrchestratorCannotAct` in its `core`. No test in the repository fills a replica's disk, which needs root.
