@@ -1,9 +1,12 @@
 # Prometheus alert rules. They expect the job of prometheus.yaml. docs/monitoring.md lists the metrics.
-# Every orchestrator replica reports every site, so a site's rules aggregate over the replicas,
-# and one replica that is cut off from the clusters does not raise them.
+# Every orchestrator replica reports every site, but one that is cut off has an old log or no statuses. So a site's rules
+# follow the leader, as cutover status does, and all replicas only while there is none.
 groups:
   - name: cutover
     rules:
+      - record: cutover:reporting_replica
+        expr: cutover_orchestrator_is_leader == 1 or on (job) cutover_orchestrator_is_leader
+      # Any replica that sees writes acknowledged disproves this alert.
       - alert: CutoverWritesBlocked
         expr: min by (site) (cutover_site_writes_blocked) == 1
         for: 10s
@@ -11,7 +14,9 @@ groups:
         annotations:
           summary: "Site {{ $labels.site }} acknowledges no write. cutover status names the cause."
       - alert: CutoverRollbackUnavailable
-        expr: max by (site) (cutover_site_rollback_available) == 0 and max by (site) (cutover_site_is_migrating) == 1
+        expr: >-
+          max by (site) (cutover_site_rollback_available and on (job, instance) cutover:reporting_replica) == 0
+          and max by (site) (cutover_site_is_migrating and on (job, instance) cutover:reporting_replica) == 1
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -24,25 +29,27 @@ groups:
           summary: No step or automatic recovery runs. Restart the orchestrator replicas.
       # The database has rules of its own below, which also cover a site without a migration.
       - alert: CutoverSiteAlert
-        expr: min by (site, kind) (cutover_site_alert{kind!~"database_.*"}) == 1
+        expr: min by (site, kind) (cutover_site_alert{kind!~"database_.*"} and on (job, instance) cutover:reporting_replica) == 1
         for: 15s
         labels: {severity: critical}
         annotations:
           summary: "Site {{ $labels.site }} has the alert {{ $labels.kind }}. cutover status gives the cause and the next command."
       - alert: CutoverMirrorBroken
-        expr: count by (site) (cutover_site_state{link="broken"}) > 0
+        expr: count by (site) (cutover_site_state{link="broken"} and on (job, instance) cutover:reporting_replica) > 0
         for: 30s
         labels: {severity: warning}
         annotations:
           summary: "The standby of site {{ $labels.site }} no longer follows. It is seeded again when it is healthy."
       - alert: CutoverMirrorLagging
-        expr: max by (site) (cutover_site_mirror_lag_seconds) > 0.5 and on (site) cutover_site_state{link="following"}
+        expr: >-
+          max by (site) (cutover_site_mirror_lag_seconds and on (job, instance) cutover:reporting_replica
+          and on (job, instance, site) cutover_site_state{link="following"}) > 0.5
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "The mirror of site {{ $labels.site }} is {{ $value | humanizeDuration }} behind, so moves and promotes are refused."
       - alert: CutoverStepInterrupted
-        expr: max by (site) (cutover_site_step_interrupted) == 1
+        expr: max by (site) (cutover_site_step_interrupted and on (job, instance) cutover:reporting_replica) == 1
         for: 1m
         labels: {severity: warning}
         annotations:

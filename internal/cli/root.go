@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/zorvanne/cutover/internal/consensus"
 )
 
 func newRootCommand() *cobra.Command {
@@ -51,6 +53,9 @@ func addUsageToArgumentErrors(command *cobra.Command) {
 	}
 }
 
+// exitCodeNeedsOperator is EX_CONFIG of sysexits.h. The systemd units restart no server after it.
+const exitCodeNeedsOperator = 78
+
 // Main runs the command line and returns the process's exit code.
 func Main(arguments []string) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -65,6 +70,9 @@ func Main(arguments []string) int {
 	// A failed server must exit even while standard error is blocked.
 	if isLogDrained {
 		printError(os.Stderr, err)
+	}
+	if consensus.NeedsOperator(err) {
+		return exitCodeNeedsOperator
 	}
 	return 1
 }

@@ -191,8 +191,7 @@ func newStatusFacts(site plan.Site, settings plan.Settings, observation Observat
 	undecided := record
 	undecided.Transition = replication.Transition{}
 	f.siteFacts, f.applied = newSiteFacts(site, settings, record, observation), newSiteFacts(site, settings, undecided, observation)
-	// The record of a replica that is cut off from the others falls behind the clusters.
-	if f.needsAdoption() || !orchestrator.HasLeader && f.applied.configuration.Epoch > f.configuration.Epoch {
+	if f.needsAdoption() {
 		f.siteFacts = f.applied
 	} else if record.Applied {
 		f.applied = f.siteFacts
