@@ -295,11 +295,12 @@ func (c *clusterFacts) describeCluster() ClusterStatus {
 		Revision: c.latest.Released.Revision, KeyCount: c.latest.KeyCount, LeaseCount: c.latest.LeaseCount,
 		Leader: c.leaderName, UnmanagedClients: c.listUnmanagedClients(),
 	}
-	if len(c.fresh) == 0 {
+	switch {
+	case len(c.fresh) == 0:
 		status.Phase = Unknown
-	} else if c.countVoters() == 0 {
+	case c.countVoters() == 0:
 		status.Phase = "recovering" // A node looks empty until it has replayed its log.
-	} else if !c.hasQuorum() {
+	case !c.hasQuorum():
 		status.Phase = "no quorum"
 	}
 	for _, view := range c.views {
