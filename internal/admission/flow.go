@@ -62,6 +62,8 @@ func getCredit(previous, requestCount int64, group GroupLoad, activeSessionCount
 	if group.QueueDelay > 0 {
 		capacity = min(capacity, group.RequestCount*int64(targetQueueDelay)/int64(group.QueueDelay))
 	}
+	// Requests that cross a slow link wait for no node.
+	capacity *= 1 + group.LinkWindowCount
 	// Credit that is not in use is a burst that the node must take, so it grows only with use, as in TCP's slow start.
 	limit := min(max(2*requestCount, groupCapacity/max(activeSessionCount, 1), minIdleCredit), kv.MaxCredit)
 	credit := min(1+max(requestCount, 1)*capacity/max(group.RequestCount, 1), limit)

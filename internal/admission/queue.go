@@ -153,6 +153,13 @@ func (q *Queue) sweep() {
 	q.startWaiting()
 }
 
+// SetLinkRoundTrip is Scheduler.SetLinkRoundTrip. It takes full effect at the next sweep.
+func (q *Queue) SetLinkRoundTrip(roundTrip time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.scheduler.SetLinkRoundTrip(roundTrip)
+}
+
 // GetLoad returns the load of one group.
 func (q *Queue) GetLoad(group string) GroupLoad {
 	q.mutex.Lock()

@@ -32,6 +32,8 @@ var slotCounts = [classCount]Cost{Write: 2048, Read: 4096, MonotonicRead: 4096, 
 const (
 	minSlotDivisor   = 16
 	windowSweepCount = 2
+	// maxLinkRoundTrip bounds the effect of SetLinkRoundTrip.
+	maxLinkRoundTrip = 500 * time.Millisecond
 )
 
 // classWeights multiplies the cost that a group is charged. Every node of both clusters applies a write.
@@ -97,6 +99,8 @@ type GroupLoad struct {
 	// QueueDelay is the longest wait that the last Sweep found.
 	QueueDelay time.Duration
 	ShedCount  int64
+	// LinkWindowCount is the link's round trip in windows of windowSweepCount sweeps. Only GetLoad sets it.
+	LinkWindowCount int64
 }
 
 // Scheduler shares turns and slots equally among groups, and a group's turns among its classes. A turn is the permission to start
@@ -110,6 +114,22 @@ type Scheduler[T any] struct {
 	turnCount Cost
 	// usedGroupCount counts the groups that the last Sweep found in use.
 	usedGroupCount Cost
+	// linkWindowCount is GroupLoad.LinkWindowCount.
+	linkWindowCount Cost
+}
+
+// SetLinkRoundTrip sets the time for which a read holds its slot, without any queueing, to ask the other cluster.
+// The limits on running reads grow with it, or each would be a limit on the reads per round trip.
+func (s *Scheduler[T]) SetLinkRoundTrip(roundTrip time.Duration) {
+	s.linkWindowCount = Cost(min(roundTrip, maxLinkRoundTrip) / (windowSweepCount * SweepInterval))
+}
+
+// getLimits returns the slots of class, and the sweeps of its window. The window spans two round trips, so that it can double in one.
+func (s *Scheduler[T]) getLimits(class Class) (slotCount, sweepCount Cost) {
+	if class != Read {
+		return slotCounts[class], windowSweepCount
+	}
+	return slotCounts[class] * (1 + s.linkWindowCount), windowSweepCount * (1 + 2*s.linkWindowCount)
 }
 
 // AddTurns lets requests of that total cost start.
@@ -172,12 +192,14 @@ func (g *group[T]) hasWaiters() bool {
 }
 
 func (s *Scheduler[T]) canStart(class Class) bool {
-	return s.turnCount > 0 && s.usedSlots[class] < slotCounts[class]
+	slotCount, _ := s.getLimits(class)
+	return s.turnCount > 0 && s.usedSlots[class] < slotCount
 }
 
 func (s *Scheduler[T]) hasRoom(f *flow[T]) bool {
-	share := slotCounts[f.class] / min(2*max(s.usedGroupCount, 1), minSlotDivisor)
-	return f.runningCost < max(share, windowSweepCount*max(f.previousCost, f.finishedCost))
+	slotCount, sweepCount := s.getLimits(f.class)
+	share := slotCount / min(2*max(s.usedGroupCount, 1), minSlotDivisor)
+	return f.runningCost < max(share, sweepCount*max(f.previousCost, f.finishedCost))
 }
 
 // updateBacklog follows each change of a flow.
@@ -312,11 +334,12 @@ func (s *Scheduler[T]) Sweep(now time.Time) (shed []*Ticket[T], fairDelay time.D
 }
 
 // GetLoad returns the load of one group.
-func (s *Scheduler[T]) GetLoad(groupName string) GroupLoad {
+func (s *Scheduler[T]) GetLoad(groupName string) (load GroupLoad) {
 	if g := s.groups[groupName]; g != nil {
-		return g.GroupLoad
+		load = g.GroupLoad
 	}
-	return GroupLoad{}
+	load.LinkWindowCount = int64(s.linkWindowCount)
+	return load
 }
 
 // ListLoads returns the load of each group that is in use or has had a request shed.

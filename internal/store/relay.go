@@ -162,6 +162,11 @@ func (n *Node) runProbes(ctx context.Context) {
 		if link := &n.current.Load().Control.Link; link.State != replication.LinkNone {
 			n.confirmations.join()
 		}
+		var linkRoundTrip time.Duration
+		if !n.current.Load().IsAuthoritative() {
+			linkRoundTrip = n.health.roundTrip.getMinimum()
+		}
+		n.admission.SetLinkRoundTrip(linkRoundTrip)
 		if n.health.getContactAge(time.Now()) > 2*probeInterval {
 			for _, candidate := range n.relays.getRelays() {
 				candidate.Destination.SendPing()
