@@ -179,7 +179,7 @@ func (r *Router) hasOutlastedElection(s *Session) bool {
 		slices.ContainsFunc(r.sessions, func(other *Session) bool { return other != s && other.Cluster == s.Cluster && other.open }) {
 		return false
 	}
-	return r.hasPassed(s.sendTimes[0].Add(maxElectionWait + r.getMargin(s)))
+	return r.hasPassed(s.sendTimes[0].Add(maxElectionWait))
 }
 
 func (r *Router) countUsable() int {
