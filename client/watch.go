@@ -68,7 +68,7 @@ func (c *Client) Watch(ctx context.Context, keys kv.KeyRange, options WatchOptio
 		return nil, kv.NewError(kv.CodeInvalidRequest, "watch has StartRevision %d and BufferBytes %d; neither may be negative",
 			options.StartRevision, options.BufferBytes)
 	}
-	if err := (&kv.Request{Op: kv.Op{Range: &kv.RangeRequest{Keys: keys}}}).Validate(); err != nil {
+	if err := (&kv.Request{Op: kv.Op{Range: &kv.RangeRequest{Keys: keys}}}).Validate(); err != nil && !c.isStockWatch(keys) {
 		return nil, err
 	}
 	if options.BufferBytes == 0 {
@@ -97,6 +97,12 @@ func (c *Client) Watch(ctx context.Context, keys kv.KeyRange, options WatchOptio
 	c.watches[w] = struct{}{}
 	c.attachWatch(w)
 	return w, nil
+}
+
+// isStockWatch reports whether c is a gateway's, and a v1 node would accept keys from an etcd client: only the gRPC message bounds them.
+func (c *Client) isStockWatch(keys kv.KeyRange) bool {
+	const maxMessageBytes = 2 << 20
+	return c.config.Group == kv.GatewayGroup && len(keys.Key) > 0 && len(keys.Key)+len(keys.End) <= maxMessageBytes
 }
 
 // RequestProgress makes the cursors of idle watches advance after one round trip,

@@ -7,7 +7,7 @@ import (
 
 // The limits that Validate enforces. They are etcd's defaults.
 const (
-	// MaxRequestBytes bounds Request.GetSize.
+	// MaxRequestBytes bounds Request.GetSize, apart from the group name, which a gateway adds.
 	MaxRequestBytes = 3 << 19
 	// MaxTxnOps bounds the longest of a transaction's If, Then and Else.
 	// A nested transaction may use what its parent's longest list left.
@@ -67,7 +67,7 @@ func (r *Request) Validate() error {
 	if err := ValidateGroupName(r.Group); err != nil {
 		return err
 	}
-	if size := r.GetSize(); size > MaxRequestBytes {
+	if size := r.GetSize() - len(r.Group); size > MaxRequestBytes {
 		return NewError(CodeRequestTooLarge, "request has %d bytes; the limit is %d", size, MaxRequestBytes)
 	}
 	if r.Grant != nil && r.Grant.TTLSeconds > MaxLeaseTTLSeconds {
@@ -82,7 +82,7 @@ func (r *Request) Validate() error {
 	if err := r.Op.validate(MaxTxnOps); err != nil || r.Op.Txn == nil {
 		return err
 	}
-	if size := r.GetSize() + r.Op.getOptionSize(); size > maxEncodedOpBytes {
+	if size := r.GetSize() - len(r.Group) + r.Op.getOptionSize(); size > maxEncodedOpBytes {
 		return NewError(CodeRequestTooLarge, "transaction has %d bytes with its numbers and flags; the limit is %d", size, maxEncodedOpBytes)
 	}
 	_, err := r.Op.Txn.collectWrites()
