@@ -183,6 +183,10 @@ func (a *Attempt) awaitConfirmedSequence(latest *state.View) Step {
 }
 
 func (a *Attempt) readIfCurrent(latest *state.View) Step {
+	if latest.GetReleased().Sequence >= a.sequence && a.Request.Floor > latest.Position.Revision {
+		// This copy is current, so a retry here would only hold the request's slot.
+		return newFailure(state.NewFloorError(latest.Name, a.Request.Floor, latest.Position.Revision))
+	}
 	if released := latest.GetReleased(); released.Sequence < a.sequence || released.Revision < a.Request.Floor {
 		return a.abandonLocalRead()
 	}

@@ -28,6 +28,9 @@ type Submission struct {
 	ReplacePlan bool `json:"replace_plan,omitempty"`
 }
 
+// maxArgumentBytes bounds a step's argument, which the history, the audit log and every status repeat. It holds 2,000 IPv4 addresses.
+const maxArgumentBytes = 32 << 10
+
 // Validate checks everything about s that does not depend on the state, before s enters the log.
 func (s Submission) Validate() error {
 	if err := s.checkStructure(); err != nil {
@@ -35,6 +38,9 @@ func (s Submission) Validate() error {
 	}
 	if err := s.Plan.Validate(); err != nil {
 		return fmt.Errorf("plan: %w", err)
+	}
+	if size := max(len(s.Step.AbandonedEtcdHosts), len(s.Step.Primary)); size > maxArgumentBytes {
+		return fmt.Errorf("abandoned_etcd_hosts or primary has %d bytes; the limit is %d", size, maxArgumentBytes)
 	}
 	if s.Step.Group == plan.AllGroups {
 		return nil
