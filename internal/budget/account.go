@@ -56,6 +56,9 @@ func (a *Account) Close() {
 	a.budget.closeAccount(a)
 }
 
+// IsClosed reports whether the account has been closed or evicted.
+func (a *Account) IsClosed() bool { return a.held[Requests].Load() >= closedBytes }
+
 // addWithinAllowance adds size, which may be negative, if that involves no pool.
 func (a *Account) addWithinAllowance(kind Kind, size int64) bool {
 	for {

@@ -27,6 +27,18 @@ func (c *Call) Start(account *Account, requestBytes int64) {
 	c.account, c.requestBytes = account, requestBytes
 }
 
+// TryReserve adds size bytes to the request, if the account has room for them.
+func (c *Call) TryReserve(size int64) bool {
+	isReserved := c.account.TryReserve(Requests, size)
+	if isReserved {
+		c.AddRequestBytes(size)
+	}
+	return isReserved
+}
+
+// AddRequestBytes makes the call the owner of size more bytes, as Start does.
+func (c *Call) AddRequestBytes(size int64) { c.requestBytes += size }
+
 // DoFunc executes a request, as kv.Service.Do does.
 type DoFunc func(context.Context, *kv.Request) (*kv.Response, error)
 

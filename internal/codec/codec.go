@@ -31,6 +31,9 @@ const (
 // ErrMalformed is in the chain of every error that Unmarshal returns.
 var ErrMalformed = errors.New("malformed message")
 
+// ErrNoRoom is the error of UnmarshalWithin after a refused allocation.
+var ErrNoRoom = errors.New("the decoded message exceeds its memory budget")
+
 // ParseFormat returns the format named "v1" or "v2".
 func ParseFormat(name string) (Format, error) {
 	for _, format := range []Format{V1, V2} {
@@ -101,9 +104,21 @@ func (f Format) Marshal(pointerToStruct any) []byte {
 // Unmarshal overwrites *pointerToStruct with the message in data, and skips unknown fields.
 // Decoded []byte fields alias data; appending to one does not modify data.
 func (f Format) Unmarshal(data []byte, pointerToStruct any) error {
+	return f.UnmarshalWithin(data, pointerToStruct, nil)
+}
+
+// Reserver provides the memory for the slices and structs of a decoded message, beyond the first UnreservedBytes.
+type Reserver interface {
+	// TryReserve reports whether size more bytes may be allocated.
+	TryReserve(size int64) bool
+}
+
+// UnmarshalWithin is Unmarshal, but returns ErrNoRoom once reserver, which may be nil, refuses an allocation.
+func (f Format) UnmarshalWithin(data []byte, pointerToStruct any, reserver Reserver) error {
 	plan, value := inspectMessage(pointerToStruct)
 	value.Elem().SetZero()
 	state := newDecoder(data)
+	state.reserver = reserver
 	switch f {
 	case V1:
 		state.readStructV1(plan, value.UnsafePointer())
@@ -111,6 +126,9 @@ func (f Format) Unmarshal(data []byte, pointerToStruct any) error {
 		state.readMessageV2(plan, value.UnsafePointer())
 	default:
 		panic(fmt.Sprintf("codec: invalid format %d", uint8(f)))
+	}
+	if errors.Is(state.err, ErrNoRoom) {
+		return ErrNoRoom
 	}
 	if state.err != nil {
 		return fmt.Errorf("decode %s as %s: %w: %w", plan.structType, f, ErrMalformed, state.err)

@@ -14,6 +14,8 @@ const (
 	// allocationBaseBytes plus allocationRatio times the size of the input.
 	allocationBaseBytes = 4 << 20
 	allocationRatio     = 128
+	// UnreservedBytes is what a message may allocate without its Reserver, and the least that it reserves at once.
+	UnreservedBytes = 2 << 10
 )
 
 // decoder holds the unread input. The first failure empties it, which ends every loop.
@@ -22,10 +24,13 @@ type decoder struct {
 	depth            int
 	allocatableBytes uint64
 	err              error
+	// reserver, unless it is nil, has provided reservedBytes that are not allocated yet.
+	reserver      Reserver
+	reservedBytes uint64
 }
 
 func newDecoder(data []byte) decoder {
-	return decoder{data: data, allocatableBytes: allocationBaseBytes + allocationRatio*uint64(len(data))}
+	return decoder{data: data, allocatableBytes: allocationBaseBytes + allocationRatio*uint64(len(data)), reservedBytes: UnreservedBytes}
 }
 
 func (d *decoder) failf(format string, arguments ...any) {
@@ -115,6 +120,15 @@ func (d *decoder) reserveMemory(plan *valuePlan, size uint64) bool {
 		return false
 	}
 	d.allocatableBytes -= size
+	if size > d.reservedBytes {
+		missingBytes := max(size-d.reservedBytes, UnreservedBytes)
+		if d.reserver != nil && !d.reserver.TryReserve(int64(missingBytes)) {
+			d.failf("field %s: %w", plan.name, ErrNoRoom)
+			return false
+		}
+		d.reservedBytes += missingBytes
+	}
+	d.reservedBytes -= size
 	return true
 }
 

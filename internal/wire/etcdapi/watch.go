@@ -117,6 +117,8 @@ func (w *watchStream) receiveUpdates(ctx context.Context, updates chan<- *kv.Upd
 func (w *watchStream) receiveRequests(ctx context.Context, requests *requestQueue) error {
 	var resolved resolvedRequest
 	for {
+		// Recv releases the charge for the previous request.
+		resolved.request = nil
 		request, err := w.stream.Recv()
 		if err != nil {
 			return err

@@ -68,3 +68,10 @@ func (c codec) Marshal(value any) (mem.BufferSlice, error) {
 	}
 	return c.CodecV2.Marshal(value)
 }
+
+func (c codec) Unmarshal(data mem.BufferSlice, value any) error {
+	if incoming, isIncoming := value.(*incomingMessage); isIncoming {
+		return incoming.decode(data)
+	}
+	return c.CodecV2.Unmarshal(data, value)
+}

@@ -19,6 +19,8 @@ const (
 	MaxMessageBytes = 2 << 20
 	// maxInFlightBytes bounds the requests of a connection's unary calls. Further calls wait, unread.
 	maxInFlightBytes = 64 << 20
+	// maxHeaderBlockBytes is the memory of a header list at grpc-go's limit of 16 MiB.
+	maxHeaderBlockBytes = 32 << 20
 )
 
 // Connection is a client's connection and its account.
@@ -29,21 +31,24 @@ type Connection struct {
 	calls    callCounts
 	server   *ServerLoad
 	writer   settingsWriter
-	// scanner belongs to the reader.
-	scanner acknowledgementScanner
+	// The reader owns these. headerBlock is the charge for an incomplete one.
+	scanner      frameScanner
+	lastStreamID uint32
+	headerBlock  charge
 
 	mutex sync.Mutex
-	// undecodedCount counts the unary calls whose request is not decoded yet. undecodedBytes is charged for
-	// what grpc-go may have buffered for them: the bytes that arrived meanwhile, less those decoded.
-	undecodedCount, undecodedBytes int64
+	// streams holds the open ones by their HTTP/2 IDs.
+	streams map[uint32]*Stream
 }
 
 // NewConnection returns conn with its account. The caller closes both. The connections of one listener share server.
 func NewConnection(conn net.Conn, account *budget.Account, server *ServerLoad) *Connection {
-	return &Connection{
+	c := &Connection{
 		Conn: conn, account: account, inFlight: semaphore.NewWeighted(maxInFlightBytes), server: server, writer: settingsWriter{output: conn},
-		scanner: acknowledgementScanner{skippedBytes: len(http2.ClientPreface)},
+		scanner: newFrameScanner(), streams: map[uint32]*Stream{},
 	}
+	c.writer.closeStream = c.closeStream
+	return c
 }
 
 // Address is a peer.Peer.Addr that leads to a Connection.
@@ -60,18 +65,11 @@ func findConnection(ctx context.Context) *Connection {
 }
 
 // ScanInput follows the client's frames. The caller of NewConnection passes it the bytes that it has already read from conn.
-func (c *Connection) ScanInput(data []byte) {
-	for range c.scanner.countAcknowledgements(data) {
-		c.writer.recordAcknowledgement()
-	}
-}
+func (c *Connection) ScanInput(data []byte) { c.scanner.scanFrames(data, c.recordInput) }
 
 func (c *Connection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	c.ScanInput(buffer[:count])
-	if c.updateUndecoded(0, int64(count)) {
-		c.account.RecordProgress(count)
-	}
 	return count, err
 }
 
@@ -81,13 +79,47 @@ func (c *Connection) Write(data []byte) (int, error) {
 	return count, err
 }
 
-// updateUndecoded adds to undecodedCount and undecodedBytes, and reports whether any request is undecoded.
-func (c *Connection) updateUndecoded(callCount, byteCount int64) bool {
+// recordInput charges for part before grpc-go sees it.
+func (c *Connection) recordInput(part framePart) {
+	switch part.Type {
+	case http2.FrameSettings:
+		if part.Flags.Has(http2.FlagSettingsAck) && part.isLast {
+			c.writer.recordAcknowledgement()
+		}
+	case http2.FrameHeaders, http2.FrameContinuation:
+		if part.StreamID > c.lastStreamID {
+			c.openStream(part.StreamID)
+		}
+		var next charge
+		if !part.isLast || !part.Flags.Has(http2.FlagHeadersEndHeaders) {
+			// One byte can repeat an earlier field.
+			next = charge{min(c.headerBlock.size+int64(part.byteCount)*headerFieldBytes, maxHeaderBlockBytes), true}
+		}
+		c.headerBlock.update(c.account, next)
+	case http2.FrameData:
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if s := c.streams[part.StreamID]; s != nil {
+			c.account.RecordProgress(part.byteCount)
+			s.undecodedBytes += int64(part.byteCount)
+			s.updateCharge()
+		}
+	case http2.FrameRSTStream:
+		c.closeStream(part.StreamID)
+	}
+}
+
+func (c *Connection) openStream(id uint32) {
+	s := &Stream{connection: c, fixedBytes: streamStateBytes, isOpen: true}
+	s.applyChange(func() { c.lastStreamID, c.streams[id] = id, s })
+}
+
+func (c *Connection) closeStream(id uint32) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	previousBytes := c.undecodedBytes
-	c.undecodedCount += callCount
-	c.undecodedBytes = max(0, min(previousBytes+byteCount, c.undecodedCount*MaxMessageBytes))
-	c.account.Charge(budget.Requests, c.undecodedBytes-previousBytes)
-	return c.undecodedCount > 0
+	if s := c.streams[id]; s != nil {
+		delete(c.streams, id)
+		s.isOpen = false
+		s.updateCharge()
+	}
 }

@@ -15,11 +15,11 @@ import (
 )
 
 const (
-	// callOverheadBytes is charged for the goroutine and the HTTP/2 stream of a unary call.
-	callOverheadBytes = 16 << 10
+	// callOverheadBytes is charged for the goroutine of a unary call.
+	callOverheadBytes = 16<<10 - streamStateBytes
 	// streamOverheadBytes is less than a stream takes. Some clients open one for each watch, and a
 	// gateway's share of the planned watches must leave those clients their allowance for calls.
-	streamOverheadBytes = 4 << 10
+	streamOverheadBytes = 4<<10 - streamStateBytes
 )
 
 const renewalStreamName = "LeaseKeepAlive"
@@ -64,11 +64,13 @@ func SetAccount(ctx context.Context, session kv.Session) {
 
 // wrapUnaryHandler is no interceptor, because that would run only after the request has been read.
 func wrapUnaryHandler(handler grpc.MethodHandler) grpc.MethodHandler {
-	return func(service any, ctx context.Context, decode func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
+	return func(service any, ctx context.Context, decode func(any) error, interceptor grpc.UnaryServerInterceptor) (_ any, err error) {
 		c := findConnection(ctx)
 		if c == nil {
 			return handler(service, ctx, decode, interceptor)
 		}
+		stream := BeginStream(ctx)
+		defer func() { stream.End(err) }()
 		c.beginCall()
 		defer c.endCall()
 		if !c.account.TryReserve(budget.Requests, callOverheadBytes) {
@@ -78,10 +80,9 @@ func wrapUnaryHandler(handler grpc.MethodHandler) grpc.MethodHandler {
 		call.Start(c.account, callOverheadBytes)
 		var requestBytes int64
 		response, err := handler(service, context.WithValue(ctx, callKey{}, call), func(request any) (err error) {
-			requestBytes, err = c.receiveRequest(ctx, request.(proto.Message), decode)
+			requestBytes, err = c.receiveRequest(ctx, &incomingMessage{message: request.(proto.Message), stream: stream, reserve: call.TryReserve}, decode)
 			return err
 		}, interceptor)
-		c.account.Release(budget.Requests, requestBytes)
 		c.inFlight.Release(requestBytes)
 		if err != nil {
 			call.Finish(0).Release()
@@ -91,35 +92,27 @@ func wrapUnaryHandler(handler grpc.MethodHandler) grpc.MethodHandler {
 	}
 }
 
-// receiveRequest returns how much it has taken from both inFlight and the account.
-func (c *Connection) receiveRequest(ctx context.Context, request proto.Message, decode func(any) error) (int64, error) {
-	c.updateUndecoded(1, 0)
+// receiveRequest returns how much it has taken from inFlight.
+func (c *Connection) receiveRequest(ctx context.Context, request *incomingMessage, decode func(any) error) (int64, error) {
 	// Only decode learns the request's size.
 	if err := c.inFlight.Acquire(ctx, MaxMessageBytes); err != nil {
-		c.updateUndecoded(-1, 0)
 		return 0, status.FromContextError(err).Err()
 	}
 	c.account.BeginTransfer()
-	err := decode(request)
+	err := request.receive(decode)
 	c.account.EndTransfer()
-	size := min(int64(proto.Size(request)), MaxMessageBytes)
-	c.updateUndecoded(-1, -size)
-	if err == nil && !c.account.TryReserve(budget.Requests, size) {
-		err = rpctypes.ErrGRPCRequestTooManyRequests
-	}
-	if err != nil {
-		size = 0
-	}
-	c.inFlight.Release(MaxMessageBytes - size)
-	return size, err
+	c.inFlight.Release(MaxMessageBytes - request.encodedBytes)
+	return request.encodedBytes, err
 }
 
 func wrapStreamHandler(handler grpc.StreamHandler, isRenewal bool) grpc.StreamHandler {
-	return func(service any, stream grpc.ServerStream) error {
+	return func(service any, stream grpc.ServerStream) (err error) {
 		c := findConnection(stream.Context())
 		if c == nil {
 			return handler(service, stream)
 		}
+		charged := &chargedStream{ServerStream: stream, account: c.account, stream: BeginStream(stream.Context())}
+		defer func() { charged.stream.End(err) }()
 		if isRenewal {
 			c.account.Charge(budget.Requests, streamOverheadBytes)
 		} else if !c.account.TryReserve(budget.Requests, streamOverheadBytes) {
@@ -128,7 +121,7 @@ func wrapStreamHandler(handler grpc.StreamHandler, isRenewal bool) grpc.StreamHa
 		defer c.account.Release(budget.Requests, streamOverheadBytes)
 		c.addStreams(1)
 		defer c.addStreams(-1)
-		return handler(service, chargedStream{stream, c.account})
+		return handler(service, charged)
 	}
 }
 
@@ -136,9 +129,27 @@ func wrapStreamHandler(handler grpc.StreamHandler, isRenewal bool) grpc.StreamHa
 type chargedStream struct {
 	grpc.ServerStream
 	account *budget.Account
+	stream  *Stream
+	// decodedBytes is the part of stream.fixedBytes that the last received message takes.
+	decodedBytes int64
 }
 
-func (s chargedStream) SendMsg(message any) error {
+// RecvMsg charges for message until the next call. A refusal would end every watch or lease of the stream, so only an evicted connection gets one.
+func (s *chargedStream) RecvMsg(message any) error {
+	s.setDecodedBytes(0)
+	incoming := incomingMessage{message: message.(proto.Message), stream: s.stream, reserve: func(size int64) bool {
+		s.setDecodedBytes(size)
+		return !s.account.IsClosed()
+	}}
+	return incoming.receive(s.ServerStream.RecvMsg)
+}
+
+func (s *chargedStream) setDecodedBytes(size int64) {
+	s.stream.applyChange(func() { s.stream.fixedBytes += size - s.decodedBytes })
+	s.decodedBytes = size
+}
+
+func (s *chargedStream) SendMsg(message any) error {
 	encoded, err := encodeMessage(message.(proto.Message), func(size int) budget.Unsent { return s.account.ChargeUnsent(budget.Updates, size) })
 	if err != nil {
 		return err

@@ -19,11 +19,6 @@ const (
 	maxUnacknowledgedCount = 8
 )
 
-// parseFrameHeader reads the first frameHeaderBytes of data.
-func parseFrameHeader(data []byte) (kind http2.FrameType, flags http2.Flags, payloadBytes int) {
-	return http2.FrameType(data[3]), http2.Flags(data[4]), int(data[0])<<16 | int(data[1])<<8 | int(data[2])
-}
-
 // settingsWriter passes on the HTTP/2 frames of a server, and inserts SETTINGS frames between them.
 // grpc-go offers no way to change a setting, and ignores the client's acknowledgement.
 //
@@ -31,6 +26,8 @@ func parseFrameHeader(data []byte) (kind http2.FrameType, flags http2.Flags, pay
 // that has not reached its own deadline would send the call again, even a write that has taken effect.
 type settingsWriter struct {
 	output io.Writer
+	// closeStream, if set, gets each stream that the server ends or resets.
+	closeStream func(id uint32)
 	// unacknowledgedCount includes the SETTINGS frame of grpc-go.
 	unacknowledgedCount atomic.Int64
 	// isFlushScheduled is true while a goroutine of recordAcknowledgement waits for mutex.
@@ -63,9 +60,13 @@ func (w *settingsWriter) writeFrames(data []byte) error {
 	offset := w.payloadBytes
 	for offset+frameHeaderBytes <= len(data) {
 		frame := data[offset:]
-		kind, flags, payloadBytes := parseFrameHeader(frame)
+		header := parseFrameHeader(frame)
+		kind, flags := header.Type, header.Flags
 		if kind == http2.FrameRSTStream && len(frame) < resetFrameBytes {
 			break
+		}
+		if w.closeStream != nil && (kind == http2.FrameRSTStream || kind == http2.FrameHeaders && flags.Has(http2.FlagHeadersEndStream)) {
+			w.closeStream(header.StreamID)
 		}
 		if kind == http2.FrameRSTStream && http2.ErrCode(binary.BigEndian.Uint32(frame[frameHeaderBytes:])) == http2.ErrCodeCancel {
 			if err := w.writeOutput(data[:offset]); err != nil {
@@ -78,7 +79,7 @@ func (w *settingsWriter) writeFrames(data []byte) error {
 			w.unacknowledgedCount.Add(1)
 		}
 		w.isInHeaderBlock = (kind == http2.FrameHeaders || kind == http2.FrameContinuation) && !flags.Has(http2.FlagHeadersEndHeaders)
-		offset += frameHeaderBytes + payloadBytes
+		offset += frameHeaderBytes + int(header.Length)
 	}
 	if offset < len(data) {
 		data, w.unsent = data[:offset], bytes.Clone(data[offset:])
@@ -123,27 +124,4 @@ func (w *settingsWriter) flushLimit() error {
 	w.pendingLimit = 0
 	w.unacknowledgedCount.Add(1)
 	return http2.NewFramer(w.output, nil).WriteSettings(setting)
-}
-
-// acknowledgementScanner finds the acknowledgements of SETTINGS frames in a client's bytes.
-type acknowledgementScanner struct {
-	// header holds the first headerBytes of a frame, or else skippedBytes of a payload or of the preface remain.
-	header                    [frameHeaderBytes]byte
-	headerBytes, skippedBytes int
-}
-
-func (s *acknowledgementScanner) countAcknowledgements(data []byte) (count int) {
-	for len(data) > 0 {
-		skipped := min(s.skippedBytes, len(data))
-		copied := copy(s.header[s.headerBytes:], data[skipped:])
-		s.skippedBytes, s.headerBytes, data = s.skippedBytes-skipped, s.headerBytes+copied, data[skipped+copied:]
-		if s.headerBytes == frameHeaderBytes {
-			kind, flags, payloadBytes := parseFrameHeader(s.header[:])
-			if kind == http2.FrameSettings && flags.Has(http2.FlagSettingsAck) {
-				count++
-			}
-			s.headerBytes, s.skippedBytes = 0, payloadBytes
-		}
-	}
-	return count
 }

@@ -35,6 +35,14 @@ func (p Peer) checkPermission(method Method) error {
 	return kv.NewError(kv.CodePermissionDenied, "%s is not permitted to call %s", p.Identity, methods[method].name)
 }
 
+// checkReplicationPermission keeps clients from the connections without a session, which AdmitClient does not count.
+func (p Peer) checkReplicationPermission() error {
+	if p.Identity.Role == security.RoleClient {
+		return kv.NewError(kv.CodePermissionDenied, "%s is not permitted to call the methods of a connection without a session", p.Identity)
+	}
+	return nil
+}
+
 // AdmitClient counts a session or a connection of a stock client, unless peer may not
 // read and write keys or the server is full. After a nil result, call ReleaseClient.
 func (s *Server) AdmitClient(peer Peer) error {

@@ -1,7 +1,10 @@
 package mux
 
 import (
+	"errors"
+
 	"github.com/zorvanne/cutover/internal/budget"
+	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -9,6 +12,8 @@ const (
 	// callOverheadBytes is charged for a call's goroutine, and queuedOverheadBytes for a reply's entry in the outbox.
 	callOverheadBytes   = 8 << 10
 	queuedOverheadBytes = 128
+	// A valid renewal or session message, which is never refused, decodes to less than maxUrgentExpansion times its size.
+	maxUrgentExpansion = 16
 )
 
 // errNoRoom has the code after which the library and a forwarding node try again.
@@ -37,6 +42,43 @@ func admitMessage(account *budget.Account, header Header, size int) bool {
 		return account.TryReserve(budget.Requests, getCallCost(size))
 	}
 	return true
+}
+
+// decodeCharge is the codec.Reserver of one message.
+type decodeCharge struct {
+	account *budget.Account
+	// Up to guaranteedBytes are charged with or without room.
+	size, guaranteedBytes int64
+}
+
+// TryReserve implements codec.Reserver.
+func (c *decodeCharge) TryReserve(size int64) bool {
+	if c.size+size <= c.guaranteedBytes {
+		c.account.Charge(budget.Requests, size)
+	} else if !c.account.TryReserve(budget.Requests, size) {
+		return false
+	}
+	c.size += size
+	return !c.account.IsClosed()
+}
+
+// decodeMessage decodes a message that admitMessage has charged for. It returns how much more it has taken from the account, also with an error.
+func (c *serverConnection) decodeMessage(header Header, body payload, pointerToStruct any) (int64, error) {
+	charge := &decodeCharge{account: c.account}
+	if header.Type == FrameSession || header.Method == MethodRenew || header.Method == MethodForwardRenew {
+		charge.guaranteedBytes = maxUrgentExpansion * int64(body.getSize())
+	}
+	var reserver codec.Reserver
+	if header.Type == FrameSession || header.Method.isBudgeted() {
+		reserver = charge
+	}
+	switch err := c.server.format.UnmarshalWithin(body.joinBlocks(), pointerToStruct, reserver); {
+	case errors.Is(err, codec.ErrNoRoom):
+		return charge.size, errNoRoom
+	case err != nil:
+		return charge.size, NewMalformedError("cannot decode %T: %v", pointerToStruct, err)
+	}
+	return charge.size, nil
 }
 
 // OpenClientAccount returns the account of a stock client's connection, which closeConnection closes.

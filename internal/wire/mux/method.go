@@ -173,8 +173,9 @@ func bindCall[Target, Request, Response any](
 			return nil, errNotServed
 		}
 		request := new(Request)
-		if err := server.format.Unmarshal(call.body.joinBlocks(), request); err != nil {
-			return nil, NewMalformedError("cannot decode %T: %v", request, err)
+		decodedBytes, err := call.connection.decodeMessage(call.header, call.body, request)
+		if call.charge.AddRequestBytes(decodedBytes); err != nil {
+			return nil, err
 		}
 		response, err := execute(target, call, request)
 		if err != nil {

@@ -239,7 +239,7 @@ func (c *serverConnection) openConnection(body payload) error {
 	shared := c.server.budgets.Forwarded
 	c.clientVersion = request.Version
 	if request.Hello == nil {
-		if err := checkVersion("the caller", request.Version, version.Oldest); err != nil {
+		if err := cmp.Or(c.peer.checkReplicationPermission(), checkVersion("the caller", request.Version, version.Oldest)); err != nil {
 			return err
 		}
 		socket.MarkPeer(c.peer.Conn)

@@ -218,8 +218,9 @@ func (s *serverSession) RunTask() {
 			return
 		}
 		next := new(kv.SessionMessage)
-		if err := s.connection.server.format.Unmarshal(body.joinBlocks(), next); err != nil {
-			s.connection.abortConnection(NewMalformedError("cannot decode a session message: %v", err))
+		decodedBytes, err := s.connection.decodeMessage(Header{Type: FrameSession}, body, next)
+		if err != nil {
+			s.connection.abortConnection(err)
 			return
 		}
 		if next.RequestProgress {
@@ -232,7 +233,7 @@ func (s *serverSession) RunTask() {
 			s.connection.abortConnection(kv.ConvertError(err))
 			return
 		}
-		s.connection.account.Release(budget.Requests, getWindowCost(body.getSize()))
+		s.connection.account.Release(budget.Requests, getWindowCost(body.getSize())+decodedBytes)
 	}
 }
 

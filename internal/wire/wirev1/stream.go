@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/zorvanne/cutover/internal/wire/accept"
+	"github.com/zorvanne/cutover/internal/wire/grpcbudget"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 )
 
@@ -38,9 +39,13 @@ func (c batchCodec) Unmarshal(data mem.BufferSlice, value any) error {
 func serveStream(server any, stream grpc.ServerStream) error {
 	client, _ := peer.FromContext(stream.Context())
 	transport := &streamTransport{stream: stream, conn: client.Addr.(accept.PeerAddress).Conn}
+	charge := grpcbudget.BeginStream(stream.Context())
+	defer charge.End(nil)
 	transport.readBatch = func() ([]byte, error) {
 		var batch batchMessage
+		charge.BeginReceive()
 		err := stream.RecvMsg(&batch)
+		charge.EndReceive(len(batch))
 		return batch, err
 	}
 	server.(*mux.Server).Serve(transport, client.Addr.(accept.PeerAddress).Peer, func() {})
