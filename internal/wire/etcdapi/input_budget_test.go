@@ -35,7 +35,7 @@ func TestStreamsThatStallInsideAMessageAreEvicted(t *testing.T) {
 	_ = framer.WriteSettings()
 	for index := range uint32(poolBytes / 4 / sentBytes) {
 		block.Reset()
-		for field := range slices.Chunk([]string{":method", "POST", ":scheme", "http", ":path", pb.Watch_Watch_FullMethodName, "content-type", "application/grpc"}, 2) {
+		for field := range slices.Chunk([]string{":method", "POST", ":scheme", "http", ":authority", "node", ":path", pb.Watch_Watch_FullMethodName, "content-type", "application/grpc"}, 2) {
 			_ = encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
 		}
 		_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*index + 1, BlockFragment: block.Bytes(), EndHeaders: true})
