@@ -1,0 +1,14 @@
+# A client could hold the connections that are reserved for servers
+
+**Found by** a model tester, by reading.
+
+**Symptom.** A connection with a client's certificate and no session was accepted. It counted toward no client limit, and was never
+replaced.
+
+**Cause.** The role was checked only for each call.
+
+**Fix.** Such a connection is refused when it opens. A plaintext listener knows no roles, so it cannot do that.
+
+**Cost.** None: a client could call nothing on it.
+
+**Test.** `TestClientCannotOpenAConnectionWithoutASession` in `internal/wire`.
