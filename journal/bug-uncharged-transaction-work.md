@@ -12,6 +12,10 @@ All of it follows from the history after the compaction revision, so replicas ag
 An entry of version 2 may have been applied and acknowledged, so its outcome and reply must stay. Its ranges now share their work instead:
 subtrees that were empty over an interval of revisions are skipped, comparisons of long equal prefixes are recorded, and the measurement seeks past deleted ranges.
 
+A model tester of the core found the measurement's case independently. A model tester of this fix then stopped writes for 12 to 45 s with transactions just below the new limit:
+sorts of values under 1 KiB, ranges among 31 old deletes for each key, and keys with 500 versions. A sort now counts its comparisons. The other two cannot be counted equally on every replica, and
+need many passes over the same keys to matter. So from the fourth scan that overlaps an earlier one, each key counts 32 times.
+
 **Rejected.**
 
 - Refusing the old entry on replay: a replica that had waited for it would differ.
@@ -20,8 +24,9 @@ subtrees that were empty over an interval of revisions are skipped, comparisons 
 - Charging all events since the revision: an hour at the planned load would refuse a range of one key.
 
 **Cost.** Some writes that took seconds are now refused, such as 127 ranges before the creation of 500,000 keys, or a whole sort by value of about 1 GiB.
+So are some that were quick, such as five compares of the same 400,000 keys.
 
-**What remains.** Untrimmed deletes can make a scan up to 31 times its charge. An old entry with tens of thousands of separate deletes and as many ranges over them,
+**What remains.** An old entry with tens of thousands of separate deletes and as many ranges over them,
 or with compares of many gigabytes, still takes as long on replay as it did.
 
 **Tests.** `mvcc` TestAcceptedWriteDoesNotRepeatUnchargedWork (each case ran past its minute before) and TestScanLimitChargesAllWork;

@@ -15,6 +15,9 @@ type cost struct {
 	scanCount, pairCount int64
 	// putCount counts the puts so far, whose keys a later op may see, and putValueSteps the KiB of their values.
 	putCount, putValueSteps int64
+	// scanned holds the ranges of the scans so far, and overlapCount counts those that overlapped an earlier one.
+	scanned      rangeSet
+	overlapCount int
 }
 
 // countReachableKeys bounds the keys that the op which is being prepared can find in keys at revision,
@@ -67,13 +70,30 @@ func (e *execution) addRangeCost(request *kv.RangeRequest) {
 	}
 	e.cost.pairCount += pairCount
 	e.cost.scanCount += scanCount
-	if e.environment.ChargesAllWork {
-		e.cost.scanCount += passedCount
-		if request.SortBy == kv.FieldValue && scanCount > 1 {
-			// Selecting n records compares each value about log2(n) times.
-			e.cost.scanCount += e.countValueSteps(request) * int64(bits.Len64(uint64(pairCount)))
+	if !e.environment.ChargesAllWork {
+		return
+	}
+	// Selecting n records compares each one about log2(n) times.
+	comparisonCount := int64(1)
+	if request.SortBy != kv.FieldKey {
+		comparisonCount = int64(bits.Len64(uint64(pairCount)))
+	}
+	e.cost.scanCount += (scanCount+passedCount)*max(comparisonCount, e.recordScan(request.Keys)) - scanCount
+	if request.SortBy == kv.FieldValue && scanCount > 1 {
+		e.cost.scanCount += e.countValueSteps(request) * comparisonCount
+	}
+}
+
+// recordScan returns what each key of a scan of keys counts for. A scan also passes old deletes, up to a leaf's worth for each key,
+// and searches the keys' versions. Both differ between replicas, so a write may pass the index only a few times without paying for the worst case.
+func (e *execution) recordScan(keys kv.KeyRange) (weight int64) {
+	const maxUnweightedOverlaps = 3
+	if e.environment.ChargesAllWork && !keys.IsSingleKey() && e.cost.scanned.addRange(keys) {
+		if e.cost.overlapCount++; e.cost.overlapCount > maxUnweightedOverlaps {
+			return maxFanOut + 1
 		}
 	}
+	return 1
 }
 
 // countValueSteps bounds the KiB of the values that request sorts.

@@ -147,3 +147,30 @@ func TestSortWithLimitHoldsFewRecords(t *testing.T) {
 		t.Fatalf("the selection held %d records for a limit of 10", capacity)
 	}
 }
+
+func TestScanLimitChargesRepeatedScansAndComparisons(t *testing.T) {
+	store := New()
+	fillStore(t, store, 1000, 0)
+	revision := store.GetRevision()
+	var disjoint []kv.Op
+	for index := 0; index < 1000; index += 10 {
+		disjoint = append(disjoint, kv.Op{Range: &kv.RangeRequest{Keys: kv.KeyRange{Key: formatWideKey(index), End: formatWideKey(index + 10)}, Revision: revision}})
+	}
+	compare := kv.Compare{Keys: allKeys, Field: kv.FieldVersion, Operator: kv.Greater}
+	for name, test := range map[string]struct {
+		txn      kv.TxnRequest
+		expected error
+	}{
+		"a hundred disjoint ranges": {kv.TxnRequest{Then: disjoint}, nil},
+		"four overlapping ranges":   {kv.TxnRequest{Then: repeatRange(4, kv.RangeRequest{Revision: revision})}, nil},
+		"five overlapping ranges":   {kv.TxnRequest{Then: repeatRange(5, kv.RangeRequest{Revision: revision})}, errReplyTooLarge},
+		"five overlapping compares": {kv.TxnRequest{If: slices.Repeat([]kv.Compare{compare}, 5)}, errReplyTooLarge},
+		"sort for 10 keys":          {kv.TxnRequest{Then: repeatRange(1, kv.RangeRequest{SortBy: kv.FieldVersion, Limit: 10})}, nil},
+		"sort for 500 keys":         {kv.TxnRequest{Then: repeatRange(1, kv.RangeRequest{SortBy: kv.FieldVersion, Limit: 500})}, errReplyTooLarge},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, _, err := store.Execute(&kv.Op{Txn: &test.txn}, Environment{MaxScanCount: 8000, ChargesAllWork: true})
+			requireError(t, err, test.expected)
+		})
+	}
+}

@@ -31,7 +31,8 @@ func (s *rangeSet) containsKey(key []byte) bool {
 	return found
 }
 
-func (s *rangeSet) addRange(keys kv.KeyRange) {
+// addRange reports whether the set already held a part of keys.
+func (s *rangeSet) addRange(keys kv.KeyRange) (overlaps bool) {
 	start, end := string(keys.Key), string(keys.End)
 	if keys.IsSingleKey() {
 		end = start + "\x00"
@@ -39,7 +40,7 @@ func (s *rangeSet) addRange(keys kv.KeyRange) {
 		end = ""
 	}
 	if !precedesEnd(start, end) {
-		return
+		return false
 	}
 	if earlier, _, found := s.findRange(keys.Key); found {
 		start = earlier
@@ -58,4 +59,5 @@ func (s *rangeSet) addRange(keys kv.KeyRange) {
 		s.ends.Delete(otherStart)
 	}
 	s.ends.Set(start, end)
+	return len(merged) > 0
 }
