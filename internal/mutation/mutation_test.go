@@ -55,7 +55,7 @@ var mutations = []mutation{
 	{"serving: wait for the mirror", "serving/attempt.go", "released.Sequence < a.sequence ||", "", "stale reply"},
 	{"serving: floor of a monotonic read", "serving/attempt.go", "v.GetReleased().Revision >= a.Request.Floor &&", "", "stale reply"},
 	{"serving: end of a batch", "serving/mirror.go", "batch.Changes[len(batch.Changes)-1].Position.Sequence <= v.Position.Sequence", "true", "no progress"},
-	{"serving: logged acknowledgement", "serving/mirror.go", "if !v.Local.Gated && !isLeader {", "if !v.Local.Gated {", "no progress"},
+	{"serving: logged acknowledgement", "serving/mirror.go", "if !v.Local.Gated && !isLeader && l.unloggedRoundCount <= maxUnloggedRoundCount {", "if !v.Local.Gated {", "no progress"},
 	{"serving: start of a mirror", "replication/bridging.go", "min(from.Position.Sequence, to.Position.Sequence)", "from.Position.Sequence", "no progress"},
 	{"serving: start of a seed", "replication/bridging.go", "link.SeedID < seed.Link.SeedID ||", "", "no progress"},
 	{"serving: resumption", "serving/health.go", "h.contactAt, h.confirmStartedAt, h.noContactCheckCount = now, startedAt, 0", "", "no progress"},
