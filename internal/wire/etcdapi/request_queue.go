@@ -50,6 +50,8 @@ func (q *requestQueue) pushRequest(ctx context.Context, resolved resolvedRequest
 			return false
 		}
 	}
+	// Another pushRequest may be waiting too.
+	wakeup.SendSignal(q.popped)
 	return true
 }
 

@@ -93,7 +93,7 @@ func (s *server) Watch(stream pb.Watch_WatchServer) error {
 	// This goroutine is not in group: gRPC unblocks Recv only after the handler has returned.
 	go func() {
 		// A client's half-close does not end its watches.
-		if err := w.receiveRequests(ctx, requests); !errors.Is(err, io.EOF) {
+		if err := w.receiveRequests(ctx, cancel, requests); !errors.Is(err, io.EOF) {
 			cancel(err)
 		}
 	}()
@@ -113,15 +113,24 @@ func (w *watchStream) receiveUpdates(ctx context.Context, updates chan<- *kv.Upd
 	}
 }
 
-// receiveRequests resolves requests one at a time, which keeps their answers in order without delaying events.
-func (w *watchStream) receiveRequests(ctx context.Context, requests *requestQueue) error {
+// receiveRequests resolves creates one at a time, which keeps their answers in order without delaying events.
+func (w *watchStream) receiveRequests(ctx context.Context, fail context.CancelCauseFunc, requests *requestQueue) error {
 	var resolved resolvedRequest
+	progressRequested := make(chan struct{}, 1)
+	startProgressResolver := sync.OnceFunc(func() {
+		go func() { fail(w.resolveProgressRequests(ctx, progressRequested, requests)) }()
+	})
 	for {
 		// Recv releases the charge for the previous request.
 		resolved.request = nil
 		request, err := w.stream.Recv()
 		if err != nil {
 			return err
+		}
+		if request.GetProgressRequest() != nil {
+			startProgressResolver()
+			wakeup.SendSignal(progressRequested)
+			continue
 		}
 		resolved.request = request
 		create, now := request.GetCreateRequest(), time.Now()
@@ -131,7 +140,7 @@ func (w *watchStream) receiveRequests(ctx context.Context, requests *requestQueu
 		start := kv.Revision(create.GetStartRevision())
 		// The client waits for each answer, so a quorum read for each of thousands of watches would outlast their history.
 		reusesHead := resolved.resumption.isLarge() && resolved.resumption.continues(start, now)
-		if create != nil && !reusesHead || request.GetProgressRequest() != nil {
+		if create != nil && !reusesHead {
 			// The read is linearizable because a client may resume after the answer's revision.
 			if resolved.head, err = w.readRevision(ctx); err != nil {
 				return convertError(err)
@@ -140,6 +149,22 @@ func (w *watchStream) receiveRequests(ctx context.Context, requests *requestQueu
 		resolved.isResumed = create != nil && resolved.resumption.recordCreate(start, resolved.head, now)
 		if !requests.pushRequest(ctx, resolved) {
 			return nil
+		}
+	}
+}
+
+// resolveProgressRequests reads the revision once for all progress requests that arrived during the previous read, so that they delay no create.
+func (w *watchStream) resolveProgressRequests(ctx context.Context, requested <-chan struct{}, requests *requestQueue) error {
+	request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-requested:
+		}
+		head, err := w.readRevision(ctx)
+		if err != nil || !requests.pushRequest(ctx, resolvedRequest{request: request, head: head}) {
+			return convertError(err)
 		}
 	}
 }
@@ -179,10 +204,11 @@ func (w *watchStream) runLoop(ctx context.Context, requests *requestQueue, updat
 		case <-requests.ready:
 			resolved := requests.popRequest(len(w.table.byEtcdID))
 			w.table.handleRequest(resolved.request, resolved.head, resolved.isResumed)
-			if resolved.request.GetCreateRequest() != nil {
-				createdAt = time.Now()
-				w.pendingCreateCount.Add(-1)
+			if resolved.request.GetCreateRequest() == nil {
+				break
 			}
+			createdAt = time.Now()
+			w.pendingCreateCount.Add(-1)
 			if closeSignal != nil && resolved.resumption.watchCount > w.resumption.watchCount {
 				drainDeadline = createdAt.Add(drainTimeout)
 			}

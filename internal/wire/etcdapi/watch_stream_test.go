@@ -69,3 +69,20 @@ func TestStreamAcceptsACancellationOfEveryWatchWhileItsSenderIsBlocked(t *testin
 		requireEqual(t, "canceled", w.receiveResponse().Canceled, true)
 	}
 }
+
+func TestProgressRequestsShareReadsAndDelayNoCreate(t *testing.T) {
+	t.Parallel()
+	const requestCount = 20
+	service := &observedService{Service: slowRevisionService{startNode(t)}, onAttach: func(int) {}}
+	f := serveService(t, service, newMember())
+	first := f.Watch(f.ctx, "k")
+	for range requestCount {
+		testsupport.RequireNoError(t, f.RequestProgress(f.ctx))
+	}
+	f.Watch(f.ctx, "k")
+	if count := service.revisionReadCount.Load(); count >= requestCount {
+		t.Errorf("the second create followed %d reads, expected fewer than %d", count, requestCount)
+	}
+	response := <-first
+	requireEqual(t, "progress", response.IsProgressNotify(), true)
+}
