@@ -24,6 +24,8 @@ used. A returning keepalive stream counts for four. A connection that its client
 Carrying the count across GOAWAYs leaves the first 40 s open. The strict rule for every host would refuse for good where clients
 keep starting, so larger hosts and npm still rely on the count.
 
+The first attempt recognized a client's close only by EOF. Its test failed now and then, because a close with unread input is a reset.
+
 ## Cost
 
 A `retire` within about 5 s of the move may be refused once. A quiet client that opens a new stream every few seconds may be named

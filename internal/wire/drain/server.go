@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -80,7 +81,7 @@ func (s *Server) serveConnection(ctx context.Context, conn net.Conn) {
 	server = s.newGRPCServer(grpc.ChainUnaryInterceptor(s.newUnaryInterceptor(c)), grpc.ChainStreamInterceptor(s.newStreamInterceptor(c)))
 	close(created)
 	// Serve returns when it has handed over the connection, which the server continues to serve.
-	_ = server.Serve(&singleListener{conn: &watchedConnection{Conn: conn, onClose: cancel, hasReadEOF: &c.hasReadEOF}})
+	_ = server.Serve(&singleListener{conn: &watchedConnection{Conn: conn, onClose: cancel, isClosedByClient: &c.isClosedByClient}})
 	<-ctx.Done()
 	_ = conn.Close()
 	server.Stop()
@@ -138,16 +139,27 @@ func (s contextStream) Context() context.Context { return s.ctx }
 // watchedConnection reports its Close, and that of the client.
 type watchedConnection struct {
 	net.Conn
-	onClose    func()
-	hasReadEOF *atomic.Bool
+	onClose          func()
+	isClosedByClient *atomic.Bool
 }
 
 func (c *watchedConnection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
-	if errors.Is(err, io.EOF) {
-		c.hasReadEOF.Store(true)
-	}
+	c.recordError(err)
 	return count, err
+}
+
+func (c *watchedConnection) Write(data []byte) (int, error) {
+	count, err := c.Conn.Write(data)
+	c.recordError(err)
+	return count, err
+}
+
+// recordError counts a reset too, which a client causes by closing its socket with unread input.
+func (c *watchedConnection) recordError(err error) {
+	if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) {
+		c.isClosedByClient.Store(true)
+	}
 }
 
 func (c *watchedConnection) Close() error {

@@ -71,7 +71,7 @@ type connection struct {
 	requestClose        func()
 	closeTimer          *time.Timer
 	draining, isClosing bool
-	hasReadEOF          atomic.Bool
+	isClosedByClient    atomic.Bool
 
 	streams                         map[*Stream]struct{}
 	endedStreamCount, redirectCount int
@@ -260,7 +260,7 @@ func (t *Table) remove(c *connection) {
 	if !c.isClosing {
 		used := c.getUsage()
 		// A gateway reports replaced departures too, and a node none without a call.
-		isVoluntary := c.hasReadEOF.Load() && !t.IsGateway && !used.calledAt.IsZero()
+		isVoluntary := c.isClosedByClient.Load() && !t.IsGateway && !used.calledAt.IsZero()
 		t.departures.addDeparture(c.host, departure{usage: used, time: time.Now(), isVoluntary: isVoluntary})
 	}
 	c.cancelDrain()
