@@ -4,7 +4,9 @@
 
 **Cause.** A restarted orchestrator fenced nothing until its adoption, which needs the target. A bridge fenced only beside a proven primary with a leader.
 
-**Fix.** Any later epoch is proof. The orchestrator uses its log's before the adoption, and a bridge the last status of any node of the other cluster. A bridge also fences an earlier async primary.
+**Fix.** Any later epoch is proof. The orchestrator uses its log's before the adoption, and a bridge the status of any node of the other cluster. A bridge also fences an earlier async primary.
+
+The first version trusted a status of any age. In one audit run the whole site was restored under running bridges, and a status from before the restore fenced the rightful primary. An old status now counts only while its cluster is silent, and only against a standalone primary.
 
 **Cost.** Such a source serves nothing until the target returns or the operator overrides.
 

@@ -6,6 +6,6 @@
 
 **Fix.** A bridge's fence carries the epoch that it has seen, which blocks the adoption. Below feature version 3, a fence on the decided standalone primary itself proves a later epoch. The first version stored only a retire's epoch, and would have missed a second migration in progress.
 
-**Cost.** If both clusters and the orchestrator are restored under running bridges, a bridge may remember the later epoch. The site then waits for an override.
+**Cost.** If both clusters and the orchestrator are restored to before the migration under running bridges, a bridge may remember the later epoch. The site then waits for an override.
 
 **Test.** `core` TestRestoredLogDoesNotUndoTheFenceOfALaterMigration.

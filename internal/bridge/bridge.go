@@ -96,11 +96,14 @@ func (d *direction) fenceOutdatedPrimaries(ctx context.Context) {
 	}
 }
 
-// findFence returns the fence for to, or nil. The last status of any node of from is proof, also if that cluster is down now.
+// findFence returns the fence for to, or nil. Any node of from can give the proof. An old status may predate a restore of the
+// whole site, so it counts only while from is silent, and only against a primary that would resume unaided.
 func findFence(from, to cluster.View) *replication.Command {
+	isSilent := len(from.GetFresh()) == 0
 	for _, status := range to.GetFresh() {
+		acceptsOldStatus := isSilent && status.Control.Configuration.Mode == replication.ModeStandalone
 		for _, witness := range from.Nodes {
-			if witness.Status == nil || status.Recovering || status.Leader == "" {
+			if witness.Status == nil || !witness.IsFresh() && !acceptsOldStatus || status.Recovering || status.Leader == "" {
 				continue
 			}
 			if fence := replication.GetFence(witness.Status, status); fence != nil {

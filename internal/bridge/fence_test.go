@@ -1,0 +1,25 @@
+package bridge
+
+import (
+	"testing"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/cluster"
+	"github.com/zorvanne/cutover/internal/replication"
+)
+
+func TestOldStatusFencesOnlyAStandalonePrimaryBesideASilentCluster(t *testing.T) {
+	newNode := func(epoch replication.Epoch, mode replication.Mode, age time.Duration) cluster.NodeView {
+		control := replication.Control{Phase: replication.PhaseReady, Configuration: replication.Configuration{Epoch: epoch, Primary: "old", Mode: mode}}
+		return cluster.NodeView{Age: age, Status: &replication.Status{Cluster: "old", Leader: "n1", Control: control}}
+	}
+	stopped, restored := newNode(4, replication.ModeAsync, time.Minute), newNode(2, replication.ModeAsync, 0)
+	for _, mode := range []replication.Mode{replication.ModeStandalone, replication.ModeAsync} {
+		for _, witnesses := range [][]cluster.NodeView{{stopped}, {stopped, restored}} {
+			fence := findFence(cluster.View{Nodes: witnesses}, cluster.View{Nodes: []cluster.NodeView{newNode(2, mode, 0)}})
+			if expected := mode == replication.ModeStandalone && len(witnesses) == 1; (fence != nil) != expected {
+				t.Errorf("%s primary and %d witnesses: the fence is %+v, expected one: %t", mode, len(witnesses), fence, expected)
+			}
+		}
+	}
+}
