@@ -174,7 +174,7 @@ func (c *checker) checkOperations() {
 				unknownDeleteCounts[o.Key]++
 			}
 		case o.Outcome == outcomeCompacted:
-			c.require(o.ReadRevision > 0 && (c.mayBeCompacted(o.ReadRevision, o.End) || c.mayBeSkipped(o.ReadRevision)), "compaction", "%+v, but no compaction had passed that revision", o)
+			c.require(o.ReadRevision > 0 && (c.mayBeCompacted(o.ReadRevision, o.End) || c.mayBeSkipped(o.ReadRevision) || c.mayBeUncertain(o.ReadRevision)), "compaction", "%+v, but no compaction had passed that revision", o)
 		case o.isRead():
 			c.checkRead(o)
 		case o.Kind == kindRevoke:
@@ -288,7 +288,8 @@ func (c *checker) checkWatches() {
 			receivedAt = append(receivedAt, slices.Repeat([]time.Duration{batch.ReceivedAt}, len(batch.Events))...)
 		}
 		last = max(last, watch.Cursor)
-		c.require(!watch.IsCompacted || c.mayBeCompacted(last, math.MaxInt64) || c.mayBeSkipped(last) && c.mayBeSkipped(last+1),
+		hasUncertainStart := watch.IsCompacted && last == watch.StartRevision-1 && c.mayBeUncertain(last)
+		c.require(!watch.IsCompacted || c.mayBeCompacted(last, math.MaxInt64) || c.mayBeSkipped(last) && c.mayBeSkipped(last+1) || hasUncertainStart,
 			"P3 explicit end", "%s was compacted at %d, but no compaction passed that", name, last)
 		c.require(len(received) == 0 || !c.isSkipped(watch.StartRevision-1) || !c.isSkipped(watch.StartRevision),
 			"P3 lost cursor", "%s received events, although a jump skipped its start", name)

@@ -37,6 +37,23 @@ func (c *checker) mayBeSkipped(revision int64) bool {
 	return slices.ContainsFunc(c.gaps, func(g gap) bool { return g.from < revision && revision < g.to })
 }
 
+// mayBeUncertain reports whether revision precedes a jump, and neither it nor a later one reached a client before the time of that jump.
+// Its write was then in flight during a restart; see journal/bug-uncertain-revision-keeps-its-number.md.
+func (c *checker) mayBeUncertain(revision int64) bool {
+	index := slices.IndexFunc(c.gaps, func(g gap) bool { return revision <= g.from })
+	if index < 0 || c.StartedAt == 0 {
+		return false
+	}
+	jumpedAt := time.Duration(c.gaps[index].to-c.StartedAt) * time.Microsecond
+	for seenRevision, seenAt := range c.firstSeenAt {
+		if seenRevision > revision && seenAt <= jumpedAt {
+			return false
+		}
+	}
+	return c.firstSeenAt[revision] > jumpedAt &&
+		!slices.ContainsFunc(c.Operations, func(o operation) bool { return o.Revision >= revision && o.End <= jumpedAt })
+}
+
 // isSkipped reports whether a jump certainly skipped revision.
 func (c *checker) isSkipped(revision int64) bool {
 	return slices.ContainsFunc(c.gaps, func(g gap) bool {
@@ -68,6 +85,10 @@ func TestCheckerJudgesRecordsWithGap(t *testing.T) {
 		{"event missed before the gap", "P3 exactly once", func(r *record) { addWatch(r, nextRevision-1, false, batch) }},
 		{"watch continues from inside the gap", "P3 lost cursor", func(r *record) { addWatch(r, nextRevision+1, false, batch) }},
 		{"watch from before the gap is compacted", "P3 explicit end", func(r *record) { addWatch(r, nextRevision, true) }},
+		{"watch after a revision that was seen before the jump is compacted", "P3 explicit end", func(r *record) {
+			r.StartedAt = jumpEnd - 1
+			addWatch(r, nextRevision, true)
+		}},
 		{"read inside the gap", "compaction", func(r *record) { r.Operations[historicalReadIndex].Revision = nextRevision }},
 		{"write lost in the gap", "P1 acknowledged write", func(r *record) {
 			r.Operations = append(r.Operations, operation{Kind: kindPut, Key: counterKey, Value: "0 lost", End: 50, Outcome: outcomeAcknowledged, Revision: nextRevision, HadEffect: true})
@@ -80,9 +101,47 @@ func TestCheckerJudgesRecordsWithGap(t *testing.T) {
 			r.Watches[index].Batches = append(r.Watches[index].Batches, batch)
 		}
 		planted.plant(r)
-		violations := checkRecord(r)
-		if found := slices.ContainsFunc(violations, func(found violation) bool { return found.rule == planted.rule }); !found && (planted.rule != "" || len(violations) > 0) {
-			t.Errorf("%s: violations are %v, expected rule %q", planted.name, violations, planted.rule)
+		checkPlantedRecord(t, r, planted.name, planted.rule)
+	}
+}
+
+func TestCheckerJudgesCompactionBeforeJump(t *testing.T) {
+	jumpEnd := time.Now().UnixMicro()
+	first := entry{rootPrefix + "kept/2", "", jumpEnd + 1, jumpEnd + 1, 1}
+	lateWatch := watchRecord{Client: "late", Prefix: rootPrefix, StartRevision: 9, IsCompacted: true}
+	for _, planted := range []struct {
+		name, rule string
+		plant      func(*record)
+	}{
+		{"valid", "", func(*record) {}},
+		{"watch starts just after an uncertain revision", "", func(r *record) { r.Watches = append(r.Watches, lateWatch) }},
+		{"earlier watch ends at the gap after receiving the uncertain events", "P3 explicit end", func(r *record) {
+			r.Watches = append(r.Watches, watchRecord{Client: "early", Prefix: rootPrefix, StartRevision: 2, IsCompacted: true, Batches: r.Watches[0].Batches[:1]})
+		}},
+		{"a watch received a later revision before the jump", "P3 explicit end", func(r *record) {
+			batch := eventBatch{-1, []entry{r.Watches[0].Batches[0].Events[7]}}
+			r.Watches = append(r.Watches, watchRecord{Client: "fast", Prefix: rootPrefix + "kept/1", StartRevision: 9, Batches: []eventBatch{batch}}, lateWatch)
+		}},
+		{"a watch's cursor had passed the revision, without an event", "P3 explicit end", func(r *record) {
+			r.Watches = append(r.Watches, watchRecord{Client: "idle", Prefix: rootPrefix + "none", StartRevision: 2, Cursor: 9, IsCompacted: true})
+		}},
+	} {
+		r := createValidRecord()
+		r.FaultsSince, r.StartedAt = jumpEnd-1, jumpEnd
+		r.FinalRevision, r.FinalEntries = first.ModRevision, append(r.FinalEntries, first)
+		for index := range r.Watches {
+			r.Watches[index].Batches = append(r.Watches[index].Batches, eventBatch{200, []entry{first}})
 		}
+		planted.plant(r)
+		checkPlantedRecord(t, r, planted.name, planted.rule)
+	}
+}
+
+// checkPlantedRecord requires a violation of rule in r, or none at all if rule is empty.
+func checkPlantedRecord(t *testing.T, r *record, name, rule string) {
+	t.Helper()
+	violations := checkRecord(r)
+	if found := slices.ContainsFunc(violations, func(found violation) bool { return found.rule == rule }); !found && (rule != "" || len(violations) > 0) {
+		t.Errorf("%s: violations are %v, expected rule %q", name, violations, rule)
 	}
 }

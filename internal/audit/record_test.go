@@ -177,6 +177,8 @@ type record struct {
 	Faults        []faultRecord
 	// FaultsSince is the Unix time in microseconds at which faults were first allowed, or 0.
 	FaultsSince int64
+	// StartedAt is the Unix time in microseconds from which the durations count, or 0 while no fault is allowed.
+	StartedAt   int64
 	Observers   []observerRecord
 	Compactions []compactionRecord
 	Refusals    []refusalRecord
@@ -202,6 +204,7 @@ type recorder struct {
 
 func (r *recorder) allowFaults() {
 	r.updateRecord(func(r *record) { r.FaultsSince = cmp.Or(r.FaultsSince, time.Now().UnixMicro()) })
+	r.updateRecord(func(record *record) { record.StartedAt = r.startedAt.UnixMicro() })
 	r.hasFaults.Store(true)
 }
 
