@@ -15,3 +15,7 @@ is recognized only once a retransmission has succeeded, about 200 ms later.
 
 **Test.** `TestRetransmissionsToAFailedHostAreNoCongestion` in `internal/admission`; `TestSegmentsCountOnceThePeerHasResponded` in
 `internal/network/socket`.
+
+**What remains.** A link that goes silent in sync mode usually costs 1.2 s, but 1.5 to 1.8 s in 4 of 24 cuts on three cores. With
+the whole site on one core, one read in four cuts took 2.1 s. I guessed that one spurious retransmission among few segments had
+confirmed a congestion, so the reported rate now counts at least 1,000 segments. The outliers stayed, and their cause is unknown.

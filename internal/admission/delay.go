@@ -144,7 +144,8 @@ func (m *Meter) recordPause(sample Sample, lateness time.Duration) {
 func (m *Meter) updateResponsiveLossRate(sample Sample) float64 {
 	m.recentSentCount = responsiveDecay*m.recentSentCount + float64(sample.ResponsiveSentCount-m.previous.ResponsiveSentCount)
 	m.recentRetransmittedCount = responsiveDecay*m.recentRetransmittedCount + float64(sample.ResponsiveRetransmittedCount-m.previous.ResponsiveRetransmittedCount)
-	return m.recentRetransmittedCount / max(m.recentSentCount, 1)
+	// While requests are stalled, so few segments count that one spurious retransmission would look like congestion.
+	return m.recentRetransmittedCount / max(m.recentSentCount, minSegmentCount)
 }
 
 // getLossDelay returns half the time of the retransmissions that a message may need beyond

@@ -33,3 +33,13 @@ func TestRetransmissionsToAFailedHostAreNoCongestion(t *testing.T) {
 		}
 	}
 }
+
+func TestOneResponsiveRetransmissionConfirmsNoCongestion(t *testing.T) {
+	meter, sample := NewMeter(), newMeterFixture().sample
+	meter.RecordSample(sample)
+	sample.At = sample.At.Add(sample.Interval)
+	sample.SentCount, sample.RetransmittedCount, sample.ResponsiveSentCount, sample.ResponsiveRetransmittedCount = 2000, 1000, 50, 1
+	if load := meter.RecordSample(sample); load.ReadDelay != 0 {
+		t.Errorf("the load is %+v, expected no ReadDelay", load)
+	}
+}
