@@ -50,7 +50,7 @@ func (e *logEntry) convertToRaft() *raftpb.Entry {
 }
 
 // appendEndMarker appends the empty frame that follows the last record of a segment with salt. The next record overwrites it,
-// so a log that lacks it has lost its end, or was being written during a crash. The inverted salt distinguishes it from a record.
+// so a log that lacks it has lost its end, or was being written during a power loss. The inverted salt distinguishes it from a record.
 func (b *Backend) appendEndMarker(data []byte, salt uint64) []byte {
 	offset := len(data)
 	data = append(data, make([]byte, b.Framing.GetHeaderSize())...)
