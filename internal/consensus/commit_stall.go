@@ -1,9 +1,15 @@
 package consensus
 
-import "time"
+import (
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
 
 const (
-	// An entry may stay uncommitted for maxCommitTicks, and as long again for each maxEntryBytes of the first uncommitted one.
+	// An entry may stay uncommitted for maxCommitTicks, and as long again for each maxEntryBytes of the
+	// entries that have been committed meanwhile and of the first uncommitted one.
 	maxCommitTicks = int(time.Second / tickInterval)
 	// A follower's envelope.CanLead counts for followerReportTicks.
 	followerReportTicks = maxCommitTicks / 2
@@ -16,6 +22,8 @@ type commitStallDetector struct {
 	// awaitedIndex has been uncommitted for tickCount ticks, in each of which a quorum of followers could have led.
 	awaitedIndex uint64
 	tickCount    int
+	// startCommitIndex is the commit index when tickCount was 0.
+	startCommitIndex uint64
 	// remainingTicks holds, for each follower whose last report had CanLead, for how long that still counts.
 	remainingTicks map[nodeID]int
 }
@@ -37,8 +45,26 @@ func (d *commitStallDetector) tick(lastIndex, commitIndex uint64, quorumSize int
 		}
 	}
 	if d.tickCount++; commitIndex >= d.awaitedIndex || len(d.remainingTicks) < quorumSize {
-		d.awaitedIndex, d.tickCount = lastIndex, 0
+		d.awaitedIndex, d.startCommitIndex, d.tickCount = lastIndex, commitIndex, 0
 	}
+}
+
+// isStalled reports whether awaitedIndex is overdue. A backlog that drains fast enough never is.
+func (d *commitStallDetector) isStalled(storage raft.Storage, commitIndex uint64) bool {
+	if d.tickCount < maxCommitTicks {
+		return false
+	}
+	entries, err := storage.Entries(d.startCommitIndex+1, commitIndex+2, math.MaxUint64)
+	if err != nil {
+		// A checkpoint has replaced entries that were committed meanwhile, so the next tick starts a new measurement.
+		d.awaitedIndex = 0
+		return false
+	}
+	byteCount := 0
+	for _, entry := range entries {
+		byteCount += len(entry.GetData())
+	}
+	return d.tickCount >= maxCommitTicks+maxCommitTicks*byteCount/maxEntryBytes
 }
 
 // canLead returns envelope.CanLead.
@@ -49,15 +75,11 @@ func (l *loop) canLead() bool {
 
 // stepDownIfStalled ends the term of a leader that commits too late for no fault of its followers. A transfer would need its entries to arrive.
 func (l *loop) stepDownIfStalled(lastIndex, commitIndex uint64) {
-	detector := &l.commitStall
-	if detector.tick(lastIndex, commitIndex, getQuorumSize(len(l.node.members.peers))); detector.tickCount < maxCommitTicks || l.delays.tenureTickCount < minTenureTicks {
+	l.commitStall.tick(lastIndex, commitIndex, getQuorumSize(len(l.node.members.peers)))
+	if l.delays.tenureTickCount < minTenureTicks || !l.commitStall.isStalled(l.node.storage, commitIndex) {
 		return
 	}
-	first, err := l.node.storage.Entries(commitIndex+1, commitIndex+2, 0)
-	if err != nil || detector.tickCount < maxCommitTicks+maxCommitTicks*len(first[0].GetData())/maxEntryBytes {
-		return
-	}
-	l.node.logger.Warn("giving up leadership, because entries do not reach the followers in time; check this node's network", "index", detector.awaitedIndex)
+	l.node.logger.Warn("giving up leadership, because entries do not reach the followers in time; check this node's network", "index", l.commitStall.awaitedIndex)
 	l.replica.backoffTickCount = campaignBackoffTicks
 	l.replica.stepDown()
 }

@@ -5,7 +5,11 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 // smallPacketConnection loses everything from the first write of over 1400 bytes on, if its dialer is degraded. TCP would repeat that packet without end.
@@ -52,6 +56,27 @@ func TestCommitStallNeedsAQuorumOfFollowersThatCanLead(t *testing.T) {
 		}
 		if actual := detector.tickCount >= maxCommitTicks; actual != expected {
 			t.Errorf("with %d followers that can lead the stall is %t, expected %t", readyCount, actual, expected)
+		}
+	}
+}
+
+func TestDrainingBacklogIsNotACommitStall(t *testing.T) {
+	const entryCount = 40
+	storage, data := raft.NewMemoryStorage(), make([]byte, maxEntryBytes/4)
+	for index := range uint64(entryCount) {
+		testsupport.RequireNoError(t, storage.Append([]*raftpb.Entry{{Index: new(index + 1), Data: data}}))
+	}
+	for entriesPerSecond, expected := range map[int]bool{1: true, 8: false} {
+		detector, isStalled := newCommitStallDetector(), false
+		for tickCount := range 4 * maxCommitTicks {
+			detector.recordReport(2, true)
+			detector.recordReport(3, true)
+			commitIndex := uint64(tickCount * entriesPerSecond / maxCommitTicks)
+			detector.tick(entryCount, commitIndex, 2)
+			isStalled = isStalled || detector.isStalled(storage, commitIndex)
+		}
+		if isStalled != expected {
+			t.Errorf("at %d entries a second isStalled = %t, expected %t", entriesPerSecond, isStalled, expected)
 		}
 	}
 }
