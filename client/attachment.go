@@ -69,7 +69,7 @@ func (c *Client) addAttachment(w *Watch, s *session) {
 	s.attachments[a.id] = a
 	w.attachments = append(w.attachments, a)
 	s.outbox.Attach = append(s.outbox.Attach, kv.WatchRequest{
-		ID: a.id, Keys: w.keys, StartRevision: cursor + 1, Resume: w.accepted,
+		ID: a.id, Keys: w.keys, StartRevision: cursor + 1, Resume: w.accepted, GapEnd: w.gapEnd,
 		WithPrevious: w.options.WithPrevious, SkipPuts: w.options.SkipPuts, SkipDeletes: w.options.SkipDeletes,
 		MaxRevisionBytes: w.options.MaxRevisionBytes,
 	})
@@ -150,7 +150,7 @@ func (c *Client) applyUpdate(s *session, update *kv.Update, ready []*Watch) ([]*
 		return ready, nil
 	}
 	for _, batch := range update.Watches {
-		if a := s.attachments[batch.ID]; a != nil && c.bufferEvents(a, batch.Events) {
+		if a := s.attachments[batch.ID]; a != nil && c.bufferEvents(a, batch) {
 			ready = append(ready, a.watch)
 		}
 	}
@@ -189,8 +189,8 @@ func (c *Client) applyUpdate(s *session, update *kv.Update, ready []*Watch) ([]*
 }
 
 // bufferEvents appends the events past the watch's cursor, and reports whether the buffer was empty before.
-func (c *Client) bufferEvents(a *attachment, events []kv.Event) (becameReady bool) {
-	w := a.watch
+func (c *Client) bufferEvents(a *attachment, batch kv.WatchEvents) (becameReady bool) {
+	w, events := a.watch, batch.Events
 	w.accepted = true
 	for cursor := w.getReceivedRevision(); len(events) > 0 && events[0].KV.ModRevision <= cursor; {
 		a.cursor, events = events[0].KV.ModRevision, events[1:]
@@ -208,7 +208,7 @@ func (c *Client) bufferEvents(a *attachment, events []kv.Event) (becameReady boo
 		return false
 	}
 	w.cursor = events[len(events)-1].KV.ModRevision
-	a.cursor, w.lastEvent = w.cursor, w.cursor
+	a.cursor, w.lastEvent, w.gapEnd = w.cursor, w.cursor, batch.GapEnd
 	c.floor = max(c.floor, w.cursor)
 	for i := range events {
 		w.bufferBytes += getKeyValueSize(&events[i].KV) + getKeyValueSize(events[i].Previous)

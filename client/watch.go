@@ -46,6 +46,8 @@ type Watch struct {
 	cursor kv.Revision
 	// lastEvent is the revision of the last buffered event, or 0.
 	lastEvent kv.Revision
+	// gapEnd is the kv.WatchEvents.GapEnd that came with lastEvent.
+	gapEnd kv.Revision
 	// attachments has one element for each session that carries the watch.
 	attachments []*attachment
 	// accepted is true once a node has accepted the start revision.

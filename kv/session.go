@@ -127,6 +127,8 @@ type WatchRequest struct {
 	Resume bool `field:"7"`
 	// MaxRevisionBytes, if positive, ends the watch with CodeReplyTooLarge before a revision whose events are larger.
 	MaxRevisionBytes int64 `field:"8"`
+	// GapEnd is that of the watch's last WatchEvents. It proves that an uncertain StartRevision-1 is not from a lost history.
+	GapEnd Revision `field:"9"`
 }
 
 // SessionMessage is what a client sends in a session. Cancel applies before Attach.
@@ -143,6 +145,8 @@ type SessionMessage struct {
 type WatchEvents struct {
 	ID     WatchID `field:"1"`
 	Events []Event `field:"2"`
+	// GapEnd is 0 unless the revision of the last event is uncertain. It is then the revision to which this history jumped.
+	GapEnd Revision `field:"3"`
 }
 
 // WatchEnd ends a watch, for example with CodeCompacted.

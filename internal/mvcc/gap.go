@@ -54,11 +54,19 @@ func (s *Store) checkRevision(revision kv.Revision) error {
 // CheckCertain returns kv.CodeCompacted if a lost history may have had another state at revision, which a client names.
 // The events of that revision are still delivered to a watch that starts earlier.
 func (s *Store) CheckCertain(revision kv.Revision) error {
-	gaps := s.GetGaps(revision - 1)
-	if len(gaps) > 0 && gaps[0].FirstUncertain != 0 && gaps[0].FirstUncertain <= revision && revision <= gaps[0].From {
-		return newGapError(revision, gaps[0].To)
+	if end := s.FindUncertainGapEnd(revision); end != 0 {
+		return newGapError(revision, end)
 	}
 	return nil
+}
+
+// FindUncertainGapEnd returns the end of the gap after revision if revision is uncertain, or else 0.
+func (s *Store) FindUncertainGapEnd(revision kv.Revision) kv.Revision {
+	gaps := s.GetGaps(revision - 1)
+	if len(gaps) > 0 && gaps[0].FirstUncertain != 0 && gaps[0].FirstUncertain <= revision && revision <= gaps[0].From {
+		return gaps[0].To
+	}
+	return 0
 }
 
 // checkCursor returns kv.CodeCompacted if a reader that has every event up to cursor got them from

@@ -144,7 +144,7 @@ func (s *Stream) addWatch(request *kv.WatchRequest) {
 		cursor:      max(1, request.StartRevision-1),
 		outputIndex: noOutput,
 	}
-	w.firstCursor = w.cursor
+	w.firstCursor, w.gapEnd = w.cursor, request.GapEnd
 	if w.maxRevisionBytes = h.maxRevisionBytes; request.MaxRevisionBytes > 0 {
 		w.maxRevisionBytes = int(min(request.MaxRevisionBytes, int64(h.maxRevisionBytes)))
 	}

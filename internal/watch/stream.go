@@ -24,6 +24,8 @@ type output struct {
 	changes  []mvcc.Change
 	size     int
 	caughtUp bool
+	// gapEnd is kv.WatchEvents.GapEnd.
+	gapEnd kv.Revision
 	// The first clonedCount changes refer to no slab of the store.
 	clonedCount int
 }
@@ -83,7 +85,7 @@ func (s *Stream) GetWatchCount() int {
 
 // Poll returns what is queued: whole revisions, of at most 1 MiB plus one revision, with
 // one element of Watches for each watch. Progress is 0 only while the hub has no visible
-// revision or is behind an earlier Progress, and while more of Ended remains.
+// revision or is behind an earlier Progress, while more of Ended remains, and if the first one would be uncertain.
 func (s *Stream) Poll() kv.Update {
 	var update kv.Update
 	s.mutex.Lock()
@@ -109,15 +111,19 @@ func (s *Stream) Poll() kv.Update {
 
 // advanceProgress returns the Progress that holds once the queue is empty.
 func (s *Stream) advanceProgress() kv.Revision {
-	progress := s.hub.source.Load().getDispatched()
+	current := s.hub.source.Load()
+	progress := current.getDispatched()
 	for w := range s.suspended {
 		progress = min(progress, w.cursor)
 	}
 	if progress < s.lastProgress {
 		return 0
 	}
-	s.lastProgress = progress
-	return progress
+	// Progress carries no GapEnd, so a watch could not attach again after an uncertain one.
+	if progress > s.lastProgress && current.store.FindUncertainGapEnd(progress) == 0 {
+		s.lastProgress = progress
+	}
+	return s.lastProgress
 }
 
 func convertOutputs(outputs []output) (watches []kv.WatchEvents, caughtUp []kv.WatchID) {
@@ -131,7 +137,7 @@ func convertOutputs(outputs []output) (watches []kv.WatchEvents, caughtUp []kv.W
 			for i, change := range queued.changes {
 				events[i] = change.GetEvent(queued.watch.withPrevious)
 			}
-			watches = append(watches, kv.WatchEvents{ID: queued.watch.id, Events: events[:count:count]})
+			watches = append(watches, kv.WatchEvents{ID: queued.watch.id, Events: events[:count:count], GapEnd: queued.gapEnd})
 			events = events[count:]
 		}
 		if queued.caughtUp {
@@ -212,6 +218,7 @@ func (s *Stream) appendChanges(w *watch, changes []mvcc.Change) {
 			s.queuedBytes += size
 		}
 	}
+	queued.gapEnd = s.hub.source.Load().store.FindUncertainGapEnd(changes[0].GetRevision())
 }
 
 // getOutput returns w's element of outputs, and adds it if necessary.

@@ -16,8 +16,8 @@ type watch struct {
 	withPrevious, skipPuts, skipDeletes bool
 	// maxRevisionBytes is at most Hub.maxRevisionBytes.
 	maxRevisionBytes int
-	// firstCursor is the cursor that the client named.
-	firstCursor kv.Revision
+	// firstCursor is the cursor that the client named, and gapEnd its kv.WatchRequest.GapEnd.
+	firstCursor, gapEnd kv.Revision
 
 	// group never changes. Hub.mutex guards groupIndex, and Stream.mutex the fields after it.
 	group      *group

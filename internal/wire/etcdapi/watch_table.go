@@ -66,6 +66,8 @@ type watchTable struct {
 	bySessionID   map[kv.WatchID]*watch
 	nextEtcdID    int64
 	lastSessionID kv.WatchID
+	// uncertainWatches holds the watches whose last event is at an uncertain revision, after which the client cannot resume.
+	uncertainWatches map[*watch]struct{}
 	// laggingCount is the number of watches that are not yet caughtUp.
 	laggingCount int
 	// head is the highest revision seen so far.
@@ -82,7 +84,10 @@ type watchTable struct {
 }
 
 func newWatchTable(newHeader func(kv.Revision) *pb.ResponseHeader, library replication.EtcdLibrary) *watchTable {
-	return &watchTable{newHeader: newHeader, library: library, byEtcdID: map[int64]*watch{}, bySessionID: map[kv.WatchID]*watch{}}
+	return &watchTable{
+		newHeader: newHeader, library: library,
+		byEtcdID: map[int64]*watch{}, bySessionID: map[kv.WatchID]*watch{}, uncertainWatches: map[*watch]struct{}{},
+	}
 }
 
 // handleRequest applies request. head is the store's revision after the request arrived; a cancel needs none.
@@ -190,6 +195,7 @@ func (t *watchTable) removeWatch(w *watch) {
 	t.markCaughtUp(w)
 	delete(t.byEtcdID, w.etcdID)
 	delete(t.bySessionID, w.sessionID)
+	delete(t.uncertainWatches, w)
 }
 
 func (t *watchTable) markCaughtUp(w *watch) {
@@ -208,6 +214,9 @@ func (t *watchTable) handleUpdate(update *kv.Update) error {
 	for _, batch := range update.Watches {
 		if w, found := t.bySessionID[batch.ID]; found && len(batch.Events) > 0 {
 			t.addEvents(w, batch.Events)
+			if delete(t.uncertainWatches, w); batch.GapEnd != 0 && (w.progressNotify || t.library == replication.LibraryClientv3) {
+				t.uncertainWatches[w] = struct{}{}
+			}
 		}
 	}
 	for _, id := range update.CaughtUp {
@@ -234,6 +243,7 @@ func (t *watchTable) handleUpdate(update *kv.Update) error {
 		t.responses = append(t.responses, response)
 	}
 	if update.Progress > 0 {
+		t.advanceUncertainWatches(update.Progress)
 		t.answerProgressRequest(update.Progress)
 		t.notifyIdleWatches(update.Progress)
 	}
@@ -306,6 +316,17 @@ func (t *watchTable) answerProgressRequest(progress kv.Revision) {
 		w.resumeAfter = progress
 	}
 	t.responses = append(t.responses, &pb.WatchResponse{Header: t.newHeader(progress), WatchId: noWatchID})
+}
+
+// advanceUncertainWatches gives each of uncertainWatches a resume point after the gap. progress is never uncertain.
+func (t *watchTable) advanceUncertainWatches(progress kv.Revision) {
+	for w := range t.uncertainWatches {
+		if w.caughtUp && progress > w.resumeAfter {
+			w.resumeAfter = progress
+			t.responses = append(t.responses, &pb.WatchResponse{Header: t.newHeader(progress), WatchId: w.etcdID})
+			delete(t.uncertainWatches, w)
+		}
+	}
 }
 
 func (t *watchTable) notifyIdleWatches(progress kv.Revision) {

@@ -115,3 +115,19 @@ func TestProgressRequestWaitsForCatchUpOrIsDropped(t *testing.T) {
 		}
 	}
 }
+
+func TestUncertainEventIsFollowedByAResumePoint(t *testing.T) {
+	const gapEnd = 1 << 20
+	table := newTestTable()
+	table.handleRequest(newCreateRequest(2), gapEnd, false)
+	batch := kv.WatchEvents{ID: 1, Events: []kv.Event{{KV: kv.KeyValue{ModRevision: 7}}}, GapEnd: gapEnd}
+	// The first Progress does not hold for the watch, which has not caught up.
+	for _, update := range []kv.Update{{Watches: []kv.WatchEvents{batch}, Progress: gapEnd}, {CaughtUp: []kv.WatchID{1}, Progress: gapEnd + 1}, {Progress: gapEnd + 2}} {
+		if err := table.handleUpdate(&update); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if len(table.responses) != 3 || table.responses[2].GetHeader().GetRevision() != gapEnd+1 {
+		t.Fatalf("the responses are %v, expected created, the event and progress at revision %d", table.responses, gapEnd+1)
+	}
+}

@@ -1,0 +1,40 @@
+package watch
+
+import (
+	"testing"
+
+	"github.com/zorvanne/cutover/kv"
+)
+
+const testGapEnd = 1 << 20
+
+func TestUncertainCursorNeedsTheGapEndOfThisHistory(t *testing.T) {
+	n := newNode(t)
+	n.putThrough("a", 5)
+	n.store.Jump(testGapEnd, 3)
+	n.advance()
+	n.attach(makeWatch(1, "a", 2, false))
+	requireEqual(t, "GapEnd of uncertain events", n.stream.Poll().Watches[0].GapEnd, testGapEnd)
+	for index, gapEnd := range []kv.Revision{0, testGapEnd - 1, testGapEnd, testGapEnd + 1} {
+		request := makeWatch(kv.WatchID(index+2), "a", 5, true)
+		request.GapEnd = gapEnd
+		n.attach(request)
+		all := n.drain()
+		requireEqual(t, "the watch continues", len(all.revisions[request.ID]) == 1, gapEnd == testGapEnd)
+		requireEqual(t, "the watch ends", len(all.ended[request.ID]) == 1, gapEnd != testGapEnd)
+	}
+}
+
+func TestProgressIsNeverUncertain(t *testing.T) {
+	n := newNode(t)
+	n.hub.maxQueueBytes = 1
+	n.attach(makeWatch(1, "a", 2, false))
+	requireEqual(t, "first progress", n.drain().progress, 1)
+	for range 3 {
+		executeOp(t, n.store, kv.Op{Put: &kv.PutRequest{Key: []byte("a")}})
+	}
+	n.store.Jump(testGapEnd, 2)
+	n.advance()
+	requireEqual(t, "progress during the backlog", n.stream.Poll().Progress, 1)
+	requireEqual(t, "last progress", n.drain().progress, testGapEnd)
+}
