@@ -6,6 +6,7 @@ package concurrency
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -34,6 +35,8 @@ type claim struct {
 	mutex sync.Mutex
 	// acquired is nil before an acquisition and after its release.
 	acquired *entry
+	// released is closed by the release of acquired.
+	released chan struct{}
 	// held ends when the claim is lost or released. It is nil before the first acquisition.
 	held    context.Context
 	endHold context.CancelCauseFunc
@@ -86,7 +89,7 @@ func (c *claim) Lost() <-chan struct{} { return c.getHold().Done() }
 
 // Err returns nil while the acquisition is valid, and otherwise ErrNotHeld or the
 // lease's error. It reads the clock, so it is correct immediately after a process pause.
-// A lapsed acquisition stays lost even if the lease recovers; release it to free its key.
+// A lost acquisition stays lost even if the lease recovers; release it to free its key and allow the next.
 func (c *claim) Err() error {
 	// This call ends the hold's parent context if the deadline has passed.
 	_ = c.lease.Err()
@@ -104,26 +107,38 @@ func (c *claim) getHold() context.Context {
 }
 
 // beginHold records an acquisition. The key of e existed at revision, and validity is the lease's from a time at which it did.
-func (c *claim) beginHold(validity context.Context, e *entry, revision kv.Revision) {
+// It returns false until the previous one is released, even if that is lost: its holder would take the new guard and key for its own.
+func (c *claim) beginHold(validity context.Context, e *entry, revision kv.Revision) (hasBegun bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	// Of two acquisitions, the later was first in the queue, so the key of the earlier is gone.
-	if previous := c.acquired; previous != nil {
-		if e.token < previous.token {
-			e.release()
-			return
-		}
-		c.endHold(ErrNotHeld)
-		previous.release()
+	if c.acquired != nil {
+		return false
 	}
 	held, endHold := context.WithCancelCause(validity)
-	c.acquired, c.held, c.endHold = e, held, endHold
+	c.acquired, c.released, c.held, c.endHold = e, make(chan struct{}), held, endHold
 	go func() {
 		c.waitForKeyLoss(held, e, revision)
 		// A lease that has lapsed during a pause of this process is the more exact cause.
 		_ = c.lease.Err()
 		endHold(ErrNotHeld)
 	}()
+	return true
+}
+
+// waitForRelease waits until the current acquisition, if any, is released. With onlyIfLost it does not wait for a valid one.
+func (c *claim) waitForRelease(ctx context.Context, onlyIfLost bool) error {
+	c.mutex.Lock()
+	released, shouldWait := c.released, c.acquired != nil && (!onlyIfLost || c.held.Err() != nil)
+	c.mutex.Unlock()
+	if !shouldWait {
+		return nil
+	}
+	select {
+	case <-released:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("the previous acquisition of %q awaits Unlock or Resign: %w", c.name, ctx.Err())
+	}
 }
 
 // waitForKeyLoss returns once the key of e, which existed at revision, is gone, or ctx has ended.
@@ -154,6 +169,7 @@ func (c *claim) releaseHold(ctx context.Context) (kv.Revision, error) {
 	e := c.acquired
 	if c.acquired = nil; e != nil {
 		c.endHold(ErrNotHeld)
+		close(c.released)
 	}
 	c.mutex.Unlock()
 	if e == nil {

@@ -14,6 +14,7 @@ import (
 var ErrNoLeader = errors.New("election has no leader")
 
 // Election is one candidate in a leader election. It is a lock whose holder publishes a value.
+// Each leadership, even a lost one, needs a Resign before the same Election can win again.
 type Election struct {
 	*claim
 }

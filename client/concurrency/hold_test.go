@@ -157,3 +157,42 @@ func TestWaitersThatShareALeaseKeepTheirArrivalOrder(t *testing.T) {
 		holder = waiter
 	}
 }
+
+func TestSharedLockKeepsALostAcquisitionUntilItsRelease(t *testing.T) {
+	f := newFixture(t)
+	lock := concurrency.NewLock(f.grantLease(time.Hour), "name")
+	token := f.requireRevision(lock.Lock(f.ctx))
+	result := startLocking(f.ctx, lock)
+	f.waitForRevision(token + 1)
+	f.site.Execute(&kv.Request{Op: kv.Op{Delete: &kv.DeleteRequest{Keys: kv.SingleKey(lock.GetKey())}}})
+	select {
+	case err := <-result:
+		t.Fatalf("the second Lock returned %v before the first Unlock", err)
+	case <-time.After(300 * time.Millisecond):
+	}
+	if guard := lock.GetGuard(); guard.Number != int64(token) {
+		t.Errorf("the guard has token %d, expected %d", guard.Number, token)
+	}
+	if _, err := lock.Unlock(f.ctx); !errors.Is(err, concurrency.ErrNotHeld) {
+		t.Errorf("the first Unlock returned %v, expected ErrNotHeld", err)
+	}
+	if err := f.receiveError(result); err != nil || lock.Err() != nil || lock.FencingToken() != token+1 {
+		t.Errorf("the second Lock returned %v, with Err %v and token %d after %d", err, lock.Err(), lock.FencingToken(), token)
+	}
+}
+
+func TestUnreleasedLostLockWritesNoKey(t *testing.T) {
+	f := newFixture(t)
+	lock := concurrency.NewLock(f.grantLease(time.Hour), "name")
+	token := f.requireRevision(lock.Lock(f.ctx))
+	f.site.Execute(&kv.Request{Op: kv.Op{Delete: &kv.DeleteRequest{Keys: kv.SingleKey(lock.GetKey())}}})
+	clienttest.WaitUntil(t, "the hold has ended", func() bool { return lock.Err() != nil })
+	if _, err := lock.TryLock(f.ctx); !errors.Is(err, concurrency.ErrLocked) {
+		t.Errorf("TryLock returned %v, expected ErrLocked", err)
+	}
+	ctx, cancel := context.WithTimeout(f.ctx, 100*time.Millisecond)
+	defer cancel()
+	if _, err := lock.Lock(ctx); !errors.Is(err, context.DeadlineExceeded) || f.site.GetRevision() != token+1 {
+		t.Errorf("Lock returned %v at revision %d, expected a timeout at %d", err, f.site.GetRevision(), token+1)
+	}
+}

@@ -1,6 +1,7 @@
 package concurrency
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/zorvanne/cutover/client"
@@ -9,6 +10,7 @@ import (
 
 // Lock is a distributed mutex that is released when its lease ends. It is safe for
 // concurrent use and not reentrant. Locks that share a name and a lease exclude each other too.
+// Each acquisition, even a lost one, needs an Unlock before the same Lock can be acquired again.
 type Lock struct {
 	*claim
 }
@@ -25,6 +27,10 @@ func (l *Lock) Lock(ctx context.Context) (kv.Revision, error) { return l.acquire
 // revision of the conflict. If the lease's validity had lapsed when the reply arrived,
 // the lock is acquired but already lost: Err reports that, and Unlock frees it.
 func (l *Lock) TryLock(ctx context.Context) (kv.Revision, error) {
+	if l.FencingToken() != 0 && l.lease.GetLifetime().Err() == nil {
+		revision, err := l.client.GetRevision(ctx)
+		return revision, cmp.Or(err, ErrLocked)
+	}
 	e, err := reserveEntry(ctx, l.lease, l.name)
 	if err != nil {
 		return 0, err
@@ -36,7 +42,11 @@ func (l *Lock) TryLock(ctx context.Context) (kv.Revision, error) {
 	if !created.result.Succeeded {
 		return created.revision, ErrLocked
 	}
-	l.beginHold(l.lease.GetValidity(), e, e.token)
+	if !l.beginHold(l.lease.GetValidity(), e, e.token) {
+		// A concurrent call has acquired l, and one of the two keys was deleted.
+		e.leaveQueue(ctx)
+		return created.revision, ErrLocked
+	}
 	return e.token, nil
 }
 

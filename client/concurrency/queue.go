@@ -16,7 +16,12 @@ func (c *claim) acquireHold(ctx context.Context, value []byte) (kv.Revision, err
 	defer cancel()
 	defer context.AfterFunc(lifetime, cancel)()
 
-	e, err := reserveEntry(waitCtx, c.lease, c.name)
+	// A key that waited for the release would block every other contender too.
+	err := c.waitForRelease(waitCtx, true)
+	var e *entry
+	if err == nil {
+		e, err = reserveEntry(waitCtx, c.lease, c.name)
+	}
 	if err == nil {
 		err = c.joinQueue(waitCtx, e, value)
 	}
@@ -53,9 +58,11 @@ func (c *claim) waitUntilFirst(ctx context.Context, e *entry, isFirst bool) erro
 	}
 	for seenRevision := e.token; ; {
 		if isFirst {
-			if validity := c.lease.GetValidity(); c.lease.Err() == nil && validity.Err() == nil {
-				c.beginHold(validity, e, seenRevision)
+			if validity := c.lease.GetValidity(); c.lease.Err() == nil && validity.Err() == nil && c.beginHold(validity, e, seenRevision) {
 				return nil
+			}
+			if err := c.waitForRelease(ctx, false); err != nil {
+				return err
 			}
 			if err := c.lease.WaitValid(ctx); err != nil {
 				return err
