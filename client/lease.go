@@ -75,17 +75,24 @@ func (c *Client) GrantWithID(ctx context.Context, id kv.LeaseID, ttl time.Durati
 }
 
 // Revoke ends a lease and deletes its keys in one revision, which it returns.
-// If this client holds the lease, the lease ends locally first, even if Revoke fails,
-// and a later lease with the same id is not affected.
+// If this client renews a lease with that id, it is [Lease.Revoke]. Otherwise it revokes whichever lease has the id now.
 func (c *Client) Revoke(ctx context.Context, id kv.LeaseID) (kv.Revision, error) {
-	request := &kv.RevokeRequest{ID: id}
 	c.mutex.Lock()
-	if l := c.leases[id]; l != nil {
-		request.ChecksGrant, request.GrantID = true, l.grantID
-		l.end(kv.NewError(kv.CodeLeaseNotFound, "lease %x was revoked", int64(id)))
-	}
+	l := c.leases[id]
 	c.mutex.Unlock()
-	return c.executeForRevision(ctx, &kv.Request{Revoke: request})
+	if l != nil {
+		return l.Revoke(ctx)
+	}
+	return c.executeForRevision(ctx, &kv.Request{Revoke: &kv.RevokeRequest{ID: id}})
+}
+
+// Revoke ends the lease and deletes its keys in one revision, which it returns. The lease ends locally first,
+// even if Revoke fails. A later lease with the same ID is not affected, also if this one has already ended.
+func (l *Lease) Revoke(ctx context.Context) (kv.Revision, error) {
+	l.client.mutex.Lock()
+	l.end(kv.NewError(kv.CodeLeaseNotFound, "lease %x was revoked", int64(l.id)))
+	l.client.mutex.Unlock()
+	return l.client.executeForRevision(ctx, &kv.Request{Revoke: &kv.RevokeRequest{ID: l.id, ChecksGrant: true, GrantID: l.grantID}})
 }
 
 // GetID returns the lease's ID.

@@ -177,3 +177,23 @@ func TestLeaseEnds(t *testing.T) {
 		})
 	}
 }
+
+func TestRevokeOfAnEndedLeaseNamesItsGrant(t *testing.T) {
+	const grantID = 7
+	ctx, site, c := startSiteAndClient(t)
+	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute executeFunc) (*kv.Response, error) {
+		if request.Grant != nil {
+			return &kv.Response{Leases: []kv.Lease{{ID: 1, GrantID: grantID, TTLSeconds: 3600}}}, nil
+		}
+		if revoke := request.Revoke; revoke != nil && (!revoke.ChecksGrant || revoke.GrantID != grantID) {
+			t.Errorf("the request is %+v, expected a check of grant %d", *revoke, grantID)
+		}
+		return execute()
+	})
+	lease, err := c.Grant(ctx, time.Hour)
+	testsupport.RequireNoError(t, err)
+	lease.Abandon()
+	if _, err := lease.Revoke(ctx); !errors.Is(err, kv.ErrLeaseNotFound) {
+		t.Errorf("Revoke returned %v, expected the store's ErrLeaseNotFound", err)
+	}
+}
