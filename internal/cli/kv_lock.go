@@ -44,7 +44,7 @@ func newKVLockCommand(flags *kvFlags) *cobra.Command {
 				// Revoking the lease releases the lock, also after an interrupt.
 				ctx, cancel := context.WithTimeout(context.WithoutCancel(command.Context()), flags.timeout)
 				defer cancel()
-				if _, revokeErr := store.Revoke(ctx, lease.GetID()); err == nil && revokeErr != nil {
+				if _, revokeErr := lease.Revoke(ctx); err == nil && revokeErr != nil {
 					err = fmt.Errorf("release lock %s: %w", arguments[0], revokeErr)
 				}
 			}()
@@ -55,7 +55,7 @@ func newKVLockCommand(flags *kvFlags) *cobra.Command {
 				_, err = lock.Lock(command.Context())
 			}
 			if err == nil {
-				err = flags.holdLock(command, lock, arguments[1:])
+				err = flags.holdLock(command, lease, lock, arguments[1:])
 			}
 			if err != nil {
 				return fmt.Errorf("lock %s: %w", arguments[0], err)
@@ -67,7 +67,7 @@ func newKVLockCommand(flags *kvFlags) *cobra.Command {
 }
 
 // holdLock runs childArguments, or waits for an interrupt if it is empty. It fails if the lock is lost meanwhile.
-func (f *kvFlags) holdLock(command *cobra.Command, lock *concurrency.Lock, childArguments []string) error {
+func (f *kvFlags) holdLock(command *cobra.Command, lease *client.Lease, lock *concurrency.Lock, childArguments []string) error {
 	ctx, cancel := context.WithCancel(command.Context())
 	defer cancel()
 	go func() {
@@ -88,7 +88,7 @@ func (f *kvFlags) holdLock(command *cobra.Command, lock *concurrency.Lock, child
 		}
 	default:
 		environment := append(os.Environ(), fmt.Sprintf("CUTOVER_FENCING_TOKEN=%d", token))
-		if err = runSupervised(ctx, command, childArguments, environment); err != nil {
+		if err = runSupervised(ctx, command, childArguments, environment, lease.GetDeadline); err != nil {
 			err = fmt.Errorf("command %s: %w", childArguments[0], err)
 		}
 	}

@@ -15,10 +15,13 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
+
+	"github.com/zorvanne/cutover/client"
 )
 
 // The command of `kv lock` runs under a supervisor: a second process of this binary that outlives a killed `kv lock`,
 // and adopts the command's orphans. Unlike a process group, it leaves the terminal alone, and no descendant can leave it.
+// The command stays in the process group of `kv lock`. The supervisor leaves it, so a signal to the job neither kills nor stops it.
 
 const (
 	supervisorName = "supervise"
@@ -30,13 +33,26 @@ const (
 	signalExitBase = 128
 )
 
-// runSupervised runs arguments with the streams of command. If ctx or this process ends first, all their processes are terminated.
-func runSupervised(ctx context.Context, command *cobra.Command, arguments, environment []string) error {
+// runSupervised runs arguments with the streams of command. If ctx or this process ends first, or the
+// latest result of getDeadline passes while this process is stopped, all their processes are terminated.
+func runSupervised(ctx context.Context, command *cobra.Command, arguments, environment []string, getDeadline func() time.Time) error {
 	if _, err := exec.LookPath(arguments[0]); err != nil {
 		return err
 	}
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go sendDeadlines(ctx, writer, getDeadline)
+	// ExtraFiles would replace descriptor 3, which the command may inherit from the shell.
+	if _, err := unix.FcntlInt(reader.Fd(), unix.F_SETFD, 0); err != nil {
+		return fmt.Errorf("make the deadline pipe inheritable: %w", err)
+	}
 	// This path stays valid if an upgrade has replaced the binary.
-	supervisor := exec.CommandContext(ctx, "/proc/self/exe", append([]string{"kv", supervisorName, "--"}, arguments...)...)
+	supervisor := exec.CommandContext(ctx, "/proc/self/exe", append([]string{"kv", supervisorName, fmt.Sprint(reader.Fd()), "--"}, arguments...)...)
 	supervisor.Stdin, supervisor.Stdout, supervisor.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
 	supervisor.Env, supervisor.WaitDelay = environment, supervisorTimeout
 	supervisor.Cancel = func() error { return supervisor.Process.Signal(syscall.SIGTERM) }
@@ -49,13 +65,21 @@ func runSupervised(ctx context.Context, command *cobra.Command, arguments, envir
 
 func newKVSupervisorCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:    supervisorName + " -- COMMAND [ARGUMENT...]",
+		Use:    supervisorName + " DEADLINE_DESCRIPTOR -- COMMAND [ARGUMENT...]",
 		Short:  "Run the command of `kv lock`",
 		Hidden: true,
-		Args:   cobra.MinimumNArgs(1),
+		Args:   cobra.MinimumNArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			ctx, stop := notifyOfTerminalSignals(command.Context())
-			exitCode, err := superviseCommand(ctx, arguments)
+			ctx, err := followDeadlines(command.Context(), arguments[0])
+			if err != nil {
+				return err
+			}
+			ctx, stop := notifyOfTerminalSignals(ctx)
+			exitCode, err := superviseCommand(ctx, arguments[1:])
+			if exitCode == 0 && errors.Is(context.Cause(ctx), client.ErrLeaseLapsed) {
+				// `kv lock` may have seen a renewal just in time, and must not report a terminated command as complete.
+				exitCode = signalExitBase + int(syscall.SIGTERM)
+			}
 			if stop(); err == nil {
 				os.Exit(exitCode)
 			}
@@ -84,7 +108,7 @@ func superviseCommand(ctx context.Context, arguments []string) (exitCode int, _ 
 	child.Stdin, child.Stdout, child.Stderr = os.Stdin, os.Stdout, os.Stderr
 	child.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	runtime.LockOSThread()
-	if err := child.Start(); err != nil {
+	if err := startInOriginalGroup(child); err != nil {
 		return 0, err
 	}
 	statuses, reaped := make(chan syscall.WaitStatus, 1), make(chan struct{})
@@ -101,6 +125,22 @@ func superviseCommand(ctx context.Context, arguments []string) (exitCode int, _ 
 		status = <-statuses
 	}
 	return getExitCode(status), nil
+}
+
+// startInOriginalGroup starts child in this process's group, and moves this process to a new one.
+func startInOriginalGroup(child *exec.Cmd) error {
+	// A background group may be stopped for printing an error. The child must not inherit this disposition.
+	defer signal.Ignore(syscall.SIGTTOU)
+	groupID := syscall.Getpgrp()
+	if groupID == 0 {
+		// A group of another PID namespace can only be inherited.
+		return errors.Join(child.Start(), syscall.Setpgid(0, 0))
+	}
+	if err := syscall.Setpgid(0, 0); err != nil {
+		return fmt.Errorf("leave process group %d: %w", groupID, err)
+	}
+	child.SysProcAttr.Setpgid, child.SysProcAttr.Pgid = true, groupID
+	return child.Start()
 }
 
 func getExitCode(status syscall.WaitStatus) int {
