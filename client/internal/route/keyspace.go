@@ -13,6 +13,10 @@ import (
 const (
 	connectMargin = 5 * time.Millisecond
 	noticeMargin  = 100 * time.Millisecond
+	// maxRoundTrip is that of the most distant cluster that is compared. The first notice says nothing of the other cluster's distance.
+	maxRoundTrip = 500 * time.Millisecond
+	// maxHandshakeDuration allows a round trip each for TCP, TLS, HTTP/2 and the session.
+	maxHandshakeDuration = 4 * maxRoundTrip
 	// comparedNodeCount nodes of five include a member of every quorum.
 	comparedNodeCount = 3
 )
@@ -91,13 +95,7 @@ func (r *Router) compareClusters(first *Session) (isComplete bool) {
 func (r *Router) pollCluster(index int, first *Session) (shouldWait bool) {
 	c, handshakeDuration := &r.clusters[index], first.openedAt.Sub(first.dialedAt)
 	if c.polledAt.IsZero() {
-		if slices.ContainsFunc(r.sessions, func(s *Session) bool {
-			timeout := connectMargin
-			if s.isConnected {
-				timeout = handshakeDuration + noticeMargin
-			}
-			return s.Cluster == index && !s.open && !r.hasPassed(first.openedAt.Add(timeout))
-		}) {
+		if r.hasUnexpiredDial(index, first.openedAt, connectMargin, handshakeDuration+noticeMargin) {
 			return true
 		}
 		c.polledAt = r.now
@@ -106,5 +104,17 @@ func (r *Router) pollCluster(index int, first *Session) (shouldWait bool) {
 			r.dialEndpoint(index, endpoint)
 		}
 	}
-	return r.hasPendingDial(index) && !r.hasPassed(c.polledAt.Add(handshakeDuration+connectTimeout))
+	return r.hasUnexpiredDial(index, c.polledAt.Add(handshakeDuration), maxRoundTrip, maxHandshakeDuration)
+}
+
+// hasUnexpiredDial reports whether a cluster has a pending dial within its timeout from startedAt:
+// acceptTimeout, or noticeTimeout once the host has accepted the connection.
+func (r *Router) hasUnexpiredDial(index int, startedAt time.Time, acceptTimeout, noticeTimeout time.Duration) bool {
+	return slices.ContainsFunc(r.sessions, func(s *Session) bool {
+		timeout := acceptTimeout
+		if s.isConnected {
+			timeout = noticeTimeout
+		}
+		return s.Cluster == index && !s.open && !r.hasPassed(startedAt.Add(timeout))
+	})
 }

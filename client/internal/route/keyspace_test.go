@@ -3,6 +3,7 @@ package route
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 func TestStartWaitsBrieflyForAConnectedHost(t *testing.T) {
@@ -11,7 +12,7 @@ func TestStartWaitsBrieflyForAConnectedHost(t *testing.T) {
 	s.runFor(tickInterval)
 	paused := s.sessions[slices.IndexFunc(s.sessions, func(session *simulatedSession) bool { return session.cluster == 1 })]
 	s.router.HandleConnect(paused.id)
-	elapsed := s.runUntil(noticeMargin+connectTimeout+4*tickInterval, "the source serves", func() bool { return s.isServedBy(0) })
+	elapsed := s.runUntil(noticeMargin+maxHandshakeDuration+4*tickInterval, "the source serves", func() bool { return s.isServedBy(0) })
 	s.requireTrue(elapsed >= noticeMargin, "the client started after %v, without waiting for the target's notice", elapsed)
 }
 
@@ -28,4 +29,20 @@ func TestStartComparesAClusterWithAFailedMinority(t *testing.T) {
 			s.requireTrue(targetHealth == healthServing, "fault %+v: the client started without a notice from the target's quorum", fault)
 		}
 	}
+}
+
+func TestStartComparesADistantCluster(t *testing.T) {
+	const roundTrip = 450 * time.Millisecond
+	s := newSimulation(t, 1)
+	s.setCluster(1, simulatedNode{paused: true})
+	s.runFor(roundTrip)
+	for _, session := range s.sessions {
+		s.router.HandleConnect(session.id)
+	}
+	// TLS, HTTP/2 and the session each have a handshake.
+	s.runFor(3 * roundTrip)
+	s.requireTrue(!s.router.HasStarted(), "the client started without a notice from the target")
+	s.requireTrue(s.dialCount == 1+comparedNodeCount, "%d dials, expected none to be replaced", s.dialCount)
+	s.setCluster(1, simulatedNode{})
+	s.runUntil(3*tickInterval, "the client has started", s.router.HasStarted)
 }

@@ -25,7 +25,7 @@ func TestStartIsNotSlowedByTheOtherCluster(t *testing.T) {
 				timeout, maxDialCount = 4*tickInterval, 1+comparedNodeCount
 			}
 			if fault.paused {
-				timeout += connectTimeout
+				timeout += maxRoundTrip
 			}
 			s.runUntil(timeout, "the assigned cluster serves", func() bool { return s.isServedBy(cluster) })
 			s.runFor(time.Minute)
