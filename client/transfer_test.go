@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -62,4 +63,31 @@ func TestMessageThatOutlastsTheTimeoutsArrives(t *testing.T) {
 			}
 		})
 	}
+}
+
+// slowUploadConnection writes at most uploadBytesPerSecond.
+type slowUploadConnection struct{ net.Conn }
+
+const uploadBytesPerSecond = 200 << 10
+
+func (c slowUploadConnection) Write(buffer []byte) (totalCount int, _ error) {
+	for chunk := range slices.Chunk(buffer, 4<<10) {
+		time.Sleep(time.Duration(len(chunk)) * time.Second / uploadBytesPerSecond)
+		count, err := c.Conn.Write(chunk)
+		if totalCount += count; err != nil {
+			return totalCount, err
+		}
+	}
+	return totalCount, nil
+}
+
+func TestUploadThatOutlastsTheTimeoutsCompletes(t *testing.T) {
+	t.Parallel()
+	config := clienttest.StartSite(t).GetConfig()
+	config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		connection, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
+		return slowUploadConnection{connection}, err
+	}
+	_, err := clienttest.StartClient(t, config).Put(clienttest.NewContext(t), "key", make([]byte, 7*uploadBytesPerSecond))
+	testsupport.RequireNoError(t, err)
 }

@@ -28,6 +28,14 @@ func UseLinearTimeouts(conn net.Conn) {
 	})
 }
 
+// LimitUnsentBytes makes a write to conn wait while the kernel holds byteCount unsent bytes, which no urgent message can pass.
+// The default is the whole send buffer, of up to megabytes. Bytes in flight do not count. conn may be wrapped as for MarkClient.
+func LimitUnsentBytes(conn net.Conn, byteCount int) {
+	controlSocket(conn, func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, byteCount)
+	})
+}
+
 // GetStatistics returns the kernel's statistics of conn, which may be wrapped as for MarkClient.
 // They are zero if conn has no TCP socket or is closed.
 func GetStatistics(conn net.Conn) (statistics Statistics) {

@@ -13,6 +13,9 @@ func DelayAcks(net.Conn) {}
 // UseLinearTimeouts has an effect only on Linux.
 func UseLinearTimeouts(net.Conn) {}
 
+// LimitUnsentBytes has an effect only on Linux.
+func LimitUnsentBytes(net.Conn, int) {}
+
 // GetStatistics returns zero statistics, except on Linux.
 func GetStatistics(net.Conn) Statistics { return Statistics{} }
 

@@ -7,6 +7,9 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
+// acknowledgementInterval is below every timeout of a client, and above the duration of an upload on a local network.
+const acknowledgementInterval = 100 * time.Millisecond
+
 var clockOrigin = time.Now()
 
 // arrivalTime is a monotonic clock reading that the read loop stores without a lock or an allocation.
@@ -55,6 +58,24 @@ func (c *Client) recordFrame(frame Frame) {
 		c.arrivals.recordPart(now, frame.Type == FrameReply)
 	case frame.Type == FrameSession || frame.Type == FrameReply:
 		c.arrivals.data.setTime(now)
+	case frame.Type == FramePong && frame.ID != 0:
+		c.arrivals.data.setTime(now)
+		c.arrivals.replyFragment.setTime(now)
+	}
+}
+
+// acknowledgeFragment tells a client that its slow upload makes progress, which the buffers on the path hide from it.
+// The client would otherwise take the request for stalled, and start it again on another node.
+func (c *serverConnection) acknowledgeFragment(frame Frame) {
+	isFirst := len(c.incoming.partial) == 0
+	if c.session == nil || frame.Type != FrameRequest || isFirst && frame.Remaining == 0 {
+		return
+	}
+	if now := time.Now(); isFirst {
+		c.acknowledgedAt = now
+	} else if now.Sub(c.acknowledgedAt) >= acknowledgementInterval {
+		c.acknowledgedAt = now
+		c.sendPong(frame.ID)
 	}
 }
 
@@ -74,6 +95,7 @@ func (c *Client) recordPartialRead() {
 
 // GetArrivals returns when the latest part of any update or reply arrived, and the latest part of an incomplete reply; before the first,
 // each precedes the connection. transferDuration is for how long an incomplete message had then been arriving, or 0.
+// The acknowledgement of a part of a request counts as a part of its reply.
 func (c *Client) GetArrivals() (dataAt, replyFragmentAt time.Time, transferDuration time.Duration) {
 	return c.arrivals.data.getTime(), c.arrivals.replyFragment.getTime(), time.Duration(c.arrivals.transferDuration.Load())
 }

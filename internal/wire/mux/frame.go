@@ -40,7 +40,7 @@ const (
 	FrameCredit
 	// FramePing asks the server for a FramePong: none.
 	FramePing
-	// FramePong answers FramePing: none.
+	// FramePong answers FramePing, or with a call's ID reports that its request is still arriving: none.
 	FramePong
 )
 

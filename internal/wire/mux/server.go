@@ -163,6 +163,8 @@ type serverConnection struct {
 	clientVersion version.Number
 	session       *serverSession
 	account       *budget.Account
+	// acknowledgedAt is when the current upload began or was last acknowledged.
+	acknowledgedAt time.Time
 
 	// usedSlots counts the calls of each method whose reply has not left the outbox.
 	usedSlots  [methodCount]atomic.Int64
@@ -179,7 +181,7 @@ type serverConnection struct {
 // readMessages returns nil if it has parked.
 func (c *serverConnection) readMessages() error {
 	for {
-		header, body, err := c.incoming.readMessage(c.transport, nil)
+		header, body, err := c.incoming.readMessage(c.transport, c.acknowledgeFragment)
 		if err == nil {
 			err = c.handleMessage(header, body)
 		}
@@ -223,11 +225,15 @@ func (c *serverConnection) handleMessage(header Header, body payload) error {
 	case FrameCredit:
 		return c.session.window.applyCredit(c.server.format, body)
 	case FramePing:
-		if !c.pongQueued.Swap(true) {
-			c.outbox.sendMessage(message{Header: Header{Type: FramePong}, priority: true})
-		}
+		c.sendPong(0)
 	}
 	return nil
+}
+
+func (c *serverConnection) sendPong(id CallID) {
+	if !c.pongQueued.Swap(true) {
+		c.outbox.sendMessage(message{Header: Header{Type: FramePong, ID: id}, priority: true})
+	}
 }
 
 func (c *serverConnection) openConnection(body payload) error {
