@@ -100,11 +100,17 @@ func (f *siteFacts) checkPlanIsCurrent() *refusal {
 	for _, cluster := range []*clusterFacts{f.source, f.target} {
 		link, other := cluster.getLink(), f.getOtherCluster(cluster)
 		if f.holdsCopy(cluster, cluster.latest) && !cluster.latest.CanWriteAlone() && f.holdsCopy(other, other.latest) &&
-			other.getLink().SeedID < link.SeedID && link.CheckMember(other.Name, other.getInstance()) != nil {
+			other.getLink().SeedID < link.SeedID && link.CheckMember(other.Name, other.getInstance()) != nil && !f.isLinkedToEndpoints(link, other) {
 			return refuseTemporarily(describeRemedy(cluster), "cluster %s is linked to another cluster named %s than the one in this plan", cluster.Name, other.Name)
 		}
 	}
 	return nil
+}
+
+// isLinkedToEndpoints reports whether the log saw the instance that link names at the planned endpoints of cluster.
+// Another instance there has then overwritten it, so it cannot be a primary elsewhere.
+func (f *siteFacts) isLinkedToEndpoints(link *replication.Link, cluster *clusterFacts) bool {
+	return f.record.Seed > f.record.EarlierPlanSeed && link.GetMember(cluster.Name).Instance == f.record.Instances[cluster.role]
 }
 
 // checkNoLaterMigration fails if the cluster at the newest epoch is linked to one that is not in the plan.
@@ -118,11 +124,22 @@ func (f *siteFacts) checkNoLaterMigration() *refusal {
 		}
 		isNewest := cluster.getEpoch() > max(other.getEpoch(), f.record.Transition.To.Epoch)
 		if isNewest && f.holdsCopy(cluster, cluster.latest) && !slices.Contains([]kv.ClusterName{"", cluster.Name, other.Name}, peer) {
+			if f.predatesPreviousRetire() {
+				return refuseTemporarily("use the plan of that migration; or, if it was retired, stop its source and run "+formatRecoverCommand(cluster.Name),
+					"cluster %s has restarted at epoch %d of its migration from cluster %s", cluster.Name, cluster.getEpoch(), peer)
+			}
 			return refuseTemporarily("use the plan of that migration; if the orchestrator refuses it, restart its replicas with empty data directories and run cutover resume",
 				"cluster %s is at epoch %d of a later migration, with cluster %s", cluster.Name, cluster.getEpoch(), peer)
 		}
 	}
 	return nil
+}
+
+// predatesPreviousRetire reports whether the plan's only copy is a source that has restarted as the promoted target of another migration.
+func (f *siteFacts) predatesPreviousRetire() bool {
+	control, members := &f.source.latest.Control, f.source.getLink().Members
+	return control.IsUnproven() && control.ClaimsAuthority(f.source.Name) && !f.holdsCopy(f.target, f.target.latest) &&
+		len(members) > int(RoleTarget) && members[RoleTarget].Name == f.source.Name
 }
 
 // raiseBallot returns a ballot that no earlier life of the log has used.
@@ -202,7 +219,7 @@ func (t *tick) holdOverride(name kv.ClusterName) bool {
 		return false
 	}
 	other, hasEpoch := t.getOtherCluster(cluster), max(t.record.Transition.To.Epoch, t.getObservedConfiguration().Epoch) > 0
-	switch failed := cmp.Or(cluster.checkSingleInstance(), t.checkNoLaterMigration()); {
+	switch failed := t.checkOverridePlan(cluster); {
 	case failed != nil:
 		t.blockTask(failed)
 	case hasEpoch && t.checkAdoption() == nil:

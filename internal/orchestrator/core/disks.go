@@ -22,10 +22,16 @@ func (c *clusterFacts) isWaitingForDisks(minAge time.Duration) bool {
 }
 
 // getLogWriteAge returns for how long every quorum has included a node with a log write in progress.
+// A node that is down, or idle and cut off from the leader, is in no quorum. One that only its peers reach counts as idle.
 func (c *clusterFacts) getLogWriteAge() time.Duration {
-	ages := make([]time.Duration, max(len(c.Endpoints), len(c.fresh), 1))
-	for index, status := range c.fresh {
-		ages[index] = status.LogWriteAge
+	ages := make([]time.Duration, len(c.listUnobservedPeers()))
+	for _, status := range c.fresh {
+		if status.LogWriteAge > 0 || !c.isWithoutLeader(status) {
+			ages = append(ages, status.LogWriteAge)
+		}
+	}
+	if len(ages) < c.getQuorumSize() {
+		return 0
 	}
 	slices.Sort(ages)
 	return ages[c.getQuorumSize()-1]

@@ -9,7 +9,7 @@ import (
 func (t *tick) fenceOutdatedClusters() {
 	for _, cluster := range []*clusterFacts{t.source, t.target} {
 		isRetiring := cluster == t.source && t.isSourceUnawareOfRetire()
-		if !isRetiring && !t.predatesMigration(cluster) {
+		if !isRetiring && !t.predatesMigration(cluster) && !t.isReplacedAsyncPrimary(cluster) {
 			continue
 		}
 		fence := cluster.latest.Control.NewFence()
@@ -42,6 +42,13 @@ func (f *siteFacts) predatesMigration(cluster *clusterFacts) bool {
 		return status.Instance != 0 && status.Instance == f.record.Instances[cluster.role]
 	}
 	return f.needsAdoption()
+}
+
+// isReplacedAsyncPrimary is predatesMigration for a running async primary whose authority the log has moved to the other cluster.
+func (f *siteFacts) isReplacedAsyncPrimary(cluster *clusterFacts) bool {
+	control := &cluster.latest.Control
+	return f.needsAdoption() && cluster != f.primary && control.IsPrimary(cluster.Name) && control.Configuration.Mode == replication.ModeAsync &&
+		cluster.getEpoch() < f.record.getAppliedEpoch() && !f.isForeign(cluster, cluster.latest)
 }
 
 // recordSourceInstance completes a record whose seed an earlier release has decided.

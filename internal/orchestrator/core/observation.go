@@ -50,13 +50,13 @@ type clusterFacts struct {
 	views []NodeView
 	// fresh holds the recent statuses of the nodes that match the plan's name and version.
 	fresh []*replication.Status
-	// term is the highest Raft term in fresh.
+	// term is the highest Raft term in listCurrentStatuses.
 	term uint64
 	// leaderName names the leader of term. It is empty during an election.
 	leaderName string
 	// leader is nil during an election, and if only followers report the leader.
 	leader *replication.Status
-	// latest is the most advanced of fresh, or a zero Status. It is committed state, but may not be the newest.
+	// latest is the most advanced of listCurrentStatuses, or a zero Status. It is committed state, but may not be the newest.
 	latest *replication.Status
 	// isRewound is true if the cluster lacks changes that it once acknowledged. Only a tick sets it.
 	isRewound bool
@@ -69,10 +69,13 @@ func summarizeCluster(cluster plan.Cluster, role Role, views []NodeView) *cluste
 	for _, view := range views {
 		if facts.isFresh(view) {
 			facts.fresh = append(facts.fresh, view.Status)
-			facts.term = max(facts.term, view.Status.Term)
 		}
 	}
-	for index, status := range facts.fresh {
+	current := facts.listCurrentStatuses()
+	for _, status := range current {
+		facts.term = max(facts.term, status.Term)
+	}
+	for index, status := range current {
 		if status.IsLeader && status.Term == facts.term {
 			facts.leader, facts.leaderName = status, status.Node
 		}
@@ -85,6 +88,21 @@ func summarizeCluster(cluster plan.Cluster, role Role, views []NodeView) *cluste
 		facts.leaderName = facts.findUnobservedLeader()
 	}
 	return facts
+}
+
+// listCurrentStatuses returns c.fresh, without the nodes that know no leader if a quorum agrees on one.
+// That quorum may have been restored from a backup, and such a node then reports an abandoned history.
+func (c *clusterFacts) listCurrentStatuses() []*replication.Status {
+	withLeader := slices.DeleteFunc(slices.Clone(c.fresh), func(status *replication.Status) bool { return status.Leader == "" })
+	for _, first := range withLeader {
+		agreeingCount := c.countNodes(func(status *replication.Status) bool {
+			return !status.Recovering && status.Term == first.Term && status.Leader == first.Leader
+		})
+		if agreeingCount >= c.getQuorumSize() {
+			return withLeader
+		}
+	}
+	return c.fresh
 }
 
 // findUnobservedLeader returns the name of a node without a fresh status that forms

@@ -110,7 +110,7 @@ func (f *statusFacts) checkVouching() *refusal {
 func NewStandaloneTakeover(now time.Time, site plan.Site, observation Observation, name kv.ClusterName) (Role, *replication.Command, error) {
 	f := newSiteFacts(site, plan.Settings{}, Record{}, observation)
 	cluster, failed := f.findCluster(name)
-	if failed = cmp.Or(failed, cluster.checkHealth()); failed != nil {
+	if failed = cmp.Or(failed, cluster.checkHealth(), f.checkOverridePlan(cluster)); failed != nil {
 		return 0, nil, errors.New(failed.reason)
 	}
 	switch other, control := f.getOtherCluster(cluster), &cluster.latest.Control; {
@@ -124,6 +124,14 @@ func NewStandaloneTakeover(now time.Time, site plan.Site, observation Observatio
 	}
 	to := replication.Configuration{Epoch: f.getOverrideEpoch(now, cluster), Primary: name}
 	return cluster.role, &replication.Command{Transition: &replication.Transition{Kind: replication.Takeover, From: cluster.getEpoch(), To: to}}, nil
+}
+
+// checkOverridePlan fails if a takeover by cluster could reach, or outrank, a cluster that the plan does not describe.
+func (f *siteFacts) checkOverridePlan(cluster *clusterFacts) *refusal {
+	if cluster == f.source && f.predatesPreviousRetire() {
+		return cluster.checkSingleInstance()
+	}
+	return cmp.Or(cluster.checkSingleInstance(), f.checkNoLaterMigration())
 }
 
 // findCluster returns the source, with a refusal, if name is that of neither cluster.

@@ -92,6 +92,9 @@ func (s *SiteState) storePlan(submission Submission, planned plan.Site) {
 	if s.namesOtherClusters(planned) {
 		s.Record = s.Record.newSuccessor()
 	}
+	if !planned.Source.Equal(s.Site.Source) || !planned.Target.Equal(s.Site.Target) {
+		s.Record.EarlierPlanSeed = s.Record.Seed
+	}
 	s.Site, s.Settings, s.IsInactive = planned, submission.Plan.ApplyDefaults(), false
 }
 

@@ -68,6 +68,8 @@ type Record struct {
 	EarlierEpoch    replication.Epoch `json:"earlier_epoch,omitempty"`
 	// Instances holds, by Role, the clusters that Seed was decided for.
 	Instances [2]replication.InstanceID `json:"instances,omitzero"`
+	// EarlierPlanSeed is the latest seed that was decided under a plan with other endpoints.
+	EarlierPlanSeed replication.SeedID `json:"earlier_plan_seed,omitempty"`
 	// StepSerial accompanies every command; see replication.StepStamp.
 	StepSerial uint64 `json:"step_serial,omitempty"`
 	// IsResumed is true from a resume until the next restart, pause or adoption. It outranks a pause that only the clusters know.

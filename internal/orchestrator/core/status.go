@@ -315,7 +315,7 @@ func (f *siteFacts) describeWriteBlock() string {
 	if failed := f.checkPrimary(); failed != nil {
 		return failed.reason
 	}
-	if age := f.primary.getCommitStall(); age > StallTimeout {
+	if age := f.primary.getLogWriteAge(); age > StallTimeout {
 		return fmt.Sprintf("the disks of cluster %s have completed no log write on a quorum for %s", f.primary.Name, roundDuration(age))
 	}
 	stall := max(f.primary.getContactAge(), f.primary.getLag())
@@ -323,16 +323,6 @@ func (f *siteFacts) describeWriteBlock() string {
 		return fmt.Sprintf("cluster %s has confirmed nothing for %s", f.standby.Name, roundDuration(stall))
 	}
 	return ""
-}
-
-// getCommitStall is getLogWriteAge for a healthy cluster, and counts no node that is down as one that writes.
-func (c *clusterFacts) getCommitStall() time.Duration {
-	ages := make([]time.Duration, len(c.listUnobservedPeers()))
-	for _, status := range c.fresh {
-		ages = append(ages, status.LogWriteAge)
-	}
-	slices.Sort(ages)
-	return ages[c.getQuorumSize()-1]
 }
 
 // countUnacknowledgedRevisions does not count the revisions that a jump has skipped.

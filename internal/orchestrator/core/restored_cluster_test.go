@@ -1,0 +1,121 @@
+package core
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/replication"
+)
+
+func TestStandaloneOverrideRefusesAnEarlierPlan(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.runSteps("run --retire")
+	control := &s.target.control
+	control.Phase, control.LaterEpoch = replication.PhaseFenced, 7
+	control.Configuration = replication.Configuration{Epoch: 6, Primary: "third", Mode: replication.ModeSync}
+	s.pollNodes(s.now, 0, true)
+	for _, cluster := range []*fakeCluster{s.source, s.target} {
+		if _, _, err := NewStandaloneTakeover(s.now, s.Site, s.views, cluster.Name); err == nil || !strings.Contains(err.Error(), "later migration") {
+			t.Errorf("the override of cluster %s returned %v, expected a refusal that names the later migration", cluster.Name, err)
+		}
+	}
+}
+
+func TestEarlierInstanceIsAdoptedOnlyAtTheSeededEndpoints(t *testing.T) {
+	for _, hasOtherEndpoints := range []bool{false, true} {
+		s := newSimulation(t, 1)
+		s.runSteps("run")
+		backup := *s.source
+		backup.log = slices.Clone(backup.log)
+		s.source.eraseDisks()
+		s.source.instance++
+		s.runUntil("the source is reattached", func() bool { return s.source.control.Configuration.Mode == replication.ModeSync })
+		s.runFor(time.Second)
+		*s.source, s.views = backup, Observation{}
+		s.restoreLog(s.state)
+		if hasOtherEndpoints {
+			s.plan.Sites[0].Source.Endpoints = s.newSpareCluster().Endpoints
+			s.submitStep("resume")
+		}
+		s.runFor(5 * time.Second)
+		if isUnproven := s.getRecord().IsUnproven; isUnproven != hasOtherEndpoints {
+			t.Errorf("with hasOtherEndpoints %t, IsUnproven is %t, expected the same", hasOtherEndpoints, isUnproven)
+		}
+	}
+}
+
+func TestStaleNodeDoesNotHideARestoredQuorum(t *testing.T) {
+	for _, termIncrement := range []uint64{0, 3} {
+		s := newSimulation(t, 1)
+		backup := s.source.control
+		s.runSteps("run --retire")
+		stale := *s.getStatus(s.source, 4, s.now)
+		stale.Leader, stale.ConnectedPeers, stale.Term = "", nil, stale.Term+termIncrement
+		s.source.control, s.source.log = backup, nil
+		s.source.modifyStatus = func(status *replication.Status) {
+			if status.Node == stale.Node {
+				*status = stale
+			}
+		}
+		s.runFor(replication.StandaloneResumeDelay)
+		if control := s.source.control; control.Phase != replication.PhaseFenced || control.LaterEpoch != 4 {
+			t.Errorf("with termIncrement %d, the source is %s with later epoch %d, expected fenced with 4", termIncrement, control.Phase, control.LaterEpoch)
+		}
+	}
+}
+
+func TestRestartedOrchestratorFencesAnOverriddenAsyncPrimary(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.runSteps("seed")
+	s.source.hidden, s.linkDown = true, true
+	s.runFor(2 * time.Second)
+	s.state, _ = s.state.Apply(Entry{Submission: &Submission{ID: "a", Plan: s.plan, Sites: []string{s.Name}, Step: Step{Action: ActionRecover, Primary: "new"}}})
+	s.expectOutcome("a", OutcomeDone)
+	s.source.hidden, s.target.hidden, s.views = false, true, Observation{}
+	s.restoreLog(s.state)
+	s.runFor(time.Second)
+	if phase := s.source.control.Phase; phase != replication.PhaseFenced {
+		t.Errorf("the source is %s, expected fenced", phase)
+	}
+}
+
+func TestAbsentNodeDoesNotHideADiskStall(t *testing.T) {
+	for _, isDown := range []bool{true, false} {
+		s := startSyncModeWithSourceClients(t)
+		stalledAt := s.now
+		if s.target.hung = true; isDown {
+			s.target.deadNodeCount = 1
+		}
+		s.target.modifyStatus = func(status *replication.Status) {
+			switch status.Node {
+			case "n2", "n3":
+				status.LogWriteAge = s.now.Sub(stalledAt)
+			case "n4":
+				status.Leader = ""
+			}
+		}
+		s.runFor(5 * time.Second)
+		s.expectTransitions("attach promote forced_rollback")
+	}
+}
+
+func TestOverrideAcceptsASourceFromBeforeThePreviousRetire(t *testing.T) {
+	s := newSimulation(t, 1)
+	control := &s.source.control
+	control.Configuration = replication.Configuration{Epoch: 3, Primary: s.source.Name, Mode: replication.ModeSync}
+	control.Restart.ID, control.Link.State = 1, replication.LinkFollowing
+	control.Link.Members = []replication.Member{{Name: "other"}, {Name: s.source.Name}}
+	for _, isLinkTarget := range []bool{true, false} {
+		s.pollNodes(s.now, 0, true)
+		if _, _, err := NewStandaloneTakeover(s.now, s.Site, s.views, s.source.Name); (err == nil) != isLinkTarget {
+			t.Errorf("with isLinkTarget %t, the override returned %v", isLinkTarget, err)
+		}
+		failed := newSiteFacts(s.Site, s.plan.Settings, Record{}, s.views).checkAdoption()
+		if failed == nil || strings.Contains(failed.next, "recover --primary old") != isLinkTarget {
+			t.Errorf("with isLinkTarget %t, checkAdoption returned %+v, expected a refusal that names only an accepted override", isLinkTarget, failed)
+		}
+		slices.Reverse(control.Link.Members)
+	}
+}

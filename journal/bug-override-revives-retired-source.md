@@ -1,0 +1,11 @@
+# An override under an earlier plan revived a retired cluster
+
+**Found by** a model tester of the fixes to fencing and failure detection. After two migrations, `recover --without-orchestrator` with the first plan made a retired cluster the primary. The bridges then fenced the real one.
+
+**Cause.** That override accepted any fenced cluster, and `retire` had begun to fence the source. Only the orchestrator checked for a later migration.
+
+**Fix.** Both forms of the override share one check of the plan.
+
+**Cost.** None.
+
+**Test.** `core` TestStandaloneOverrideRefusesAnEarlierPlan.
