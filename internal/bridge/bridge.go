@@ -99,7 +99,7 @@ func (d *direction) fenceOutdatedPrimaries(ctx context.Context) {
 // findFence returns the fence for to, or nil. Any node of from can give the proof. An old status may predate a restore of the
 // whole site, so it counts only while from is silent, and only against a primary that would resume unaided.
 func findFence(from, to cluster.View) *replication.Command {
-	isSilent := len(from.GetFresh()) == 0
+	isSilent := isClusterSilent(from)
 	for _, status := range to.GetFresh() {
 		acceptsOldStatus := isSilent && status.Control.Configuration.Mode == replication.ModeStandalone
 		for _, witness := range from.Nodes {
@@ -112,6 +112,18 @@ func findFence(from, to cluster.View) *replication.Command {
 		}
 	}
 	return nil
+}
+
+// isClusterSilent reports whether no node of view answers, other than a minority that has lost its disks and so knows no epoch.
+func isClusterSilent(view cluster.View) bool {
+	fresh := view.GetFresh()
+	for _, status := range fresh {
+		runningCount := max(len(fresh), len(status.ConnectedPeers)+1)
+		if !status.Recovering || status.Control.Phase != replication.PhaseEmpty || runningCount > len(view.Nodes)/2 {
+			return false
+		}
+	}
+	return true
 }
 
 // getExtraPageCount sizes a call so that a link of any latency carries one page per pageInterval.

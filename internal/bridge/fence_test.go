@@ -23,3 +23,18 @@ func TestOldStatusFencesOnlyAStandalonePrimaryBesideASilentCluster(t *testing.T)
 		}
 	}
 }
+
+func TestEmptiedMinorityDoesNotPreventAFence(t *testing.T) {
+	newNode := func(epoch replication.Epoch, age time.Duration) cluster.NodeView {
+		control := replication.Control{Phase: replication.PhaseReady, Configuration: replication.Configuration{Epoch: epoch, Primary: "old"}}
+		return cluster.NodeView{Age: age, Status: &replication.Status{Cluster: "old", Leader: "n1", Control: control}}
+	}
+	stopped, emptied := newNode(4, time.Minute), cluster.NodeView{Status: &replication.Status{Recovering: true}}
+	connected := cluster.NodeView{Status: &replication.Status{Recovering: true, ConnectedPeers: []string{"n2"}}}
+	for index, witnesses := range [][]cluster.NodeView{{stopped, stopped, emptied}, {stopped, emptied, emptied}, {stopped, stopped, connected}} {
+		fence := findFence(cluster.View{Nodes: witnesses}, cluster.View{Nodes: []cluster.NodeView{newNode(1, 0)}})
+		if expected := index == 0; (fence != nil) != expected {
+			t.Errorf("case %d: the fence is %+v, expected one: %t", index, fence, expected)
+		}
+	}
+}
