@@ -107,12 +107,15 @@ func (s *Status) GetCompareCommand(other *Status) *CompareCommand {
 }
 
 // IsTailRefutedBy reports whether s is of an unproven primary whose last changes were never committed before
-// its restart: the copy in other holds a different change at one of their sequences.
+// its restart: the copy in other holds a different, committed change at one of their sequences.
 func (s *Status) IsTailRefutedBy(other *Status) bool {
 	own, copied := s.GetHistory(), other.GetCopy().History
 	shared, continuation := copied.findFork(own)
 	// A change begins each epoch and feature version. That also refutes a backup of version 2, which compares no digests.
-	lacksChange := other.Control.Configuration.Epoch > s.Control.Configuration.Epoch || other.Control.GetFeatureVersion() > s.Control.GetFeatureVersion()
+	lacksEpoch := other.Control.Configuration.Epoch > s.Control.Configuration.Epoch
+	isDifferent := other.Control.GetFeatureVersion() > s.Control.GetFeatureVersion() || own.matchEnd(copied, continuation) == MatchDifferent
+	// Only a committed change is mirrored. One that the other cluster made itself may be the uncommitted tail of its own backup.
+	isEndMirrored := other.Control.Configuration.Primary != other.Cluster && other.Acknowledged.Sequence >= copied.Position.Sequence
 	return s.Control.IsUnproven() && other.Control.HoldsCopy() && continuation.ID != 0 && continuation.Base == s.Control.Restart.Position &&
-		shared.Sequence == copied.Position.Sequence && (lacksChange || own.matchEnd(copied, continuation) == MatchDifferent)
+		shared.Sequence == copied.Position.Sequence && (lacksEpoch || isDifferent && isEndMirrored)
 }

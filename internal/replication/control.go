@@ -120,6 +120,9 @@ type Restart struct {
 	ID RestartID `field:"1" json:"id"`
 	// Position is the last one from before the restart. A primary follows it with a jump, which it does not release yet.
 	Position Position `field:"2" json:"position"`
+	// Branch is that of Position, if HasBranch, which is set from feature version 3 on. A restart loop can drop it from the Lineage.
+	Branch    BranchID `field:"3" json:"branch,omitempty"`
+	HasBranch bool     `field:"4" json:"has_branch,omitempty"`
 }
 
 // Ballot orders the lives of the orchestrator's log. A cluster refuses the commands
@@ -179,6 +182,9 @@ func (c *Control) GetCopy(end Fingerprint, released Position) Copy {
 		branchID := history.getBranchID()
 		for len(history.Lineage) > 0 && history.Lineage.GetCurrent().Base.Sequence >= history.Position.Sequence {
 			branchID, history.Lineage = history.Lineage.GetCurrent().Parent, history.Lineage[:len(history.Lineage)-1]
+		}
+		if c.Restart.HasBranch {
+			branchID = c.Restart.Branch
 		}
 		if branchID != history.getBranchID() {
 			history.DroppedBranch = branchID

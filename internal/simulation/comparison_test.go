@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -92,11 +93,14 @@ func TestRestartLoopQuarantinesNoAbsentStandby(t *testing.T) {
 	})
 }
 
-// saveDisksWithTail returns a backup that ends with count puts which were never committed, as it is after its restart.
-func (c *cluster) saveDisksWithTail(count int) backup {
+// saveDisksWithTail returns a backup that ends with count puts and lastCommands, which were never committed, as it is after its restart.
+func (c *cluster) saveDisksWithTail(count int, lastCommands ...*state.Command) backup {
 	machine := c.saveCheckpoint(c.reference, len(c.log)).load(c)
 	for range count {
 		machine.Apply(c.newUnownedPut())
+	}
+	for _, command := range lastCommands {
+		machine.Apply(command)
 	}
 	machine.Apply(&state.Command{Restart: &state.RestartCommand{FirstUncertain: c.committed.Position.Revision + 1}, UnixMicroseconds: c.getUnixMicroseconds()})
 	return backup{log: c.log[:len(c.log):len(c.log)], image: c.saveCheckpoint(machine, len(c.log))}
@@ -196,5 +200,55 @@ func TestForkedStandbyAtFeatureVersion2AppliesNothing(t *testing.T) {
 		s.target.hidden = false
 		s.RunFor(3 * time.Second)
 		s.requireAlert(core.AlertQuarantined)
+	})
+}
+
+// restoreSourceWithTail restarts the intact target, and restores the source from a backup that precedes the promote.
+func (s *site) restoreSourceWithTail(includesHandover bool) {
+	s.requireSteps(core.ActionSeed)
+	var lastCommands []*state.Command
+	if epoch := s.source.committed.Control.Configuration.Epoch; includesHandover {
+		next := replication.Configuration{Epoch: epoch + 1, Primary: s.target.Name, Mode: replication.ModeSync}
+		promote := &replication.Transition{Kind: replication.Promote, From: epoch, To: next}
+		lastCommands = append(lastCommands, &state.Command{Control: &replication.Command{Transition: promote}})
+	}
+	const tailCount = 1000
+	old, endSequence := s.source.saveDisksWithTail(tailCount, lastCommands...), s.source.committed.Position.Sequence+tailCount
+	s.requireSteps(core.ActionRun)
+	if (old.image.header.Control.Configuration.Primary == s.target.Name) != includesHandover || s.target.committed.Position.Sequence >= endSequence {
+		failf("the backup has %+v at sequence %d, expected it to end after the target's %+v", old.image.header.Control, endSequence, s.target.committed.Position)
+	}
+	s.source.crashAll()
+	s.target.commitWrites(tailCount)
+	s.cutPower()
+	s.replaceDisks(s.source, old)
+	s.requireLossless()
+	s.restorePower()
+	s.requireWrites()
+	s.followAlertsToDiscard()
+}
+
+func TestTailOfARestoredStandbyRefutesNoPrimary(t *testing.T) {
+	runSequence(t, func(s *site) { s.restoreSourceWithTail(false) })
+}
+
+// This test is expected to fail, and then skips; see journal/bug-restored-standby-refutes-primary.md.
+func TestTailWithAnUncommittedHandoverIsNeverReleased(t *testing.T) {
+	if err := checkSequence(func(s *site) { s.restoreSourceWithTail(true) }); err != nil {
+		t.Skipf("known issue: %v", err)
+	}
+	t.Fatal("the known issue no longer occurs; use runSequence in this test")
+}
+
+func TestRestartLoopAfterAForcedRollbackQuarantinesNoTarget(t *testing.T) {
+	runSequence(t, func(s *site) {
+		s.upgradeTime = 0
+		s.requireSteps(core.ActionRun)
+		s.RunFor(time.Second)
+		s.source.isolated, s.target.isolated, s.target.hidden = true, true, true
+		s.runUntil("the source has taken over", func() bool { return s.orchestrator.getRecord().Applied && s.source.committed.IsAuthoritative() })
+		for range longRestartCount {
+			s.target.restartQuorum()
+		}
 	})
 }

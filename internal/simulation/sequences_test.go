@@ -15,6 +15,12 @@ import (
 // These tests run sequences of faults that random seeds rarely reach.
 
 func runSequence(t *testing.T, sequence func(s *site)) {
+	if err := checkSequence(sequence); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func checkSequence(sequence func(s *site)) error {
 	for seed := range uint64(10) {
 		s := newSite(seed, nil)
 		s.plan.RetentionBytes, s.allowsLoss, s.leasesEnded = new(int64(1<<30)), true, true
@@ -23,9 +29,10 @@ func runSequence(t *testing.T, sequence func(s *site)) {
 			s.heal()
 			s.requireProgress()
 		}); err != nil {
-			t.Fatalf("seed %d: %v", seed, err)
+			return fmt.Errorf("seed %d: %w", seed, err)
 		}
 	}
+	return nil
 }
 
 func (s *site) requireSteps(actions ...core.Action) {

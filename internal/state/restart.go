@@ -23,10 +23,13 @@ func (m *Machine) applyRestart(command *RestartCommand, unixMicroseconds int64) 
 		return
 	}
 	m.control.Link.Keyspace = cmp.Or(m.control.Link.Keyspace, command.Keyspace)
-	m.control.Restart = replication.Restart{
-		ID:       max(m.control.Restart.ID+1, replication.RestartID(unixMicroseconds)),
-		Position: getProvenPosition(&m.control, m.position),
+	restart := &m.control.Restart
+	if !m.control.IsUnproven() {
+		if restart.Position = m.position; m.control.GetFeatureVersion() >= version.Corrections {
+			restart.Branch, restart.HasBranch = m.control.Lineage.GetCurrent().ID, true
+		}
 	}
+	restart.ID = max(restart.ID+1, replication.RestartID(unixMicroseconds))
 	if m.control.ClaimsAuthority(m.name) {
 		m.jumpRevision(unixMicroseconds, false, command.FirstUncertain)
 	}
