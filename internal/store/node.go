@@ -47,6 +47,8 @@ type RelayClient interface {
 	SendPing()
 	// GetLastArrival returns when the bridge last sent anything, or the zero time without a connection.
 	GetLastArrival() time.Time
+	// GetLastFragment is GetLastArrival for the parts of a large reply, and the acknowledgements of a large request's parts.
+	GetLastFragment() time.Time
 	Close()
 }
 

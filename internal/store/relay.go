@@ -26,6 +26,8 @@ const (
 	// confirmTimeout leaves room for the two round trips that replace a relay.
 	confirmTimeout = 2 * time.Second
 	probeInterval  = 100 * time.Millisecond
+	// transferTimeout is how long a relay keeps its requests after a large message's last progress. It spans several acknowledgements.
+	transferTimeout = 500 * time.Millisecond
 )
 
 type relay = hedge.Peer[addressedRelay]
@@ -70,6 +72,7 @@ func (s *relaySet) setAddresses(addresses []string) {
 }
 
 // recordWinner prefers winner if it has beaten the preferred relay, and aborts the requests that wait at any other.
+// A relay that is transferring a large message keeps them: the message has delayed its Confirm, and would delay the winner's too.
 func (s *relaySet) recordWinner(winner, preferred *relay) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -79,7 +82,9 @@ func (s *relaySet) recordWinner(winner, preferred *relay) {
 		s.relays.Store(&relays)
 	}
 	for _, other := range relays[min(1, len(relays)):] {
-		other.Abort()
+		if time.Since(other.Destination.GetLastFragment()) >= transferTimeout {
+			other.Abort()
+		}
 	}
 }
 

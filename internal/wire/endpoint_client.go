@@ -42,6 +42,14 @@ func (c *EndpointClient) GetLastArrival() time.Time {
 	return time.Time{}
 }
 
+// GetLastFragment returns when the server last sent or acknowledged a part of an incomplete message, or the zero time without a connection.
+func (c *EndpointClient) GetLastFragment() (fragmentAt time.Time) {
+	if client := c.connections.getLiveClient(); client != nil {
+		_, fragmentAt, _ = client.GetArrivals()
+	}
+	return fragmentAt
+}
+
 func callEndpoint[Response, Request any](ctx context.Context, c *EndpointClient, method mux.Method, request *Request) (*Response, error) {
 	client, err := c.connections.getClient(ctx)
 	if err != nil {

@@ -68,7 +68,7 @@ func (c *Client) recordFrame(frame Frame) {
 // The client would otherwise take the request for stalled, and start it again on another node.
 func (c *serverConnection) acknowledgeFragment(frame Frame) {
 	isFirst := len(c.incoming.partial) == 0
-	if c.session == nil || frame.Type != FrameRequest || isFirst && frame.Remaining == 0 {
+	if frame.Type != FrameRequest || isFirst && frame.Remaining == 0 {
 		return
 	}
 	if now := time.Now(); isFirst {
