@@ -53,7 +53,7 @@ func (s Site) writeMetrics(w sampleWriter) {
 	w.writeFlag("site_is_verified", "Whether the standby's current copy passed its comparison.", s.Verified)
 	w.writeFlag("site_is_paused", "Whether an operator paused the site.", s.Orchestration.Paused)
 	w.writeFlag("site_step_running", "Whether a step is running, and the orchestrator can advance it.", s.Orchestration.Running != nil && s.StepWarning == "")
-	finished := s.Orchestration.Finished
+	finished := s.Orchestration.GetLastEffectiveStep()
 	w.writeFlag("site_step_interrupted", "Whether the latest step ended early, and no other has started.",
 		s.Orchestration.Running == nil && finished != nil && finished.Outcome == core.OutcomeInterrupted)
 	if s.Lag != nil {

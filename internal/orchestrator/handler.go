@@ -93,6 +93,7 @@ func (s *server) handleProgress(writer http.ResponseWriter, request *http.Reques
 	var runningID core.OperationID
 	var found bool
 	hasEnded := s.waitForState(request.Context(), pollTimeout, func(state core.State) bool {
+		site = state.GetOperationSite(site, id)
 		progress, found = state.Sites[site].FindProgress(id)
 		if progress.Outcome != core.OutcomeRunning {
 			return true
@@ -147,7 +148,7 @@ func (s *server) handleSubmission(writer http.ResponseWriter, request *http.Requ
 	ctx, cancel := context.WithTimeout(request.Context(), quorumTimeout)
 	defer cancel()
 	err = s.commitEntry(ctx, core.Entry{Origin: origin, Submission: &submission, Refusals: refusals}, func(state core.State) bool {
-		_, found := state.Sites[submission.Sites[0]].FindProgress(submission.ID)
+		_, found := state.Sites[state.GetOperationSite(submission.Sites[0], submission.ID)].FindProgress(submission.ID)
 		return found
 	})
 	if err != nil {
@@ -155,7 +156,11 @@ func (s *server) handleSubmission(writer http.ResponseWriter, request *http.Requ
 		return
 	}
 	if submission.Step.Action == core.ActionPause {
-		s.waitUntilPauseIsStored(request.Context(), submission.Sites)
+		var sites []string
+		for _, name := range submission.Sites {
+			sites = append(sites, s.log.getSnapshot().GetOperationSite(name, submission.ID))
+		}
+		s.waitUntilPauseIsStored(request.Context(), sites)
 	}
 	writeJSON(writer, http.StatusOK, struct{}{})
 }

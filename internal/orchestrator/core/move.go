@@ -37,7 +37,12 @@ func (t *tick) runMove(group string, destination *clusterFacts) {
 		t.blockTask(t.checkNotRetired())
 		return
 	}
-	if failed := cmp.Or(t.checkPrimary(), t.checkGroup(group)); failed != nil {
+	failed := t.checkPrimary()
+	// A group that the step has listed or begun to move back may since have lost its clients or left the plan.
+	if operation := t.record.Operation; isForward || operation.Step.Group == group && !operation.HasEffect {
+		failed = cmp.Or(failed, t.checkGroup(group))
+	}
+	if failed != nil {
 		t.blockTask(failed)
 		return
 	}

@@ -327,6 +327,9 @@ func (t *tick) endOperation(outcome Outcome, message string) {
 	if running := t.record.Operation; outcome == OutcomeRefused && running.Changes != "" {
 		outcome, message = OutcomeInterrupted, running.Changes+", but "+message
 	}
+	if outcome == OutcomeInterrupted && !t.state.HasEarlierRules && !t.needsAdoption() {
+		t.next.StepSerial++ // A restored log must not continue this operation.
+	}
 	t.decision.Outcome, t.decision.Message = outcome, message
 	if !t.hasDecided() {
 		t.decide(DecisionAdvance, "%s", outcome)

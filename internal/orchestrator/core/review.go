@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/plan"
@@ -39,6 +40,9 @@ func (s State) ReviewSubmission(now time.Time, submission Submission, observatio
 		if s.Sites[name].hasOtherEndpoints(site.Site) && (submission.ReplacePlan || !submission.Step.isStopping()) {
 			f := newSiteFacts(site.Site, site.Settings, site.Record, observation)
 			failed := f.checkIdentity()
+			if stored := s.Sites[name]; !stored.isIdle() {
+				failed = cmp.Or(failed, f.source.checkVersionChange(stored.Site.Source), f.target.checkVersionChange(stored.Site.Target))
+			}
 			if f.source.isHealthy() && f.target.isHealthy() && submission.Step.Action != ActionRecover {
 				failed = cmp.Or(failed, f.checkPlanIsCurrent())
 			}
@@ -52,6 +56,16 @@ func (s State) ReviewSubmission(now time.Time, submission Submission, observatio
 		}
 	}
 	return refusals
+}
+
+// checkVersionChange fails if no node confirms a new version for the nodes of stored. A node does not answer in another protocol.
+func (c *clusterFacts) checkVersionChange(stored plan.Cluster) *refusal {
+	isStored := func(address string) bool { return slices.Contains(stored.Endpoints, address) }
+	if c.Version == stored.Version || len(c.fresh) > 0 || !slices.ContainsFunc(c.Endpoints, isStored) {
+		return nil
+	}
+	return refusePermanently("correct the plan, or start that cluster",
+		"this plan changes the version of cluster %s from %s to %s, and none of its nodes answers as %s", c.Name, stored.Version, c.Version, c.Version)
 }
 
 // findFirstRefusal runs the site's operation up to its first effect or wait, and sends nothing. It returns the message of a refusal, or "".

@@ -111,21 +111,103 @@ func (r Record) newSuccessor() Record {
 func (s State) replaceRenamedSites(site *SiteState, replacesPlan bool) (next State, conflict string) {
 	for _, name := range s.ListActiveSites() {
 		other := s.Sites[name]
-		sharedCount := other.countPrimaryEndpoints(site.Site.Source) + other.countPrimaryEndpoints(site.Site.Target)
-		if name == site.Site.Name || sharedCount <= len(other.getPrimaryCluster(other.Site).Endpoints)/2 {
+		if name == site.Site.Name || !other.hasPrimaryIn(site.Site) {
 			continue
 		}
-		if !other.isIdle() && !replacesPlan || site.Record.Transition.To.Epoch > 0 {
+		// The earlier rules kept both names of a renamed site. A name with the latest epoch may replace the other.
+		epoch := site.Record.Transition.To.Epoch
+		isDuplicate := other.hasPrimaryIn(s.Sites[site.Site.Name].Site) && other.Record.Transition.To.Epoch <= epoch
+		if !other.isIdle() && !replacesPlan || epoch > 0 && !isDuplicate {
 			return s, fmt.Sprintf("site %s has the primary of site %s; nothing changed; next: use the name %s, or rename it to a new name with --replace-plan", site.Site.Name, name, name)
 		}
 		other.endOperation(OutcomeInterrupted, fmt.Sprintf("the site was renamed to %s; next: cutover status", site.Site.Name))
 		other.Record, other.IsInactive = other.Record.newSuccessor(), true
-		successor := other.Record
-		successor.Operation = site.Record.Operation
-		site.Record, site.Paused, other.Paused = successor, site.Paused || other.Paused, false
+		if epoch == 0 {
+			successor := other.Record
+			successor.Operation = site.Record.Operation
+			site.Record = successor
+		}
+		site.Paused, other.Paused = site.Paused || other.Paused, false
 		s = s.replaceSite(other)
 	}
 	return s, ""
+}
+
+// hasPrimaryIn reports whether planned lists most endpoints of the site's primary.
+func (s SiteState) hasPrimaryIn(planned plan.Site) bool {
+	return s.countPrimaryEndpoints(planned.Source)+s.countPrimaryEndpoints(planned.Target) > len(s.getPrimaryCluster(s.Site).Endpoints)/2
+}
+
+// resolveRenamedSites gives the sites of a stopping step the names under which they are migrating.
+func (s State) resolveRenamedSites(submission Submission) (State, Submission) {
+	if s.HasEarlierRules || submission.ReplacePlan || !submission.Step.isStopping() {
+		return s, submission
+	}
+	submission.Plan, submission.Sites = new(*submission.Plan), slices.Clone(submission.Sites)
+	submission.Plan.Sites = slices.Clone(submission.Plan.Sites)
+	for planIndex, planned := range submission.Plan.Sites {
+		index, name := slices.Index(submission.Sites, planned.Name), s.findRunningName(planned, submission.ID)
+		if _, err := submission.Plan.GetSite(name); index < 0 || err == nil {
+			continue
+		}
+		alias := s.getStoredSite(submission, planned)
+		alias.RunningName, submission.Sites[index], submission.Plan.Sites[planIndex].Name = name, name, name
+		s = s.replaceSite(alias)
+	}
+	return s, submission
+}
+
+func (s State) findRunningName(planned plan.Site, id OperationID) string {
+	stored, isKnown := s.Sites[planned.Name]
+	if _, found := stored.FindProgress(id); found || !stored.isIdle() {
+		return planned.Name
+	}
+	for _, name := range s.ListActiveSites() {
+		other := s.Sites[name]
+		if !other.isIdle() && other.hasPrimaryIn(planned) && (!isKnown || stored.IsInactive || other.hasPrimaryIn(stored.Site)) {
+			return name
+		}
+	}
+	return s.GetOperationSite(planned.Name, id)
+}
+
+// GetOperationSite returns the name of the site that took the operation id, which was submitted for the site called name.
+func (s State) GetOperationSite(name string, id OperationID) string {
+	runningName := s.Sites[name].RunningName
+	_, isOwn := s.Sites[name].FindProgress(id)
+	if _, found := s.Sites[runningName].FindProgress(id); found && !isOwn {
+		return runningName
+	}
+	return name
+}
+
+// getStoredSite returns the state of planned, which is inactive if its name is new.
+func (s State) getStoredSite(submission Submission, planned plan.Site) SiteState {
+	if stored, isKnown := s.Sites[planned.Name]; isKnown {
+		return stored
+	}
+	return SiteState{Site: planned, Settings: submission.Plan.ApplyDefaults(), IsInactive: true}
+}
+
+// IdleState is what a step with other clusters has replaced on an idle site.
+type IdleState struct {
+	Site     plan.Site     `json:"site"`
+	Settings plan.Settings `json:"settings"`
+	Record   Record        `json:"record"`
+}
+
+// restoreIdleState follows the refusal of the step that replaced s.Replaced.
+func (s *SiteState) restoreIdleState(hasRestarted bool) {
+	current, restored := s.Record, s.Replaced.Record
+	if current.Transition.To.Epoch > restored.Transition.To.Epoch {
+		return // The earlier plan may lack the primary of that epoch.
+	}
+	// An adoption under the refused plan has raised both on the clusters.
+	restored.Ballot, restored.StepSerial = max(restored.Ballot, current.Ballot), max(restored.StepSerial, current.StepSerial)
+	if isRetired := restored.Transition.To.Primary == s.Replaced.Site.Target.Name; hasRestarted && !isRetired {
+		restored.IsUnproven, restored.IsResumed = true, false
+	}
+	s.Site, s.Settings, s.Record = s.Replaced.Site, s.Replaced.Settings, restored
 }
 
 // ListActiveSites returns the sorted names of the sites that the orchestrator drives.

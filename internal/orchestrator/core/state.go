@@ -41,6 +41,10 @@ type SiteState struct {
 	Record   Record        `json:"record"`
 	// IsInactive is true if the site was renamed, or all of its steps were refused. Nothing is decided or sent for it.
 	IsInactive bool `json:"is_inactive,omitempty"`
+	// RunningName is the site that last took a stopping step submitted under this name.
+	RunningName string `json:"running_name,omitempty"`
+	// Replaced returns if the running operation is refused. Another accepted step clears it.
+	Replaced *IdleState `json:"replaced,omitempty"`
 	// History holds the latest finished operations, oldest first.
 	History []Progress `json:"history"`
 	// Audit is in log order.
@@ -190,11 +194,18 @@ func (s State) applyDecision(decision Decision, origin Origin) (State, error) {
 		step := fmt.Sprintf("%s: epoch %d, primary %s, %s", decision.Kind, next.To.Epoch, next.To.Primary, next.To.Mode)
 		site.appendAudit(origin, step, OutcomeDecided, decision.Reason)
 	}
+	running := site.Record.Operation
 	if decision.Outcome != "" {
 		site.endOperation(decision.Outcome, decision.Message)
 		decision.Record.Operation = nil
 	}
 	site.Record, site.Paused = decision.Record, site.Paused || decision.Pauses
+	if site.Replaced != nil && decision.Outcome != "" {
+		if decision.Outcome == OutcomeRefused && running != nil {
+			site.restoreIdleState(running.PredatesRestart)
+		}
+		site.Replaced = nil
+	}
 	return s.replaceSite(site), nil
 }
 

@@ -137,6 +137,16 @@ type Orchestration struct {
 	Paused   bool          `json:"paused"`
 	Running  *Progress     `json:"running,omitempty"`
 	Finished *Progress     `json:"finished,omitempty"`
+	// BeforeRefusal is the latest step that was not refused, if Finished was.
+	BeforeRefusal *Progress `json:"before_refusal,omitempty"`
+}
+
+// GetLastEffectiveStep returns the latest finished step that was not refused, or nil.
+func (o *Orchestration) GetLastEffectiveStep() *Progress {
+	if o.Finished != nil && o.Finished.Outcome == OutcomeRefused {
+		return o.BeforeRefusal
+	}
+	return o.Finished
 }
 
 // DescribeOrchestration returns the site's orchestration state. progress is the latest Output.Progress.
@@ -151,6 +161,12 @@ func (s SiteState) DescribeOrchestration(progress Progress) *Orchestration {
 	}
 	if len(s.History) > 0 {
 		orchestration.Finished = new(s.History[len(s.History)-1])
+	}
+	for _, progress := range slices.Backward(s.History) {
+		if orchestration.Finished.Outcome == OutcomeRefused && progress.Outcome != OutcomeRefused {
+			orchestration.BeforeRefusal = new(progress)
+			break
+		}
 	}
 	return orchestration
 }
@@ -269,18 +285,22 @@ func (f *statusFacts) describeStepWarning() string {
 	case orchestration == nil:
 	case orchestration.Running != nil && outage != "":
 		return "stalled: " + outage
-	case orchestration.Running == nil && orchestration.Finished != nil && orchestration.Finished.Outcome == OutcomeDone && f.isConfigurationKnown():
-		return f.describeUndoneStep(orchestration.Finished.Step)
+	case orchestration.Site.Source.Name != f.source.Name || orchestration.Site.Target.Name != f.target.Name:
+		// The step belongs to another migration than the given plan.
+	case orchestration.Running == nil && f.isConfigurationKnown():
+		if last := orchestration.GetLastEffectiveStep(); last != nil && last.Outcome == OutcomeDone {
+			return f.describeUndoneStep(last.Step, orchestration.Site.ListGroups())
+		}
 	}
 	return ""
 }
 
 // describeUndoneStep says which effect of the finished step a recovery has reversed, or returns "".
-func (f *siteFacts) describeUndoneStep(step Step) string {
+func (f *siteFacts) describeUndoneStep(step Step, groups []string) string {
 	if (step.Action == ActionPromote || step.Action == ActionRun) && f.primary == f.source {
 		return fmt.Sprintf("undone: cluster %s is the primary again", f.source.Name)
 	}
-	for _, task := range listTasks(step, f.site.ListGroups(), f.settings) {
+	for _, task := range listTasks(step, groups, f.settings) {
 		if task.Kind == taskMove && f.isRoutedTo(task.Group, f.source) {
 			return fmt.Sprintf("undone: group %q is routed to cluster %s", task.Group, f.source.Name)
 		}

@@ -16,7 +16,7 @@ func (s *SiteState) countStep(step Step) {
 		s.Record.StepSerial++
 	}
 	if step.isImmediate() {
-		s.Record.IsResumed = !s.Paused
+		s.Record.IsResumed = step.Action == ActionResume
 	}
 }
 
@@ -64,12 +64,33 @@ func (t *tick) adoptLateStep() {
 	isAhead := func(cluster *clusterFacts) bool {
 		return t.canStoreStep(cluster) && cluster.latest.Control.LastStep.Serial > t.record.StepSerial && cluster.latest.Control.Ballot <= t.record.Ballot
 	}
-	if t.needsAdoption() || !isAhead(t.source) && !isAhead(t.target) || !t.adoptLastStep(t.source.latest, t.target.latest) {
+	if t.needsAdoption() || t.state.HasEarlierRules {
+		return
+	}
+	if !isAhead(t.source) && !isAhead(t.target) {
+		t.reconcilePause()
+		return
+	}
+	if !t.adoptLastStep(t.source.latest, t.target.latest) {
 		return
 	}
 	t.decide(DecisionAdvance, "a cluster has seen step %d, and the log only step %d", t.next.StepSerial-1, t.record.StepSerial)
 	if operation := t.record.Operation; operation != nil && operation.PredatesRestart {
 		t.endOperation(OutcomeInterrupted, olderLogMessage)
+	}
+}
+
+// reconcilePause pauses the site under a new serial if the log and a cluster disagree on the pause of the current one.
+// A pause of the earlier rules took no serial, and an adoption may take that of a pause that it missed.
+func (t *tick) reconcilePause() {
+	for _, cluster := range []*clusterFacts{t.source, t.target} {
+		control := &cluster.latest.Control
+		if t.canStoreStep(cluster) && control.Ballot <= t.record.Ballot && control.LastStep.Serial == t.record.StepSerial && control.LastStep.IsPaused != t.durable.Paused {
+			t.next.StepSerial++
+			t.decision.Pauses = true
+			t.decide(DecisionAdvance, "only one of the log and cluster %s has the pause of step %d", cluster.Name, t.record.StepSerial)
+			return
+		}
 	}
 }
 

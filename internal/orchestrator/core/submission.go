@@ -120,6 +120,7 @@ func (s State) applySubmission(entry Entry) (State, error) {
 	if err := submission.checkStructure(); err != nil {
 		return s, err
 	}
+	s, submission = s.resolveRenamedSites(submission)
 	conflict := s.findPlanConflict(submission)
 	for index, name := range submission.Sites {
 		if _, found := s.Sites[name].FindProgress(submission.ID); found {
@@ -132,7 +133,7 @@ func (s State) applySubmission(entry Entry) (State, error) {
 			s, site = s.submit(submission, index, cmp.Or(conflict, entry.Refusals[name]))
 		}
 		progress, _ := site.FindProgress(submission.ID) // Both branches record it.
-		if progress.Outcome == OutcomeRefused && !s.HasEarlierRules {
+		if progress.Outcome == OutcomeRefused && !s.HasEarlierRules && submission.Step.Action != ActionPause {
 			conflict = cmp.Or(conflict, describeHaltedSequence(name))
 		}
 		site.appendAudit(entry.Origin, submission.Step.String(), progress.Outcome, progress.Message)
@@ -149,19 +150,25 @@ func describeHaltedSequence(site string) string {
 // If reason is not empty, or another check fails, only the site's history changes.
 func (s State) submit(submission Submission, index int, reason string) (State, SiteState) {
 	planned, _ := submission.Plan.GetSite(submission.Sites[index]) // checkStructure found it.
-	stored, isKnown := s.Sites[planned.Name]
-	if !isKnown {
-		stored = SiteState{Site: planned, Settings: submission.Plan.ApplyDefaults(), IsInactive: true}
-	}
+	stored := s.getStoredSite(submission, planned)
 	next, site := s, stored
 	takesPlan, conflict := stored.checkPlan(submission, planned)
 	if takesPlan {
 		site.storePlan(submission, planned)
 		next, conflict = s.replaceRenamedSites(&site, submission.ReplacePlan)
+		if conflict != "" && !stored.IsInactive && submission.Step.isStopping() && !submission.ReplacePlan && stored.hasOtherEndpoints(planned) {
+			next, site, conflict = s, stored, ""
+		}
 	}
 	if reason = cmp.Or(reason, conflict, site.checkStep(submission.Step)); reason != "" {
 		stored.appendHistory(submission.ID, submission.Step, OutcomeRefused, reason)
 		return s, stored
+	}
+	switch running := stored.Record.Operation; {
+	case stored.isIdle() && stored.Record.Transition.To.Epoch > 0 && !submission.Step.isImmediate() && stored.hasOtherEndpoints(site.Site):
+		site.Replaced = &IdleState{Site: stored.Site, Settings: stored.Settings, Record: stored.Record}
+	case running == nil || running.Step != submission.Step:
+		site.Replaced = nil
 	}
 	site.countStep(submission.Step)
 	site.startStep(submission, index)
