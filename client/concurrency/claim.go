@@ -37,6 +37,8 @@ type claim struct {
 	acquired *entry
 	// released is closed by the release of acquired.
 	released chan struct{}
+	// isLossReported is true once Proclaim has told the holder that the key of acquired is gone.
+	isLossReported bool
 	// held ends when the claim is lost or released. It is nil before the first acquisition.
 	held    context.Context
 	endHold context.CancelCauseFunc
@@ -164,14 +166,31 @@ func (c *claim) waitForKeyLoss(ctx context.Context, e *entry, revision kv.Revisi
 	}
 }
 
-func (c *claim) releaseHold(ctx context.Context) (kv.Revision, error) {
+// recordReportedLoss lets the next acquisition release the one that guard belongs to.
+func (c *claim) recordReportedLoss(guard kv.Compare) {
 	c.mutex.Lock()
-	e := c.acquired
-	if c.acquired = nil; e != nil {
-		c.endHold(ErrNotHeld)
-		close(c.released)
+	defer c.mutex.Unlock()
+	if c.acquired != nil && int64(c.acquired.token) == guard.Number {
+		c.isLossReported = true
 	}
-	c.mutex.Unlock()
+}
+
+// takeAcquisition ends the current acquisition and returns its entry, or nil. With onlyIfLossReported it ends no other.
+func (c *claim) takeAcquisition(onlyIfLossReported bool) *entry {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	e := c.acquired
+	if e == nil || onlyIfLossReported && !c.isLossReported {
+		return nil
+	}
+	c.acquired, c.isLossReported = nil, false
+	c.endHold(ErrNotHeld)
+	close(c.released)
+	return e
+}
+
+func (c *claim) releaseHold(ctx context.Context) (kv.Revision, error) {
+	e := c.takeAcquisition(false)
 	if e == nil {
 		return 0, ErrNotHeld
 	}

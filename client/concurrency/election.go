@@ -15,6 +15,7 @@ var ErrNoLeader = errors.New("election has no leader")
 
 // Election is one candidate in a leader election. It is a lock whose holder publishes a value.
 // Each leadership, even a lost one, needs a Resign before the same Election can win again.
+// A Campaign that starts after Proclaim has returned ErrNotHeld performs that Resign itself.
 type Election struct {
 	*claim
 }
@@ -36,6 +37,7 @@ func (e *Election) Proclaim(ctx context.Context, value []byte) (kv.Revision, err
 		Then: []kv.Op{{Put: &kv.PutRequest{Key: guard.Keys.Key, Value: value, Lease: e.lease.GetID()}}},
 	})
 	if err == nil && !result.Succeeded {
+		e.recordReportedLoss(guard)
 		err = ErrNotHeld
 	}
 	return revision, err

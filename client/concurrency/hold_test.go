@@ -196,3 +196,18 @@ func TestUnreleasedLostLockWritesNoKey(t *testing.T) {
 		t.Errorf("Lock returned %v at revision %d, expected a timeout at %d", err, f.site.GetRevision(), token+1)
 	}
 }
+
+func TestCampaignAfterAFailedProclaimWinsAgain(t *testing.T) {
+	f := newFixture(t)
+	election := concurrency.NewElection(f.grantLease(time.Hour), "name")
+	token := f.requireRevision(election.Campaign(f.ctx, nil))
+	key := election.GetKey()
+	f.site.Execute(&kv.Request{Op: kv.Op{Delete: &kv.DeleteRequest{Keys: kv.SingleKey(key)}}})
+	if _, err := election.Proclaim(f.ctx, nil); !errors.Is(err, concurrency.ErrNotHeld) {
+		t.Fatalf("Proclaim returned %v, expected ErrNotHeld", err)
+	}
+	if next := f.requireRevision(election.Campaign(f.ctx, nil)); next <= token || election.GetKey() != key {
+		t.Errorf("the second Campaign has token %d and key %q, expected a token above %d and %q", next, election.GetKey(), token, key)
+	}
+	f.requireRevision(election.Proclaim(f.ctx, nil))
+}

@@ -16,6 +16,9 @@ func (c *claim) acquireHold(ctx context.Context, value []byte) (kv.Revision, err
 	defer cancel()
 	defer context.AfterFunc(lifetime, cancel)()
 
+	if lost := c.takeAcquisition(true); lost != nil {
+		lost.leaveQueue(waitCtx)
+	}
 	// A key that waited for the release would block every other contender too.
 	err := c.waitForRelease(waitCtx, true)
 	var e *entry
