@@ -16,7 +16,7 @@ The package has one stream for each lease. Three that end with `Unavailable` mak
 ## Fix
 
 Its streams end with `FailedPrecondition`, after which it reopens them and counts no failure. A stopped gateway still refuses
-connections, so a gateway that gets SIGTERM serves its npm clients for 5 s more. By then they use the gateway that restarted
+connections, so a gateway that gets SIGTERM serves its clients for 5 s more. By then they use the gateway that restarted
 before it.
 
 ## Cost

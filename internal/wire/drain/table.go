@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/internal/wire/grpcbudget"
 )
 
@@ -28,7 +29,7 @@ const (
 	maxCloseSpread = 4 * time.Second
 	// shutdownTimeout bounds the wait for clients to finish their calls and leave.
 	shutdownTimeout = 6 * time.Second
-	// CircuitBreakerPeriod is for how long the npm package avoids a host after three failures. A gateway that stops serves it for that
+	// CircuitBreakerPeriod is for how long the npm package avoids a host after three failures. A gateway that stops with such a client serves for that
 	// long first, because in a rolling restart the client may still avoid the gateway that has just returned.
 	CircuitBreakerPeriod = 5 * time.Second
 )
@@ -121,7 +122,7 @@ func (t *Table) SetState(state replication.DrainState) {
 	for c := range t.connections {
 		switch {
 		case state.Retired:
-			t.scheduleDrain(c, t.getCloseDelay(c)+rand.N(min(time.Duration(len(t.connections))*closeInterval, maxCloseSpread)))
+			t.scheduleDrain(c, rand.N(min(time.Duration(len(t.connections))*closeInterval, maxCloseSpread)))
 		case !c.draining && c.rank < state.Admitted:
 			t.drainConnection(c)
 		case c.draining && !c.isClosing && state.Admitted == 0:
@@ -134,20 +135,15 @@ func (t *Table) SetState(state replication.DrainState) {
 	}
 }
 
-func (t *Table) getCloseDelay(c *connection) time.Duration {
-	if t.IsGateway && c.getUsage().library == replication.LibraryNode {
-		return CircuitBreakerPeriod
-	}
-	return 0
-}
-
-func (t *Table) getMaxCloseDelay() (delay time.Duration) {
+func (t *Table) hasNpmClient() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for c := range t.connections {
-		delay = max(delay, t.getCloseDelay(c))
+		if c.getUsage().library == replication.LibraryNode {
+			return true
+		}
 	}
-	return delay
+	return false
 }
 
 // NewServeContext returns the context of a server that lets its clients finish their calls and leave when ctx ends.
@@ -164,11 +160,14 @@ func (t *Table) NewServeContext(ctx context.Context) (context.Context, context.C
 }
 
 // CloseConnections refuses new connections and closes the others gracefully. It returns when none is left,
-// when ctx ends, or after timeout, which starts after any CircuitBreakerPeriod.
+// when ctx ends, or after timeout. A gateway with an npm client first serves every client for CircuitBreakerPeriod.
 func (t *Table) CloseConnections(ctx context.Context, timeout time.Duration) {
+	if t.IsGateway && t.hasNpmClient() {
+		wakeup.Sleep(ctx, CircuitBreakerPeriod)
+	}
 	t.isStopping.Store(true)
 	t.SetState(replication.DrainState{Admitted: replication.FullAdmission, Retired: true})
-	ctx, cancel := context.WithTimeout(ctx, t.getMaxCloseDelay()+timeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for ctx.Err() == nil && t.countConnections() > 0 {
 		time.Sleep(pollInterval)

@@ -269,3 +269,21 @@ func TestStoppingGatewayServesNpmUntilItsCircuitBreakersClose(t *testing.T) {
 		}
 	})
 }
+
+func TestStoppingGatewayServesOtherClientsAsLongAsNpm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := Table{IsGateway: true}
+		recordRange(t, addConnection(t, &table), "user-agent", "grpc-node-js/1.9.0")
+		other, stopped := addConnection(t, &table), make(chan struct{})
+		other.requestClose = func() { go table.remove(other) }
+		go func() {
+			defer close(stopped)
+			table.CloseConnections(t.Context(), time.Second)
+		}()
+		time.Sleep(CircuitBreakerPeriod - time.Millisecond)
+		if table.add(&connection{requestClose: func() {}}); table.countConnections() != 3 {
+			t.Errorf("%d connections are served, expected the 2 existing ones and a new one", table.countConnections())
+		}
+		<-stopped
+	})
+}

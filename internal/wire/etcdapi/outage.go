@@ -31,8 +31,9 @@ func getStreamTimeout(canReopen bool) time.Duration {
 // getCallTimeout returns the outage from which the calls of library are refused.
 func getCallTimeout(library replication.EtcdLibrary) time.Duration {
 	if library == replication.LibraryNode {
-		// Earlier refusals would prolong a shorter outage of the whole site.
-		return drain.CircuitBreakerPeriod
+		// In an outage of the whole site, refusals open the circuit breaker of every host. The client then
+		// cannot reopen a keepalive stream for up to drain.CircuitBreakerPeriod after the outage.
+		return finalNotServingTimeout
 	}
 	return getStreamTimeout(library.CanMove())
 }

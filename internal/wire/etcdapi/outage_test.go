@@ -71,7 +71,7 @@ func TestCallsLeaveAServerWithAnOutage(t *testing.T) {
 func TestNpmKeepalivesAndCallsLeaveAServerWithAnOutage(t *testing.T) {
 	t.Parallel()
 	service := &isolatableService{Service: startNode(t)}
-	f, _ := serveWithOutages(t, service, service.isServing)
+	f, table := serveWithOutages(t, service, service.isServing)
 	connection := connectRaw(t, f.Endpoints()[0], grpc.WithUserAgent("grpc-node-js/1.9.0"))
 	stream, err := pb.NewLeaseClient(connection).LeaseKeepAlive(f.ctx)
 	testsupport.RequireNoError(t, err)
@@ -82,8 +82,50 @@ func TestNpmKeepalivesAndCallsLeaveAServerWithAnOutage(t *testing.T) {
 	service.isIsolated.Store(true)
 	_, err = stream.Recv()
 	requireEqual(t, "status code of the stream", status.Code(err), codes.FailedPrecondition)
+	// The table counts checks, so each further measurement accelerates the outage.
+	for range 15 {
+		runUntilCleanup(t, func(ctx context.Context) error {
+			table.MeasureOutages(ctx, service, service.isServing)
+			return nil
+		})
+	}
 	_, err = pb.NewKVClient(connection).Put(f.ctx, &pb.PutRequest{Key: []byte("k")})
 	requireEqual(t, "status code of the put", status.Code(err), codes.Unavailable)
+	if outage := table.GetOutage(); outage < 30*time.Second {
+		t.Errorf("the put was refused after an outage of %s, expected at least 30s", outage)
+	}
+}
+
+// marginService reports by how much the deadline of a write precedes that of its gRPC call.
+type marginService struct {
+	kv.Service
+	margins chan time.Duration
+}
+
+func (s marginService) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
+	if request.IsWrite() {
+		callDeadline, _ := grpc.ServerTransportStreamFromContext(ctx).(interface{ Context() context.Context }).Context().Deadline()
+		deadline, _ := ctx.Deadline()
+		s.margins <- callDeadline.Sub(deadline)
+	}
+	return s.Service.Do(ctx, request)
+}
+
+func TestHeldWriteKeepsItsDeadlineMargin(t *testing.T) {
+	t.Parallel()
+	margins := make(chan time.Duration, 1)
+	service := &isolatableService{Service: marginService{startNode(t), margins}}
+	f, table := serveWithOutages(t, service, service.isServing)
+	connection := connectRaw(t, f.Endpoints()[0], grpc.WithUserAgent("grpc-node-js/1.9.0"))
+	service.isIsolated.Store(true)
+	testsupport.WaitUntil(t, testTimeout, "calls are held", func() bool { return table.GetOutage() >= drain.OutageTimeout })
+	ctx, cancel := context.WithTimeout(f.ctx, 9*time.Second)
+	defer cancel()
+	// Less than 5 s then remain, of which 2% is less than the maximum margin.
+	defer time.AfterFunc(4500*time.Millisecond, func() { service.isIsolated.Store(false) }).Stop()
+	_, err := pb.NewKVClient(connection).Put(ctx, &pb.PutRequest{Key: []byte("k")})
+	testsupport.RequireNoError(t, err)
+	requireEqual(t, "margin", <-margins, 100*time.Millisecond)
 }
 
 func TestIdleServerThatOnlyForwardsHasNoLastingOutage(t *testing.T) {

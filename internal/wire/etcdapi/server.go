@@ -143,21 +143,22 @@ func (s *server) execute(ctx context.Context, request *kv.Request) (*kv.Response
 	if err := request.Validate(); err != nil {
 		return nil, convertError(err)
 	}
-	call := drain.GetStream(ctx)
-	if err := holdDuringOutage(ctx, call); err != nil {
-		return nil, err
-	}
 	// clientv3 repeats a read, a grant or a revocation after any timeout.
-	if !request.IsWrite() || request.Grant != nil || request.Revoke != nil {
-		return s.sendRequest(ctx, call, request)
-	}
+	isRepeatable := !request.IsWrite() || request.Grant != nil || request.Revoke != nil
 	// After DeadlineExceeded the npm package sends a write again, possibly with a new deadline, so a write times out before that.
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && !isRepeatable {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-min(time.Until(deadline)/deadlineMarginDivisor, maxDeadlineMargin)))
 		defer cancel()
 	}
+	call := drain.GetStream(ctx)
+	if err := holdDuringOutage(ctx, call); err != nil {
+		return nil, err
+	}
 	response, err := s.sendRequest(ctx, call, request)
+	if isRepeatable {
+		return response, err
+	}
 	return response, replaceUnavailable(ctx, err, "; the write may have taken effect")
 }
 
