@@ -6,8 +6,8 @@
 
 **Cause.** The margin before the deadline was 2% of the time that remained after the hold, so the client timed out first and sent the write again.
 
-**Fix.** The margin is computed on arrival, and bounds the hold too. This is partial: with this change the tester saw no repeat at 50 puts/s,
-but 3 at 200 puts/s. That cause is unconfirmed; the client may lag by more than the margin.
+**Fix.** The margin is computed on arrival, and bounds the hold too. The bug remains open: on a busy machine, 3 to 19 keys of each client
+were still written twice. That cause is unconfirmed; the client may lag by more than the margin.
 
 **Cost.** A held write times out up to 100 ms earlier.
 
