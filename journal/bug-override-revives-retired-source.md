@@ -6,6 +6,9 @@
 
 **Fix.** Both forms of the override share one check of the plan.
 
+A model tester of this fix got past it by giving the third cluster the first one's name. The check now also refuses a plan whose target was fenced
+as the standby of a sync primary, or of another instance than the plan's source.
+
 **Cost.** None.
 
-**Test.** `core` TestStandaloneOverrideRefusesAnEarlierPlan.
+**Test.** `core` TestStandaloneOverrideRefusesAnEarlierPlan and TestStandaloneOverrideRefusesAnEarlierPlanWithReusedNames.

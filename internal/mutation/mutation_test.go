@@ -23,6 +23,19 @@ type mutation struct {
 
 const discarded = "released state was discarded"
 
+// seedComparisons spans the comparisons by digest and by lineage. Either alone prevents the erasure.
+const seedComparisons = `found || !continuation.IsLossless && primary.matchEnd(c.History, continuation) != MatchEqual {
+		return Loss{After: primary.limitToCertain(c.History, shared.Revision, continuation), Through: c.History.Position}, true
+	}
+	return loss, false
+}
+
+// FindLossByLineage is FindLoss without the comparison of contents.
+func (c Copy) FindLossByLineage(primary History) (Loss, bool) {
+	shared, continuation := c.History.findFork(primary)
+	isContained := shared.Sequence >= c.History.Position.Sequence
+	if isContained ||`
+
 var mutations = []mutation{
 	{"sync gate", "state/control.go", "= next.Mode == replication.ModeSync, position", "= false, position", discarded},
 	{"reply waits for release", "state/view.go", "v.GetReleased().Sequence >= result.Sequence", "true", "no node has released"},
@@ -43,7 +56,7 @@ var mutations = []mutation{
 	{"restart of a cluster", "state/restart.go", "if m.control.Phase != replication.PhaseReady {", "if true {", discarded + "|stale reply|diverged"},
 	{"jump after a restart", "state/restart.go", "m.jumpRevision(unixMicroseconds, false, command.FirstUncertain)", "", discarded + "|stale reply|diverged"},
 	{"jump at a takeover", "state/control.go", "if !logged.isUnversioned {", "if !isTakeover {", discarded},
-	{"comparison before a seed", "replication/history.go", "if isContained ||", "if true || isContained ||", "a seed erases"},
+	{"comparison before a seed", "replication/history.go", seedComparisons, strings.NewReplacer("found || ", "found || false && ", "if isContained", "if true || isContained").Replace(seedComparisons), "a seed erases"},
 	{"lossless forced rollback", "replication/history.go", "|| continuation.IsLossless &&", "|| false &&", "no progress"},
 	{"branch check in the mirror", "state/mirror.go", "change.Branch != branch", "false", "diverged"},
 	{"digest of a restored tail", "state/comparison.go", "replication.MatchFingerprints(own, command.End)", "replication.MatchFingerprints(own, own)", discarded},

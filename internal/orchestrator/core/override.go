@@ -131,7 +131,21 @@ func (f *siteFacts) checkOverridePlan(cluster *clusterFacts) *refusal {
 	if cluster == f.source && f.predatesPreviousRetire() {
 		return cluster.checkSingleInstance()
 	}
-	return cmp.Or(cluster.checkSingleInstance(), f.checkNoLaterMigration())
+	return cmp.Or(cluster.checkSingleInstance(), f.checkNoLaterMigration(), f.checkTargetIsNotRetired())
+}
+
+// checkTargetIsNotRetired fails if the target was the source of a migration to a cluster that has the name of this plan's source.
+// This plan's source is never the primary in sync mode, and has its own instance.
+func (f *siteFacts) checkTargetIsNotRetired() *refusal {
+	control := &f.target.latest.Control
+	if control.Phase != replication.PhaseFenced || control.Configuration.Primary != f.source.Name || f.target.getEpoch() <= f.source.getEpoch() {
+		return nil
+	}
+	isOtherSource := f.source.latest.Control.HoldsCopy() && control.Link.CheckMember(f.source.Name, f.source.getInstance()) != nil
+	if control.Configuration.Mode != replication.ModeSync && !isOtherSource {
+		return nil
+	}
+	return refusePermanently("use the plan of the latest migration", "cluster %s was retired after epoch %d of another migration", f.target.Name, f.target.getEpoch())
 }
 
 // findCluster returns the source, with a refusal, if name is that of neither cluster.

@@ -119,3 +119,15 @@ func TestOverrideAcceptsASourceFromBeforeThePreviousRetire(t *testing.T) {
 		slices.Reverse(control.Link.Members)
 	}
 }
+
+func TestStandaloneOverrideRefusesAnEarlierPlanWithReusedNames(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.runSteps("run --retire")
+	control := &s.target.control
+	control.Phase, control.LaterEpoch = replication.PhaseFenced, 7
+	control.Configuration = replication.Configuration{Epoch: 6, Primary: s.source.Name, Mode: replication.ModeSync}
+	s.pollNodes(s.now, 0, true)
+	if _, _, err := NewStandaloneTakeover(s.now, s.Site, s.views, s.target.Name); err == nil || !strings.Contains(err.Error(), "another migration") {
+		t.Errorf("the override returned %v, expected a refusal that names the other migration", err)
+	}
+}
