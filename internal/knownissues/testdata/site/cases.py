@@ -1,0 +1,177 @@
+"""Usage: cases.py CASE BINARY. Each run_CASE function returns (has_held, expected, got). CONTROL=1 omits its trigger."""
+import json
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+import traceback
+
+from harness import ALL_PROCESSES, BRIDGES, CLIENTS, ORCHESTRATORS, SOURCE, TARGET, SetupError, Site, wait_until
+
+IS_CONTROL = os.environ.get("CONTROL") == "1"
+
+
+def build_gateway_command(site, *arguments):
+    addresses = [f"127.0.0.1:{site.get_port_range(bridge).split('-')[1]}" for bridge in BRIDGES]
+    return [os.environ["ETCDCTL"], "--endpoints", ",".join(addresses), *arguments]
+
+
+def run_unreachable_restored_source_serves(site):
+    """The retired source is restored from before the migration. Trigger: no bridge or orchestrator runs."""
+    site.put_key(SOURCE, "/key", "old")
+    site.pause_processes(SOURCE)
+    site.back_up_disks(SOURCE)
+    site.resume_processes(SOURCE)
+    site.run_steps("seed", "move all", "promote", "retire --yes")
+    site.put_key(TARGET, "/key", "new")
+    site.kill_processes(SOURCE if IS_CONTROL else SOURCE + BRIDGES + ORCHESTRATORS)
+    site.restore_disks(SOURCE)
+    site.start_processes(SOURCE)
+    time.sleep(4)
+    _, value = site.run_client(site.build_kv_command(SOURCE, "--timeout", "3s", "get", "/key"))
+    return value != "old", "the value 'new' or an error", repr(value)
+
+
+def run_override_beside_unreachable_orchestrator(site):
+    """The source and the operator are cut off from the rest, which continues. Trigger: recover --without-orchestrator."""
+    site.run_steps("seed", "move all", "promote")
+    site.kill_processes(SOURCE)
+    site.partition_processes(SOURCE, BRIDGES + ORCHESTRATORS)
+    site.start_processes(SOURCE)
+    site.put_key(TARGET, "/key", "value")
+    rules = site.block_packets(CLIENTS, TARGET + ORCHESTRATORS)
+    time.sleep(3)
+    if not IS_CONTROL:
+        site.print_progress(site.run_client(site.build_plan_command("recover", "--primary", "source", "--without-orchestrator")))
+    site.unblock_packets(rules)
+    writer_count = sum(site.run_client(site.build_kv_command(names, "--timeout", "4s", "put", "/key", names[0]))[0] == 0 for names in (SOURCE, TARGET))
+    return writer_count == 1, "1 cluster that acknowledges writes", writer_count
+
+
+def run_unstored_pause_is_lost(site):
+    """The orchestrator is restored from before a pause. Trigger: both clusters were down at the pause."""
+    site.run_steps("seed")
+    site.pause_processes(ORCHESTRATORS)
+    site.back_up_disks(ORCHESTRATORS)
+    site.resume_processes(ORCHESTRATORS)
+    site.kill_processes([] if IS_CONTROL else SOURCE + TARGET)
+    site.run_steps("pause")
+    time.sleep(1)
+    site.kill_processes(ALL_PROCESSES)
+    site.restore_disks(ORCHESTRATORS)
+    site.start_processes(ALL_PROCESSES)
+    site.put_key(SOURCE, "/key", "value")
+    site.run_client(site.build_plan_command("verify"))
+    site.print_progress(site.run_client(site.build_plan_command("promote"), timeout=8))
+    primary = site.get_site_status()["primary"]
+    return primary == "source", "primary source, because the site is paused", f"primary {primary}"
+
+
+def run_new_client_uses_foreign_keyspace(site):
+    """The retired source's addresses serve another keyspace. Trigger: the client reaches no node of the target."""
+    site.run_steps("seed", "move all", "promote", "retire --yes")
+    site.kill_processes(SOURCE + BRIDGES + ORCHESTRATORS)
+    site.wipe_disks(SOURCE)
+    site.start_processes(SOURCE)
+    command = [site.binary, "init", "--endpoints", ",".join(map(site.get_address, SOURCE)), "--protocol", "v1"]
+    wait_until(lambda: site.run_client(command)[0] == 0, "init of the wiped source")
+    site.kill_processes([] if IS_CONTROL else TARGET)
+    exit_status, output = site.run_client(site.build_plan_command("kv", "put", "/key", "value"))
+    return exit_status != 0, "no write to the foreign keyspace", repr(output)
+
+
+def run_link_loss_strands_one_side(site):
+    """In sync mode the bridges lose the source. Trigger: one stock client lists only the source."""
+    site.run_steps("seed", "move all", "promote")
+    if not IS_CONTROL:
+        site.start_client(site.build_etcdctl_command(SOURCE, "watch", "/key"))
+    time.sleep(15)
+    site.partition_processes(SOURCE, BRIDGES)
+    time.sleep(5)
+    exit_status, output = site.run_client(build_gateway_command(site, "put", "/key", "value"))
+    return exit_status == 0, "a write through the gateways", repr(output[-100:])
+
+
+def run_late_target_delays_link_recovery(site):
+    """In sync mode the bridges cannot reach the source. Trigger: every target node is stopped for 230 ms of each 330 ms."""
+    site.run_steps("seed", "move all", "promote")
+    is_finished = threading.Event()
+
+    def throttle_target():
+        while not IS_CONTROL and not is_finished.wait(0.1):
+            site.pause_processes(TARGET)
+            time.sleep(0.23)
+            site.resume_processes(TARGET)
+
+    throttler = threading.Thread(target=throttle_target)
+    throttler.start()
+    try:
+        time.sleep(2)
+        site.block_packets(BRIDGES, SOURCE)
+        exit_status, output = site.run_client(site.build_plan_command("kv", "--timeout", "6s", "put", "/key", "value"))
+    finally:
+        is_finished.set()
+        throttler.join()
+    return exit_status == 0, "a write within 6 s", repr(output)
+
+
+def run_full_disks_prevent_election(site):
+    """The leader restarts. Trigger: every disk of its cluster is full."""
+    site.put_key(SOURCE, "/key", "value")
+    site.kill_processes(ALL_PROCESSES)
+    site.back_up_disks(SOURCE)
+    paths = list(map(site.get_data_directory, SOURCE))
+    try:
+        for path in paths:
+            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=200m", "tmpfs", path], check=True)
+            subprocess.run(["cp", "-a", f"{path}.backup/.", path], check=True)
+        site.start_processes(SOURCE)
+        site.put_key(SOURCE, "/key", "value")
+        leader = site.get_leader("source")
+        for path in [] if IS_CONTROL else paths:
+            usage = os.statvfs(path)
+            subprocess.run(["mount", "-o", f"remount,size={(usage.f_blocks - usage.f_bfree) * usage.f_frsize}", path], check=True)
+        for _ in range(200):
+            if site.run_client(site.build_kv_command(SOURCE, "--timeout", "2s", "put", "/large", "v" * 100_000))[0] != 0:
+                break
+        site.kill_processes([leader])
+        site.start_processes([leader])
+        _, value = site.run_client(site.build_kv_command(SOURCE, "--timeout", "8s", "get", "/key"))
+    finally:
+        subprocess.run(["umount", "--lazy", *paths])
+    return value == "value", "that reads continue", repr(value)
+
+
+def run_retire_cuts_off_partitioned_source(site):
+    """A stock client lists only the source. Trigger: the bridges and the orchestrator cannot reach the source."""
+    site.run_steps("seed", "move all", "promote")
+    if not IS_CONTROL:
+        site.partition_processes(SOURCE, BRIDGES + ORCHESTRATORS)
+    site.start_client(site.build_etcdctl_command(SOURCE, "watch", "/key"))
+    time.sleep(16)
+    if site.get_site_status()["primary"] != "target":
+        raise SetupError("the site was rolled back")
+    exit_status, output = site.run_client(site.build_plan_command("retire", "--yes"))
+    return exit_status != 0, "a refusal of retire", repr(output[-100:])
+
+
+def main():
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    site = Site(sys.argv[2])
+    try:
+        site.start_site()
+        has_held, expected, got = globals()[f"run_{sys.argv[1]}"](site)
+    except Exception as error:
+        traceback.print_exc()
+        print(f"setup failed: {error}")
+        return 2
+    finally:
+        site.close()
+    print(f"{'HELD' if has_held else 'BUG'}: expected {expected}; got {got}")
+    return 0 if has_held else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
