@@ -62,6 +62,21 @@ func findCommittedEntry(size int, reports []report, assumedCount int) (committed
 	return committed
 }
 
+// adoptEarlierProof raises committed to the lowest CommittedIndex of the peers of feature version 2 that have joined, whose logs prove nothing any more.
+// A leader of that version takes the lowest index of all nodes. Such a proof has no term; see matchProof.
+func adoptEarlierProof(committed entryID, reports []report) entryID {
+	var earlier entryID
+	for _, other := range reports {
+		if !other.HasAcceptedField && other.CommittedIndex != 0 && (earlier.Index == 0 || other.CommittedIndex < earlier.Index) {
+			earlier.Index = other.CommittedIndex
+		}
+	}
+	if earlier.Index > committed.Index {
+		return earlier
+	}
+	return committed
+}
+
 // countAcceptors returns the number of distinct disks in reports that have accepted entry.
 func countAcceptors(reports []report, entry entryID) int {
 	var owners []nodeID

@@ -71,3 +71,16 @@ func TestCommittedIndexNeedsAQuorumOfDistinctLogsInTheEntrysTerm(t *testing.T) {
 		}
 	}
 }
+
+func TestLatePollTakesTheProofOfPeersOfFeatureVersion2(t *testing.T) {
+	own := buildReport(t, 5, logWrite{2, 2, 9})
+	var reports []report
+	for _, committedIndex := range []uint64{9, 8, 9, 9} {
+		reports = append(reports, report{Identity: identity{Instance: 1, IsComplete: true}, Term: 2, Last: own.Last, CommittedIndex: committedIndex})
+	}
+	decision, err := decideJoin(5, 5, own, reports)
+	testsupport.RequireNoError(t, err)
+	if decision.committed.Index != 8 {
+		t.Fatalf("the committed index is %d, expected 8", decision.committed.Index)
+	}
+}

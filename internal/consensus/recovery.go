@@ -131,6 +131,7 @@ func decideJoin(self nodeID, size int, own report, reports []report) (joinDecisi
 	decision.isUnproven = voucherCount < requiredCount && !decision.isCreation
 	decision.committed = findCommittedEntry(size, logs, 0)
 	decision.isProofIncomplete = decision.isUnproven && decision.committed.isBefore(findCommittedEntry(size, logs, size-1-len(reports)))
+	decision.committed = adoptEarlierProof(decision.committed, logs)
 	if completeCount >= requiredCount {
 		if count := countUndamaged(logs); count < requiredCount && len(reports) < size-1 {
 			// A peer that has not answered may hold the only copy of a committed entry.
