@@ -164,7 +164,7 @@ func (c *checker) checkOperations() {
 		c.require(o.Revision <= c.FinalRevision, "P1 acknowledged write", "%+v is past final revision %d", o, c.FinalRevision)
 		var executions []int64
 		if o.Value != "" {
-			executions = c.skipUndoneCampaigns(o, c.valueRevisions[o.Value])
+			executions = c.valueRevisions[o.Value]
 		}
 		c.require(len(executions) <= 1, "P6 at most once", "%+v executed at %v", o, executions)
 		c.require(!o.IsUnauthorized || o.Outcome != outcomeAcknowledged && len(executions) == 0, "authorization", "%+v executed at %v", o, executions)

@@ -61,16 +61,6 @@ func (c *checker) isSkipped(revision int64) bool {
 	})
 }
 
-// skipUndoneCampaigns omits each execution of a campaign that both a jump and the deletion of its key separate from the next.
-// A restart can make the fencing token uncertain, and the library then creates the key again in a new request.
-func (c *checker) skipUndoneCampaigns(o *operation, executions []int64) []int64 {
-	for o.Kind == kindCampaign && len(executions) > 1 && executions[0] != o.Revision && c.getEntry(o.Key, executions[1]-1).Version == 0 &&
-		slices.ContainsFunc(c.gaps, func(g gap) bool { return executions[0] <= g.from && g.to < executions[1] }) {
-		executions = executions[1:]
-	}
-	return executions
-}
-
 func TestCheckerJudgesRecordsWithGap(t *testing.T) {
 	jumpEnd := time.Now().UnixMicro()
 	first, second := entry{rootPrefix + "kept/2", "", jumpEnd + 1, jumpEnd + 1, 1}, entry{rootPrefix + "kept/3", "", jumpEnd + 2, jumpEnd + 2, 1}
@@ -78,14 +68,6 @@ func TestCheckerJudgesRecordsWithGap(t *testing.T) {
 		r.Watches = append(r.Watches, watchRecord{Client: "late", Prefix: rootPrefix, StartRevision: start, IsCompacted: isCompacted, Batches: batches})
 	}
 	batch := eventBatch{200, []entry{first, second}}
-	repeatLeaderPut := func(kind operationKind, revision int64) func(*record) {
-		return func(r *record) {
-			repeated := entry{leaderKey, "0 leader", jumpEnd + 3, jumpEnd + 3, 1}
-			r.FinalRevision = jumpEnd + 4
-			addWatch(r, repeated.ModRevision, false, eventBatch{201, []entry{repeated, {leaderKey, "", 0, r.FinalRevision, 0}}})
-			r.Operations = append(r.Operations, operation{Kind: kind, Key: leaderKey, Value: repeated.Value, End: 300, Outcome: outcomeAcknowledged, Revision: revision, HadEffect: true})
-		}
-	}
 	for _, planted := range []struct {
 		name, rule string
 		plant      func(*record)
@@ -96,9 +78,6 @@ func TestCheckerJudgesRecordsWithGap(t *testing.T) {
 			addWatch(r, jumpEnd, false, batch)
 			r.Operations[compactedReadIndex].ReadRevision = nextRevision
 		}},
-		{"campaign repeated after the gap", "", repeatLeaderPut(kindCampaign, jumpEnd+3)},
-		{"campaign repeated after its acknowledgement", "P6 at most once", repeatLeaderPut(kindCampaign, 13)},
-		{"put repeated after the gap", "P6 at most once", repeatLeaderPut(kindPut, jumpEnd+3)},
 		{"jump to another time", "P1 no gap", func(r *record) { r.FinalRevision = 2 * jumpEnd }},
 		{"jump without a fault", "P1 no gap", func(r *record) { r.FaultsSince = 0 }},
 		{"jump before the first fault", "P1 no gap", func(r *record) { r.FaultsSince = jumpEnd + 1_000_000 }},
