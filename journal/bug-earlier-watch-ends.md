@@ -24,3 +24,5 @@ Two protocol fields, and one response without events that an application of clie
 ## Test
 
 `TestUncertainCursorNeedsTheGapEndOfThisHistory`, `TestProgressIsNeverUncertain`, `TestWatchAttachesAgainWithTheGapEndOfItsLastEvent`, `TestUncertainEventIsFollowedByAResumePoint`
+
+A library watch on the standby can also still end, probably because the mirror delivers the uncertain changes before the jump. A model tester of this fix saw that in two runs of four.

@@ -30,3 +30,8 @@ func (s *Stream) IsAnyServerBusy() bool {
 	busyAt := s.table.peerBusyAt.Load()
 	return s.table.Load.IsBusy() || busyAt != nil && time.Since(*busyAt) < busyReportLifetime
 }
+
+// WasBusyWithin reports whether this server was busy during the last period.
+func (s *Stream) WasBusyWithin(period time.Duration) bool {
+	return s.table != nil && s.table.Load.WasBusyWithin(period)
+}

@@ -44,7 +44,8 @@ func holdDuringOutage(ctx context.Context, call *drain.Stream) error {
 		if !wakeup.Sleep(ctx, holdInterval) {
 			return rpctypes.ErrGRPCTimeout
 		}
-		if call.GetOutage() >= getCallTimeout(call.Library) {
+		if outage := call.GetOutage(); outage >= getCallTimeout(call.Library) ||
+			call.Library == replication.LibraryNode && outage >= drain.CircuitBreakerPeriod && call.WasBusyWithin(outage) {
 			return call.RefuseCall(ctx)
 		}
 	}

@@ -142,3 +142,27 @@ func TestIdleServerThatOnlyForwardsHasNoLastingOutage(t *testing.T) {
 	_, err := f.KeepAliveOnce(f.ctx, f.grant(60))
 	testsupport.RequireNoError(t, err)
 }
+
+// Held calls take the connection's streams, so the client could open no keepalive stream to be sent elsewhere.
+func TestBusyServerRefusesHeldNpmCallsEarly(t *testing.T) {
+	t.Parallel()
+	service := &isolatableService{Service: startNode(t)}
+	f, table := serveWithOutages(t, service, service.isServing)
+	service.isIsolated.Store(true)
+	testsupport.WaitUntil(t, testTimeout, "calls are held", func() bool { return table.GetOutage() >= drain.OutageTimeout })
+	const connectionCount, callsPerConnection = 20, 40
+	results := make(chan error, connectionCount*callsPerConnection)
+	for range connectionCount {
+		client := pb.NewKVClient(connectRaw(t, f.Endpoints()[0], grpc.WithUserAgent("grpc-node-js/1.9.0")))
+		for range callsPerConnection {
+			go func() {
+				_, err := client.Range(f.ctx, &pb.RangeRequest{Key: []byte("k")})
+				results <- err
+			}()
+		}
+	}
+	requireEqual(t, "status code of the first result", status.Code(<-results), codes.Unavailable)
+	if outage := table.GetOutage(); outage >= 30*time.Second {
+		t.Errorf("the first call was refused after an outage of %s, expected less than 30s", outage)
+	}
+}

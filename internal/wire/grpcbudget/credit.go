@@ -95,3 +95,9 @@ func (c *Connection) addStreams(count int64) {
 		c.writer.setStreamLimit(c.calls.streamCount + c.calls.credit)
 	}
 }
+
+// WasBusyWithin reports whether the server had more than half of callCapacity during the last period.
+func (l *ServerLoad) WasBusyWithin(period time.Duration) bool {
+	busyAt := l.busyAt.Load()
+	return busyAt != nil && time.Since(*busyAt) < period
+}
