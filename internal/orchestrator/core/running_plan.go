@@ -196,6 +196,20 @@ type IdleState struct {
 	Record   Record        `json:"record"`
 }
 
+// undoRefusedStep restores site.Replaced, under its own name if the step renamed the site.
+func (s State) undoRefusedStep(site SiteState, hasRestarted bool) (State, SiteState) {
+	restored := site
+	if restored.restoreIdleState(hasRestarted); restored.Site.Name == site.Site.Name {
+		return s, restored
+	}
+	if earlier := s.Sites[restored.Site.Name]; earlier.IsInactive {
+		earlier.Site, earlier.Settings, earlier.Record, earlier.Paused, earlier.IsInactive = restored.Site, restored.Settings, restored.Record, site.Paused, false
+		site.Record, site.Paused, site.IsInactive = site.Record.newSuccessor(), false, true
+		s = s.replaceSite(earlier)
+	}
+	return s, site
+}
+
 // restoreIdleState follows the refusal of the step that replaced s.Replaced.
 func (s *SiteState) restoreIdleState(hasRestarted bool) {
 	current, restored := s.Record, s.Replaced.Record

@@ -202,7 +202,7 @@ func (s State) applyDecision(decision Decision, origin Origin) (State, error) {
 	site.Record, site.Paused = decision.Record, site.Paused || decision.Pauses
 	if site.Replaced != nil && decision.Outcome != "" {
 		if decision.Outcome == OutcomeRefused && running != nil {
-			site.restoreIdleState(running.PredatesRestart)
+			s, site = s.undoRefusedStep(site, running.PredatesRestart)
 		}
 		site.Replaced = nil
 	}

@@ -149,3 +149,23 @@ func TestRunningPlanTakesNoUnconfirmedVersion(t *testing.T) {
 	s.plan.Sites[0].Source.Version, s.views[RoleSource] = codec.V2, nil
 	s.expectOutcome(s.submitStep("resume"), OutcomeRefused, "version")
 }
+
+func TestRefusedStepUnderANewNameKeepsTheRetiredSite(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.runSteps("run --retire")
+	expected, planned := s.state.Sites[s.Name], &s.plan.Sites[0]
+	planned.Name, planned.Source, planned.Target = "renamed", planned.Target, s.newSpareCluster().Cluster
+	planned.Target.Name = "third"
+	state, err := s.state.Apply(Entry{Submission: &Submission{ID: "a", Plan: s.plan, Sites: []string{planned.Name}, Step: Step{Action: ActionSeed}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	renamed := state.Sites[planned.Name]
+	if state, err = state.Apply(Entry{Decision: &Decision{Term: state.Term, Site: planned.Name, Version: renamed.Version, Record: renamed.Record, Outcome: OutcomeRefused}}); err != nil {
+		t.Fatal(err)
+	}
+	name := expected.Site.Name
+	if active := state.ListActiveSites(); len(active) != 1 || active[0] != name || state.Sites[name].Record.Transition != expected.Record.Transition {
+		t.Errorf("the active sites are %v, and %s has record %+v; expected only that site, with the record of the retire", active, name, state.Sites[name].Record)
+	}
+}

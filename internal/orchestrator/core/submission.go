@@ -170,6 +170,11 @@ func (s State) submit(submission Submission, index int, reason string) (State, S
 	case running == nil || running.Step != submission.Step:
 		site.Replaced = nil
 	}
+	for _, name := range s.ListActiveSites() {
+		if renamed := s.Sites[name]; next.Sites[name].IsInactive && renamed.isIdle() && renamed.Record.Transition.To.Epoch > 0 && stored.IsInactive && !submission.Step.isImmediate() {
+			site.Replaced = &IdleState{Site: renamed.Site, Settings: renamed.Settings, Record: renamed.Record}
+		}
+	}
 	site.countStep(submission.Step)
 	site.startStep(submission, index)
 	if !submission.Step.isImmediate() {
