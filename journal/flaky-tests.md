@@ -97,3 +97,8 @@ An independent check found it as strict as before. Neither version detects a lim
 `TestNewClientNeverUsesAnOutdatedSource` failed once in CI, and 29 times in 10 s of 16 concurrent repetitions. The source got no request: `clienttest.Node.Kill` only cancelled
 a context, so the killed target could still acknowledge the next write. `Kill` now waits until the node has stopped serving, and the test passed 192 runs of 192, 32 at a time.
 A request handler that kills its own node must do so in another goroutine, or it deadlocks.
+
+## The mutation "jump at a takeover"
+
+The simulation stops after a few failing seeds, and which ones run depends on scheduling. Without the jump, most report a revision below one that a client saw
+after an earlier jump, and few report discarded state, so the mutation test failed although the mutation was caught. It now accepts both reports.
