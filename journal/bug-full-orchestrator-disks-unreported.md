@@ -13,7 +13,10 @@ entry. From 2 s on rollback is `unavailable`, a running step is `stalled`, a ful
 A command whose submission may be in the log says that it may still run. Probing an idle log was rejected, because it would use up the last
 space that a recovery needs.
 
-**Cost.** Nothing shows until some entry is overdue. `disk_full` names only the reporting replica's own disk.
+A model tester of this fix filled the disks while no step ran, so no entry was overdue. A replica now also reports a full disk from its free
+space, and `status` asks every replica. `TestIdleDiskWithoutFreeSpaceIsFull` and `cli` `TestStatusNamesAnOrchestratorFollowerWithAFullDisk` show that.
+
+**Cost.** Beside the alert, rollback stays `available` until some entry is overdue. A silent replica delays `status` by 0.5 s. A dashboard names only its own replica's disk.
 
 **Test.** `TestProposalIsPendingUntilAnEntryIsApplied` and `TestFailedSubmissionSaysWhetherItMayStillRun` in `internal/orchestrator`, and
 `TestStatusShowsThatTheOrchestratorCannotAct` in its `core`. No test in the repository fills a replica's disk, which needs root.

@@ -21,7 +21,8 @@ gateways' own, and by connected etcd clients that depend on it.
 ## Alternatives and what remains
 
 Always ignoring independent clients would detach also when the bridges have lost the target, and strand the same clients. If a
-client does depend on the source, either choice stops somebody, and the site still rolls back.
+client does depend on the source, either choice stops somebody, and the site still rolls back. No fix is possible: the bridges are
+the only path between the clusters, so serving writes on both sides needs two primaries. `internal/knownissues/testdata/site/link-loss-strands-one-side.sh` shows it.
 
 ## Cost
 

@@ -99,18 +99,18 @@ func startObservers(ctx context.Context, sites []plan.Site, dial network.DialFun
 func collectStatus(ctx context.Context, client *orchestrator.Client, migration *plan.Plan, sites []plan.Site, observers []*orchestrator.Observer) statusReport {
 	var report statusReport
 	var logStall *core.LogStall
-	orchestrations := map[string]*core.Orchestration{}
+	var knownSites []core.SiteStatus
+	fullDisks := make(chan []string, 1)
+	go func() { fullDisks <- client.ListFullDiskReplicas(ctx) }()
 	if status, err := client.GetStatus(ctx); err != nil {
 		report.OrchestratorError = err.Error()
 	} else {
-		report.OrchestratorLeader, logStall = status.Leader, status.LogStall
-		for _, site := range status.Sites {
-			orchestrations[site.Name] = site.Orchestration
-		}
+		report.OrchestratorLeader, logStall, knownSites = status.Leader, status.LogStall, status.Sites
 	}
+	view := core.OrchestratorView{HasLeader: report.OrchestratorError == "", LogStall: logStall, FullDiskReplicas: <-fullDisks}
 	report.Time = time.Now()
 	for index, site := range sites {
-		view := core.OrchestratorView{HasLeader: report.OrchestratorError == "", LogStall: logStall, Orchestration: orchestrations[site.Name]}
+		view.Orchestration = core.FindOrchestration(knownSites, site)
 		status := core.DescribeSite(site, migration.Settings, observers[index].GetObservation(), view)
 		if len(migration.Sites) > 1 {
 			status.AddSiteFlag()

@@ -21,6 +21,8 @@ type Replica struct {
 	Leader   string `json:"leader"`
 	IsLeader bool   `json:"is_leader"`
 	Term     uint64 `json:"term"`
+	// IsDiskFull is true if the replica has no space for its log.
+	IsDiskFull bool `json:"is_disk_full,omitempty"`
 }
 
 // StepError reports a step that was refused or interrupted. It may be issued again.

@@ -24,6 +24,8 @@ const (
 	// requestTimeout bounds one HTTP request, so that a paused replica is abandoned.
 	requestTimeout = 1500 * time.Millisecond
 	retryInterval  = 100 * time.Millisecond
+	// diskReportTimeout keeps a silent replica from delaying a status for all of requestTimeout.
+	diskReportTimeout = 500 * time.Millisecond
 	// unreachableTimeout is how long a call keeps looking for a leader.
 	unreachableTimeout = 15 * time.Second
 	maxResponseBytes   = 16 << 20
@@ -109,6 +111,24 @@ func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
 		return nil, err
 	}
 	return &status, nil
+}
+
+// ListFullDiskReplicas returns the names of the replicas that report a full disk within diskReportTimeout.
+func (c *Client) ListFullDiskReplicas(ctx context.Context) (names []string) {
+	ctx, cancel := context.WithTimeout(ctx, diskReportTimeout)
+	defer cancel()
+	replicas := make([]Replica, len(c.plan.Orchestrators))
+	var group sync.WaitGroup
+	for index, address := range c.plan.Orchestrators {
+		group.Go(func() { _ = c.callReplica(ctx, address, replicaPath, nil, &replicas[index]) }) // An error leaves the disk's state unknown.
+	}
+	group.Wait()
+	for _, replica := range replicas {
+		if replica.IsDiskFull {
+			names = append(names, replica.Name)
+		}
+	}
+	return names
 }
 
 // GetAudit returns the audit records of site, oldest first.

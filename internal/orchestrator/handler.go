@@ -68,7 +68,7 @@ func (s *server) requireLeader(handler http.HandlerFunc) http.HandlerFunc {
 func (s *server) handleReplica(writer http.ResponseWriter, request *http.Request) {
 	isLeader := s.confirmLeadership(request.Context())
 	state := s.node.GetState()
-	writeJSON(writer, http.StatusOK, Replica{Name: s.config.Name, Leader: state.Leader, IsLeader: isLeader, Term: state.Term})
+	writeJSON(writer, http.StatusOK, Replica{Name: s.config.Name, Leader: state.Leader, IsLeader: isLeader, Term: state.Term, IsDiskFull: isDiskFull(s.space)})
 }
 
 func (s *server) handleStatus(writer http.ResponseWriter, _ *http.Request) {
@@ -81,7 +81,7 @@ func (s *server) handleStatus(writer http.ResponseWriter, _ *http.Request) {
 			observation, progress = driver.observer.GetObservation(), *driver.progress.Load()
 		}
 		site := state.Sites[name]
-		view := core.OrchestratorView{HasLeader: true, LogStall: status.LogStall, Orchestration: site.DescribeOrchestration(progress)}
+		view := core.OrchestratorView{HasLeader: true, LogStall: status.LogStall, FullDiskReplicas: s.listFullDiskReplicas(), Orchestration: site.DescribeOrchestration(progress)}
 		status.Sites = append(status.Sites, core.DescribeSite(site.Site, site.Settings, observation, view))
 	}
 	writeJSON(writer, http.StatusOK, status)

@@ -13,6 +13,8 @@ const (
 	logStallTimeout = 2 * time.Second
 	// logProbeInterval is how long a proposal may have no effect before an empty entry tests whether it was only lost.
 	logProbeInterval = 500 * time.Millisecond
+	// minFreeDiskBytes exceeds the free space that a file system still reports when it refuses writes.
+	minFreeDiskBytes = 1 << 20
 )
 
 // proposalTracker measures for how long nothing has been applied since a proposal.
@@ -54,5 +56,24 @@ func (s *server) findLogStall() *core.LogStall {
 	if age < logStallTimeout {
 		return nil
 	}
-	return &core.LogStall{Replica: s.config.Name, Age: age, IsDiskFull: s.isDiskFull()}
+	return &core.LogStall{Replica: s.config.Name, Age: age}
+}
+
+// diskSpace is the part of disk.Store that reports space.
+type diskSpace interface {
+	IsFull() bool
+	GetFreeBytes() int64
+}
+
+// isDiskFull does not wait for a refused write, because an idle log makes none.
+func isDiskFull(space diskSpace) bool {
+	return space.IsFull() || space.GetFreeBytes() < minFreeDiskBytes
+}
+
+// listFullDiskReplicas returns this replica's name if its disk is full. A replica does not know the others' disks.
+func (s *server) listFullDiskReplicas() []string {
+	if isDiskFull(s.space) {
+		return []string{s.config.Name}
+	}
+	return nil
 }

@@ -63,7 +63,10 @@ func (s *server) recordClusters(ctx context.Context, site plan.Site, recorder *s
 			progress = *driver.progress.Load()
 		}
 		raft := s.node.GetState()
-		view := core.OrchestratorView{HasLeader: raft.Leader != "" && !raft.Recovering, LogStall: s.findLogStall(), Orchestration: state.DescribeOrchestration(progress)}
+		view := core.OrchestratorView{
+			HasLeader: raft.Leader != "" && !raft.Recovering, LogStall: s.findLogStall(), FullDiskReplicas: s.listFullDiskReplicas(),
+			Orchestration: state.DescribeOrchestration(progress),
+		}
 		status := core.DescribeSite(state.Site, state.Settings, observer.GetObservation(), view)
 		if running := status.Orchestration.Running; running != nil {
 			// Only the leader knows the activity within a task.

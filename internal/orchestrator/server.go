@@ -49,11 +49,11 @@ type Config struct {
 }
 
 type server struct {
-	config     Config
-	node       *consensus.Node
-	log        *decisionLog
-	proposals  proposalTracker
-	isDiskFull func() bool
+	config    Config
+	node      *consensus.Node
+	log       *decisionLog
+	proposals proposalTracker
+	space     diskSpace
 	// drivers maps site names to *siteDriver while this replica leads.
 	drivers sync.Map
 	// recorders maps site names to *siteRecorder.
@@ -73,7 +73,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return fmt.Errorf("encode the restart entry: %w", err)
 	}
-	s := &server{config: config, log: newDecisionLog(config.Logger), isDiskFull: store.IsFull}
+	s := &server{config: config, log: newDecisionLog(config.Logger), space: store}
 	s.node, err = consensus.Open(consensus.Config{
 		Cluster: raftGroupName, Node: config.Name, Peers: config.Peers, Listener: config.PeerListener,
 		Dial: config.PeerDial, Disk: store, Machine: s.log, Logger: config.Logger,

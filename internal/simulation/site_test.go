@@ -139,6 +139,7 @@ func (s *site) requireProgress() {
 		}
 		s.tracef("fault: %s is lost for good", survivor.peer.Name)
 		survivor.peer.crashAll()
+		last.AbandonsSource = survivor == s.target
 		s.requireWrites()
 	}
 	s.requireStep(last)

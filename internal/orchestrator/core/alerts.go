@@ -89,8 +89,8 @@ func (f *statusFacts) checkDisksHaveSpace() *refusal {
 			names = append(names, fmt.Sprintf("%s/%s", status.Cluster, status.Node))
 		}
 	}
-	if stall := f.orchestrator.LogStall; stall != nil && stall.IsDiskFull {
-		names = append(names, "orchestrator/"+stall.Replica)
+	for _, replica := range f.orchestrator.FullDiskReplicas {
+		names = append(names, "orchestrator/"+replica)
 	}
 	if len(names) > 0 {
 		return refuseTemporarily("free or add space on the file system of --data-dir; the node then resumes by itself", "the disk is full on %s", strings.Join(names, ", "))

@@ -16,6 +16,10 @@ func (s *SiteState) submitByEarlierRules(submission Submission, index int, confl
 	case submission.ReplacePlan || s.isIdle():
 		s.Site, s.Settings = planned, submission.Plan.ApplyDefaults()
 	}
+	if running := s.Record.Operation; running != nil && submission.Step.Action == ActionRetire {
+		// An older replica compares the steps without this field.
+		submission.Step.AbandonsSource = running.Step.AbandonsSource
+	}
 	if reason := cmp.Or(conflict, s.checkStep(submission.Step)); reason != "" {
 		s.appendHistory(submission.ID, submission.Step, OutcomeRefused, reason)
 		return

@@ -185,7 +185,7 @@ func (f *siteFacts) checkRetire() *refusal {
 	if f.isMismatched() {
 		return f.checkVerified()
 	}
-	return f.source.checkNodesObserved()
+	return cmp.Or(f.source.checkNodesObserved(), f.checkSourceIsNotSilent())
 }
 
 // checkSeed is the gate of a seed, which erases the standby.

@@ -143,7 +143,7 @@ func TestRetireSupersedesAStuckReattach(t *testing.T) {
 	s.source.down = false
 	s.injectAfter("reattach", func() { s.source.down, s.target.control.Link.State = true, replication.LinkBroken })
 	s.runFor(10 * time.Second)
-	s.runSteps("move all", "retire")
+	s.runSteps("move all", "retire --abandon-source")
 	s.expectTransitions("attach promote detach reattach retire")
 	s.expectWritesResume(writeGapLimit)
 }

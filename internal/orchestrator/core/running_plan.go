@@ -171,6 +171,20 @@ func (s State) findRunningName(planned plan.Site, id OperationID) string {
 	return s.GetOperationSite(planned.Name, id)
 }
 
+// FindOrchestration returns the state of the site with the name of planned, or else of the one whose primary it lists, or nil.
+func FindOrchestration(sites []SiteStatus, planned plan.Site) *Orchestration {
+	var renamed *Orchestration
+	for _, site := range sites {
+		switch running := site.Orchestration; {
+		case site.Name == planned.Name:
+			return running
+		case running != nil && (SiteState{Site: running.Site, Record: running.Record}).hasPrimaryIn(planned):
+			renamed = running
+		}
+	}
+	return renamed
+}
+
 // GetOperationSite returns the name of the site that took the operation id, which was submitted for the site called name.
 func (s State) GetOperationSite(name string, id OperationID) string {
 	runningName := s.Sites[name].RunningName

@@ -249,6 +249,9 @@ func (s *simulation) submitStep(text string) OperationID {
 	if argument == "--retire" {
 		step.Group, step.Retire = "", true
 	}
+	if argument == "--abandon-source" {
+		step.Group, step.AbandonsSource = "", true
+	}
 	s.submissionCount++
 	submission := Submission{ID: OperationID(fmt.Sprint("operation-", s.submissionCount)), Plan: s.plan, Step: step, ReplacePlan: !s.keepsPlan}
 	for _, site := range s.sites {

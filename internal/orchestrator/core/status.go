@@ -100,6 +100,8 @@ type OrchestratorView struct {
 	HasLeader bool
 	// LogStall is nil unless the log takes no entries, which a leader with a quorum does not rule out.
 	LogStall *LogStall
+	// FullDiskReplicas names the replicas that are known to have no space for their log.
+	FullDiskReplicas []string
 	// Orchestration is nil if the orchestrator did not answer or does not know the site.
 	Orchestration *Orchestration
 }
@@ -108,8 +110,6 @@ type OrchestratorView struct {
 type LogStall struct {
 	Replica string        `json:"replica"`
 	Age     time.Duration `json:"age_ns"`
-	// IsDiskFull describes Replica's own disk.
-	IsDiskFull bool `json:"is_disk_full"`
 }
 
 func (s LogStall) String() string {

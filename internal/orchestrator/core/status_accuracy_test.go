@@ -75,7 +75,7 @@ func TestStatusShowsThatTheOrchestratorCannotAct(t *testing.T) {
 	s.runSteps("seed", "promote")
 	s.submitStep("move billing")
 	s.runFor(time.Second)
-	for _, view := range []OrchestratorView{{}, {HasLeader: true, LogStall: &LogStall{Replica: "o1", Age: time.Minute, IsDiskFull: true}}} {
+	for _, view := range []OrchestratorView{{}, {HasLeader: true, LogStall: &LogStall{Replica: "o1", Age: time.Minute}, FullDiskReplicas: []string{"o1"}}} {
 		view.Orchestration = s.getOrchestratorView().Orchestration
 		status := DescribeSite(s.Site, s.plan.Settings, s.views, view)
 		if status.Rollback != RollbackUnavailable || !strings.HasPrefix(status.StepWarning, "stalled") || hasAlertKind(status, AlertDiskFull) != view.HasLeader {

@@ -41,11 +41,16 @@ type Step struct {
 	Discard RevisionRange  `json:"discard,omitzero"`
 	// AbandonedEtcdHosts lists, with commas, the hosts whose etcd clients do not block ActionRetire.
 	AbandonedEtcdHosts string `json:"abandoned_etcd_hosts,omitempty"`
+	// AbandonsSource lets ActionRetire treat a source that does not answer as stopped.
+	AbandonsSource bool `json:"abandons_source,omitempty"`
 }
 
 // String returns the step as it is written on the command line.
 func (s Step) String() string {
 	switch {
+	case s.AbandonsSource:
+		s.AbandonsSource = false
+		return s.String() + " --abandon-source"
 	case strings.HasPrefix(s.Group, "-"):
 		return string(s.Action) + " -- " + quote.FormatShellWord(s.Group)
 	case s.Group != "":

@@ -39,6 +39,9 @@ func (s Submission) Validate() error {
 	if err := s.Plan.Validate(); err != nil {
 		return fmt.Errorf("plan: %w", err)
 	}
+	if s.Step.AbandonsSource && s.Step.Action != ActionRetire {
+		return fmt.Errorf("%s takes no abandons_source", s.Step.Action)
+	}
 	if size := max(len(s.Step.AbandonedEtcdHosts), len(s.Step.Primary)); size > maxArgumentBytes {
 		return fmt.Errorf("abandoned_etcd_hosts or primary has %d bytes; the limit is %d", size, maxArgumentBytes)
 	}

@@ -58,6 +58,25 @@ func (c *clusterFacts) checkNodesObserved() *refusal {
 		c.Name, formatList(quoteAll(names)), formatList(problems))
 }
 
+// checkSourceIsNotSilent fails if the source has no quorum of statuses, and a node without one may be running behind a partition.
+// Only a refused connection or the operator shows that it has stopped.
+func (f *siteFacts) checkSourceIsNotSilent() *refusal {
+	if operation := f.record.Operation; f.source.hasQuorum() || operation != nil && operation.Step.AbandonsSource {
+		return nil
+	}
+	var addresses []string
+	for _, view := range f.source.views {
+		if !f.source.isFresh(view) && !view.isRefusing() {
+			addresses = append(addresses, view.Address)
+		}
+	}
+	if len(addresses) == 0 {
+		return nil
+	}
+	return refuseTemporarily("make the source's nodes reachable; or, if they are down for good, cutover retire --abandon-source",
+		"the clients of cluster %s cannot be counted: there is neither a status nor a refused connection from %s", f.source.Name, formatList(addresses))
+}
+
 // hasUnplannedNode reports whether more nodes run unobserved than the plan has endpoints without a fresh status.
 func (c *clusterFacts) hasUnplannedNode() bool {
 	return len(c.listUnobservedPeers()) > len(c.views)-len(c.fresh)

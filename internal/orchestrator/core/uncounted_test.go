@@ -81,7 +81,11 @@ func TestStoppedNodesDelayRetireOnlyForTheClientFailover(t *testing.T) {
 				inject(s)
 				s.runFor(downtime)
 				started, expected := s.now, max(0, clientFailoverDuration-downtime)
-				s.runSteps("retire")
+				if name == "one node" {
+					s.runSteps("retire")
+				} else {
+					s.runSteps("retire --abandon-source")
+				}
 				if elapsed := s.now.Sub(started); elapsed < expected || elapsed > expected+2*time.Second {
 					t.Fatalf("retire took %s of simulated time, expected %s to %s", elapsed, expected, expected+2*time.Second)
 				}

@@ -1,0 +1,28 @@
+package core
+
+import (
+	"syscall"
+	"testing"
+	"time"
+)
+
+func TestRetireIsRefusedWhileTheSourceIsPartitioned(t *testing.T) {
+	s := startWithClientsOnLastNode(t, "run")
+	s.source.hidden, s.linkDown = true, true
+	s.runFor(time.Minute)
+	s.connectSourceClient()
+	s.expectOutcome(s.submitStep("retire"), OutcomeRefused, "cannot be counted", s.Source.Endpoints[0], "--abandon-source")
+	s.runSteps("retire --abandon-source")
+}
+
+func TestRetireNeedsNoFlagForASourceThatRefusesConnections(t *testing.T) {
+	s := startWithClientsOnLastNode(t, "run")
+	s.source.down, s.source.pollErr = true, syscall.ECONNREFUSED
+	s.runSteps("retire")
+}
+
+func TestAbandonSourceKeepsTheGateForCountedClients(t *testing.T) {
+	s := startWithClientsOnLastNode(t, "run")
+	s.connectSourceClient()
+	s.expectOutcome(s.submitStep("retire --abandon-source"), OutcomeRefused, `1 of group "routing"`)
+}

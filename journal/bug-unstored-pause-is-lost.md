@@ -1,0 +1,14 @@
+# A restore loses a pause that no cluster stored
+
+**Found by** a model that reviewed the admitted limits. Both clusters are down at the `pause`, and the orchestrator is then restored from an earlier backup.
+
+**Cause.** The pause existed only in the log entries that the restore discarded.
+
+**Open.** Every surviving disk is the same as if there had been no pause, so no rule can tell the two cases apart. These options were considered, and not built:
+
+| Option | Why not |
+|---|---|
+| Pause after each restart of the orchestrator's quorum | A restore looks like a restart, after which a run must continue unaided. |
+| Refuse a pause that no cluster stores | The operator could not hold a migration during an outage. |
+
+**Test.** `internal/knownissues/testdata/site/unstored-pause-is-lost.sh`, expected to fail.
