@@ -7,7 +7,8 @@
 **Fix.** Both forms of the override share one check of the plan.
 
 A model tester of this fix got past it by giving the third cluster the first one's name. The check now also refuses a plan whose target was fenced
-as the standby of a sync primary, or of another instance than the plan's source.
+as the standby of a sync primary, or of another instance than the plan's source. A third tester got past that with `async_reverse_mirror`
+and the first source stopped, so a standby whose fence names a later epoch counts as retired too (TestStandaloneOverrideRefusesATargetThatRetiredAsAnAsyncStandby).
 
 **Cost.** None.
 

@@ -142,7 +142,8 @@ func (f *siteFacts) checkTargetIsNotRetired() *refusal {
 		return nil
 	}
 	isOtherSource := f.source.latest.Control.HoldsCopy() && control.Link.CheckMember(f.source.Name, f.source.getInstance()) != nil
-	if control.Configuration.Mode != replication.ModeSync && !isOtherSource {
+	isRetiredStandby := control.LaterEpoch > f.target.getEpoch()
+	if control.Configuration.Mode != replication.ModeSync && !isOtherSource && !isRetiredStandby {
 		return nil
 	}
 	return refusePermanently("use the plan of the latest migration", "cluster %s was retired after epoch %d of another migration", f.target.Name, f.target.getEpoch())

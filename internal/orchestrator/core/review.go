@@ -39,7 +39,7 @@ func (s State) ReviewSubmission(now time.Time, submission Submission, observatio
 		}
 		if s.Sites[name].hasOtherEndpoints(site.Site) && (submission.ReplacePlan || !submission.Step.isStopping()) {
 			f := newSiteFacts(site.Site, site.Settings, site.Record, observation)
-			failed := f.checkIdentity()
+			failed := cmp.Or(f.checkIdentity(), s.checkRename(next, f))
 			if stored := s.Sites[name]; !stored.isIdle() {
 				failed = cmp.Or(failed, f.source.checkVersionChange(stored.Site.Source), f.target.checkVersionChange(stored.Site.Target))
 			}
@@ -56,6 +56,17 @@ func (s State) ReviewSubmission(now time.Time, submission Submission, observatio
 		}
 	}
 	return refusals
+}
+
+// checkRename fails if f's site replaces a migrating one in next, and no node answers under the new name. No recovery could run then.
+func (s State) checkRename(next State, f *siteFacts) *refusal {
+	for _, name := range s.ListActiveSites() {
+		if renamed := s.Sites[name]; next.Sites[name].IsInactive && !renamed.isIdle() && renamed.hasPrimaryIn(f.site) && len(f.source.fresh)+len(f.target.fresh) == 0 {
+			return refusePermanently("keep the name until the migration has ended",
+				"this plan renames site %s to %s, under which no node answers; the nodes' certificates, if any, must name the site", name, f.site.Name)
+		}
+	}
+	return nil
 }
 
 // checkVersionChange fails if no node confirms a new version for the nodes of stored. A node does not answer in another protocol.

@@ -43,7 +43,7 @@ type SiteState struct {
 	IsInactive bool `json:"is_inactive,omitempty"`
 	// RunningName is the site that last took a stopping step submitted under this name.
 	RunningName string `json:"running_name,omitempty"`
-	// Replaced returns if the running operation is refused. Another accepted step clears it.
+	// Replaced returns if the running operation is refused. A step that replaces that operation or its plan clears it.
 	Replaced *IdleState `json:"replaced,omitempty"`
 	// History holds the latest finished operations, oldest first.
 	History []Progress `json:"history"`

@@ -170,6 +170,8 @@ func (s State) submit(submission Submission, index int, reason string) (State, S
 	switch running := stored.Record.Operation; {
 	case stored.isIdle() && stored.Record.Transition.To.Epoch > 0 && !submission.Step.isImmediate() && stored.hasOtherEndpoints(site.Site):
 		site.Replaced = &IdleState{Site: stored.Site, Settings: stored.Settings, Record: stored.Record}
+	case running != nil && submission.Step.isImmediate() && !takesPlan:
+		// The running step continues, and may still be refused.
 	case running == nil || running.Step != submission.Step:
 		site.Replaced = nil
 	}
