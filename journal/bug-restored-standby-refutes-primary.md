@@ -7,8 +7,7 @@ The target was fenced and the backup took over. Every write since the promote su
 
 **Fix.** A copy refutes a primary's tail only if it has a later epoch, or ends with a mirrored change, which must have been committed.
 
-**Still open,** and shown on real processes by a model tester of this fix: a tail of uncommitted puts that ends with an uncommitted promote has the primary's epoch. That standby is resumed, and its watches receive the tail.
-Fencing a standby with an unacknowledged end did not close it; a status reports the peer's position without a comparison of digests. TestTailWithAnUncommittedHandoverIsNeverReleased is expected to fail.
+A tail that ends with a promote needed [another fix](bug-uncommitted-promote-is-served.md).
 
 **Cost.** None. The restored standby is quarantined, although no client saw its tail.
 

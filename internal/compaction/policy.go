@@ -30,7 +30,9 @@ type Usage struct {
 	SizeBytes, MaxBytes int64
 	// RetainedBytes is the size of the changes after Limit.
 	RetainedBytes int64
-	// IsSeeding is true while a standby that answers receives its seed, which keeps Limit constant.
+	// StagedChunkCount is the standby's progress in its seed, which keeps Limit constant.
+	StagedChunkCount uint64
+	// IsSeeding is true during the seed of a standby that answers, and may be unable to report StagedChunkCount.
 	IsSeeding bool
 }
 
@@ -49,6 +51,8 @@ type Policy struct {
 	// limit is the latest Usage.Limit, and progressAt when the standby last advanced or was current.
 	limit      kv.Revision
 	progressAt time.Time
+	// maxStagedChunkCount is the highest Usage.StagedChunkCount at limit. A copy that fails and starts again is no progress.
+	maxStagedChunkCount uint64
 }
 
 // Hold keeps revision readable for HoldDuration from now.
@@ -91,8 +95,8 @@ func (p *Policy) ChooseRevision(now time.Time, usage Usage) kv.Revision {
 // IsBlockedByStandby records usage, and reports whether the history for a stalled standby would soon fill the database.
 // Its link must then break, since a new seed costs less than refused writes.
 func (p *Policy) IsBlockedByStandby(now time.Time, usage Usage) bool {
-	if usage.Limit != p.limit || usage.Limit >= usage.Revision || usage.IsSeeding {
-		p.limit, p.progressAt = usage.Limit, now
+	if usage.Limit != p.limit || usage.Limit >= usage.Revision || usage.IsSeeding || usage.StagedChunkCount > p.maxStagedChunkCount {
+		p.limit, p.maxStagedChunkCount, p.progressAt = usage.Limit, usage.StagedChunkCount, now
 	}
 	return now.Sub(p.progressAt) >= p.MinHistory && usage.isUnderPressure() && usage.RetainedBytes >= usage.MaxBytes-usage.SizeBytes
 }

@@ -81,6 +81,7 @@ func TestOnlyAStalledStandbyThatFillsTheDatabaseBlocks(t *testing.T) {
 		"advancing":       func(usage *Usage) { usage.Limit++ },
 		"current":         func(usage *Usage) { usage.Revision = usage.Limit },
 		"seeding":         func(usage *Usage) { usage.IsSeeding = true },
+		"staging":         func(usage *Usage) { usage.StagedChunkCount++ },
 		"no pressure":     func(usage *Usage) { usage.SizeBytes = 74 },
 		"little retained": func(usage *Usage) { usage.RetainedBytes = 19 },
 	} {
@@ -90,6 +91,16 @@ func TestOnlyAStalledStandbyThatFillsTheDatabaseBlocks(t *testing.T) {
 		modify(&usage)
 		if isBlocked := policy.IsBlockedByStandby(start.Add(time.Minute), usage); isBlockedAtOnce || isBlocked != (name == "stalled") {
 			t.Errorf("%s: blocked at once: %t, and after MinHistory: %t", name, isBlockedAtOnce, isBlocked)
+		}
+	}
+}
+
+func TestRepeatedSeedCopyIsNoProgress(t *testing.T) {
+	policy := Policy{MinHistory: 3 * time.Second}
+	for second, chunkCount := range []uint64{2, 0, 1, 2} {
+		usage := Usage{Revision: 9, Limit: 5, SizeBytes: 80, MaxBytes: 100, RetainedBytes: 30, StagedChunkCount: chunkCount}
+		if isBlocked := policy.IsBlockedByStandby(time.Unix(int64(second), 0), usage); isBlocked != (second == 3) {
+			t.Errorf("blocked after %d s: %t", second, isBlocked)
 		}
 	}
 }

@@ -115,7 +115,11 @@ func (s *Status) IsTailRefutedBy(other *Status) bool {
 	lacksEpoch := other.Control.Configuration.Epoch > s.Control.Configuration.Epoch
 	isDifferent := other.Control.GetFeatureVersion() > s.Control.GetFeatureVersion() || own.matchEnd(copied, continuation) == MatchDifferent
 	// Only a committed change is mirrored. One that the other cluster made itself may be the uncommitted tail of its own backup.
-	isEndMirrored := other.Control.Configuration.Primary != other.Cluster && other.Acknowledged.Sequence >= copied.Position.Sequence
+	isEndMirrored := other.Control.Configuration.Primary != other.Cluster && other.Acknowledged.Sequence >= copied.Position.Sequence && !other.HasUnconfirmedChanges()
 	return s.Control.IsUnproven() && other.Control.HoldsCopy() && continuation.ID != 0 && continuation.Base == s.Control.Restart.Position &&
 		shared.Sequence == copied.Position.Sequence && (lacksEpoch || isDifferent && isEndMirrored)
 }
+
+// HasUnconfirmedChanges reports whether the cluster retains changes of its own that the other one has not acknowledged with a matching digest.
+// Acknowledged cannot tell: it is the position that the other cluster reports, with whatever contents.
+func (s *Status) HasUnconfirmedChanges() bool { return s.RetainedBytes > 0 }

@@ -123,6 +123,9 @@ type Restart struct {
 	// Branch is that of Position, if HasBranch, which is set from feature version 3 on. A restart loop can drop it from the Lineage.
 	Branch    BranchID `field:"3" json:"branch,omitempty"`
 	HasBranch bool     `field:"4" json:"has_branch,omitempty"`
+	// FirstUncertain, unless 0, is the first uncertain revision that a standby assigned before its handover.
+	// It is set from feature version 3 on, for the Gap of a later Takeover.
+	FirstUncertain kv.Revision `field:"5" json:"first_uncertain,omitempty"`
 }
 
 // Ballot orders the lives of the orchestrator's log. A cluster refuses the commands

@@ -77,6 +77,8 @@ type Confirmation struct {
 	// PlannedRelays lists the relay addresses in the relaying bridge's plan, or is empty if they are unknown.
 	// Spaces separate them, so that a Confirmation stays comparable.
 	PlannedRelays string `field:"32"`
+	// StagedChunkCount is the number of chunks of seed SeedID that the answering node has staged.
+	StagedChunkCount uint64 `field:"33"`
 }
 
 // ForwardRequest carries a client's request to the other cluster, once.

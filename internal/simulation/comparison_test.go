@@ -232,12 +232,8 @@ func TestTailOfARestoredStandbyRefutesNoPrimary(t *testing.T) {
 	runSequence(t, func(s *site) { s.restoreSourceWithTail(false) })
 }
 
-// This test is expected to fail, and then skips; see journal/bug-restored-standby-refutes-primary.md.
 func TestTailWithAnUncommittedHandoverIsNeverReleased(t *testing.T) {
-	if err := checkSequence(func(s *site) { s.restoreSourceWithTail(true) }); err != nil {
-		t.Skipf("known issue: %v", err)
-	}
-	t.Fatal("the known issue no longer occurs; use runSequence in this test")
+	runSequence(t, func(s *site) { s.restoreSourceWithTail(true) })
 }
 
 func TestRestartLoopAfterAForcedRollbackQuarantinesNoTarget(t *testing.T) {

@@ -98,3 +98,19 @@ func TestJumpWithAClockThatWasSetBack(t *testing.T) {
 	}
 	requireEqual(t, "the number of distinct branches", len(branchIDs), 2)
 }
+
+func TestTakeoverMarksOnlyAStandbysOwnRevisionsAsUncertain(t *testing.T) {
+	s := newSiteAtCurrentVersion(t)
+	firstUncertain, epoch := s.source.getView().Position.Revision+1, s.source.getView().Control.Configuration.Epoch
+	s.source.requireApply(s.newPut("tail", "uncertain"))
+	s.source.mirrorTo(s.target)
+	promote := replication.Transition{Kind: replication.Promote, From: epoch, To: replication.Configuration{Epoch: epoch + 1, Primary: s.target.name, Mode: replication.ModeSync}}
+	s.source.requireApply(state.Command{Control: &replication.Command{Transition: &promote}})
+	for cluster, expected := range map[*testCluster]kv.Revision{s.source: firstUncertain, s.target: 0} {
+		cluster.requireApply(state.Command{Restart: &state.RestartCommand{FirstUncertain: firstUncertain}, UnixMicroseconds: 1e9})
+		cluster.requireApply(state.Command{Restart: &state.RestartCommand{}, UnixMicroseconds: 2e9})
+		takeover := replication.Transition{Kind: replication.Takeover, To: replication.Configuration{Epoch: epoch + 2, Primary: cluster.name, Mode: replication.ModeAsync}}
+		cluster.requireApply(state.Command{Control: &replication.Command{Transition: &takeover}, UnixMicroseconds: 3e9})
+		requireEqual(t, "the gap's FirstUncertain on "+string(cluster.name), cluster.getView().Keys.GetGaps(0)[0].FirstUncertain, expected)
+	}
+}

@@ -61,11 +61,12 @@ func (m *Machine) applyTransition(logged *Command) *kv.Error {
 	if isTakeover || !m.control.IsPrimary(m.name) {
 		// The other cluster may hold changes that this one will number differently, so it is cut off until it is seeded again.
 		m.breakLink()
+		firstUncertain := m.control.Restart.FirstUncertain
 		m.control.Phase, m.control.Restart, m.control.LaterEpoch = replication.PhaseReady, replication.Restart{}, 0
 		m.control.Routes = m.control.Routes.Reset(m.name, transition.To.Epoch)
 		if !logged.isUnversioned {
 			// The other cluster's unreleased revisions are skipped too, since a later Takeover there would release them.
-			m.jumpRevision(m.getJumpTime(logged), isLossless, 0)
+			m.jumpRevision(m.getJumpTime(logged), isLossless, firstUncertain)
 		}
 	}
 	m.emit(&replication.Change{Configuration: &transition.To})

@@ -32,6 +32,12 @@ func (m *Machine) applyRestart(command *RestartCommand, unixMicroseconds int64) 
 	restart.ID = max(restart.ID+1, replication.RestartID(unixMicroseconds))
 	if m.control.ClaimsAuthority(m.name) {
 		m.jumpRevision(unixMicroseconds, false, command.FirstUncertain)
+		return
+	}
+	// A mirrored change was committed by the other cluster, whatever this log shows.
+	firstOwn := max(command.FirstUncertain, m.local.Acknowledged.Revision+1)
+	if command.FirstUncertain != 0 && firstOwn <= m.position.Revision && m.control.GetFeatureVersion() >= version.Corrections {
+		restart.FirstUncertain = cmp.Or(restart.FirstUncertain, firstOwn)
 	}
 }
 

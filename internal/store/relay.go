@@ -205,6 +205,9 @@ func (n *Node) Confirm(ctx context.Context, _ *replication.Empty) (*replication.
 	confirmation.Cluster, confirmation.Instance = v.Name, n.getInstance()
 	confirmation.MaxDatabaseBytes = n.config.Space.getOwnLimit()
 	confirmation.SupportedVersion = n.raft.GetSupportedVersion()
+	if staged := n.seed.getProgress(); staged.SeedID == confirmation.SeedID {
+		confirmation.StagedChunkCount = staged.Next.ChunkIndex
+	}
 	return confirmation, nil
 }
 

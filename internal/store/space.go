@@ -10,6 +10,7 @@ import (
 	"github.com/zorvanne/cutover/internal/compaction"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state"
+	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -97,7 +98,10 @@ func (n *Node) runCompaction(ctx context.Context) {
 		usage := compaction.Usage{
 			Revision: v.GetReleased().Revision, Compaction: v.GetCompaction(), Limit: v.GetCompactionLimit(),
 			SizeBytes: v.DatabaseBytes, MaxBytes: space.getDatabaseLimit(v.View), RetainedBytes: v.RetainedBytes,
-			IsSeeding: v.Control.Link.State == replication.LinkSeeding && status.PeerContactAge < compactionInterval,
+		}
+		if link, peer := &v.Control.Link, &v.Peer.Confirmation; link.State == replication.LinkSeeding && peer.SeedID == link.SeedID {
+			usage.StagedChunkCount = peer.StagedChunkCount
+			usage.IsSeeding = v.Control.GetFeatureVersion() < version.Corrections && status.PeerContactAge < compactionInterval
 		}
 		c.mutex.Lock()
 		revision, isBlocked := c.policy.ChooseRevision(time.Now(), usage), c.policy.IsBlockedByStandby(time.Now(), usage)

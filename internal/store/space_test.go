@@ -15,6 +15,10 @@ func TestLostStandbyDoesNotKeepTheDatabaseFull(t *testing.T) {
 	s.source.restartWithSpace(store.Space{MaxDatabaseBytes: 1 << 20, MinHistory: time.Second})
 	s.seed()
 	s.target.stopAll()
+	s.requirePutsBreakLink(t)
+}
+
+func (s *testSite) requirePutsBreakLink(t *testing.T) {
 	for range 15 {
 		testsupport.WaitUntil(t, testTimeout, "the put has space", func() bool {
 			_, err := s.source.nodes[0].Do(s.source.newContext(), newPut("key", strings.Repeat("v", 100<<10)))

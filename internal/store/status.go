@@ -16,7 +16,7 @@ func (n *Node) GetStatus(context.Context, *replication.StatusRequest) (*replicat
 		Node: n.config.Name, Version: n.format.String(), BuildVersion: version.Current, Instance: n.getInstance(),
 		Leader: raft.Leader, IsLeader: raft.IsLeader, Term: raft.Term, Recovering: raft.Recovering, IsLagging: raft.IsLagging,
 		KeyCount: stats.KeyCount, LeaseCount: int64(v.LeaseCount), DataBytes: stats.LiveBytes + stats.HistoryBytes,
-		RetainedBytes: v.RetainedBytes, FreeDiskBytes: n.config.Disk.GetFreeBytes(), IsDiskFull: n.config.Disk.IsFull(),
+		FreeDiskBytes: n.config.Disk.GetFreeBytes(), IsDiskFull: n.config.Disk.IsFull(),
 		ExpiredLeaseCount: v.ExpiredLeaseCount, FailedRequestCount: n.failedRequestCount.Load(),
 		Staged: n.seed.getProgress(), MirroringBridge: n.readers.getActiveBridge(time.Now()),
 		ConnectedPeers: n.raft.ListConnectedPeers(), LogWriteAge: n.raft.GetLogWriteAge(), Headroom: *n.headroom.Load(),

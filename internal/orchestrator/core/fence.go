@@ -34,7 +34,7 @@ func (f *siteFacts) isSourceUnawareOfRetire() bool {
 func (f *siteFacts) predatesMigration(cluster *clusterFacts) bool {
 	status := cluster.latest
 	if !status.CanWriteAlone() || status.Control.Configuration.Mode != replication.ModeStandalone ||
-		cluster.getEpoch() >= f.record.getAppliedEpoch() || f.isStandalone() && cluster == f.primary {
+		!f.hasEpochEnded(cluster) || f.isStandalone() && cluster == f.primary {
 		return false
 	}
 	if f.isForeign(cluster, status) {
@@ -48,7 +48,16 @@ func (f *siteFacts) predatesMigration(cluster *clusterFacts) bool {
 func (f *siteFacts) isReplacedAsyncPrimary(cluster *clusterFacts) bool {
 	control := &cluster.latest.Control
 	return f.needsAdoption() && cluster != f.primary && control.IsPrimary(cluster.Name) && control.Configuration.Mode == replication.ModeAsync &&
-		cluster.getEpoch() < f.record.getAppliedEpoch() && !f.isForeign(cluster, cluster.latest)
+		f.hasEpochEnded(cluster) && !f.isForeign(cluster, cluster.latest)
+}
+
+// hasEpochEnded reports whether the log has ended the epoch of cluster. A takeover by the other cluster counts
+// from its decision, because it needs no consent and may have been executed.
+func (f *siteFacts) hasEpochEnded(cluster *clusterFacts) bool {
+	if f.isPending(replication.Takeover) && cluster != f.primary {
+		return cluster.getEpoch() < f.record.Transition.To.Epoch
+	}
+	return cluster.getEpoch() < f.record.getAppliedEpoch()
 }
 
 // recordSourceInstance completes a record whose seed an earlier release has decided.

@@ -93,13 +93,14 @@ func (t *tick) getMinRevision(cluster *clusterFacts) kv.Revision {
 }
 
 // resumeStandby lets a restarted async standby follow again. One from an earlier epoch could apply a stale handover, so it needs a seed.
+// So does one whose own handover is unconfirmed: that and the changes before it may be the uncommitted tail of a backup.
 func (t *tick) resumeStandby() {
 	control, transition := &t.standby.latest.Control, t.record.Transition
 	if control.Phase != replication.PhaseReady || !control.IsUnproven() || t.isForeign(t.standby, t.standby.latest) {
 		return
 	}
 	isCurrent := control.Configuration == t.configuration || transition.Kind == replication.Detach && control.Configuration.Epoch == transition.From
-	if isCurrent && control.Configuration.Primary == t.primary.Name {
+	if isCurrent && control.Configuration.Primary == t.primary.Name && !t.standby.latest.HasUnconfirmedChanges() {
 		t.sendResume(t.standby)
 	} else {
 		t.sendFence(t.standby)

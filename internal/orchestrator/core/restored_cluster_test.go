@@ -131,3 +131,20 @@ func TestStandaloneOverrideRefusesAnEarlierPlanWithReusedNames(t *testing.T) {
 		t.Errorf("the override returned %v, expected a refusal that names the other migration", err)
 	}
 }
+
+func TestOrchestratorThatRestartsDuringATakeoverFencesTheFormerPrimary(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.runSteps("seed")
+	s.source.hidden, s.linkDown = true, true
+	s.runFor(2 * time.Second)
+	s.state, _ = s.state.Apply(Entry{Submission: &Submission{ID: "a", Plan: s.plan, Sites: []string{s.Name}, Step: Step{Action: ActionRecover, Primary: "new"}}})
+	s.runUntil("the takeover is decided", func() bool { return s.getRecord().Transition.Kind == replication.Takeover && !s.getRecord().Applied })
+	pending := s.state
+	s.expectOutcome("a", OutcomeDone)
+	s.source.hidden, s.target.hidden, s.views = false, true, Observation{}
+	s.restoreLog(pending)
+	s.runFor(time.Second)
+	if phase := s.source.control.Phase; phase != replication.PhaseFenced {
+		t.Errorf("the source is %s, expected fenced", phase)
+	}
+}

@@ -1,0 +1,31 @@
+package store_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/cluster"
+	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/store"
+	"github.com/zorvanne/cutover/internal/wire"
+)
+
+func TestStalledSeedDoesNotKeepTheDatabaseFull(t *testing.T) {
+	s := startSite(t)
+	s.source.restartWithSpace(store.Space{MaxDatabaseBytes: 1 << 20, MinHistory: time.Second})
+	// With only the relay, the target answers and stages nothing.
+	s.stopBridge()
+	target, listener := cluster.New(s.target.address, s.link.dial), s.source.relay.listen(t)
+	startTasks(t,
+		func(ctx context.Context) error {
+			target.Run(ctx)
+			return nil
+		},
+		func(ctx context.Context) error {
+			return wire.Serve(ctx, codec.V1, listener, wire.Backend{Relay: target})
+		},
+	)
+	s.openLink(1 << 30)
+	s.requirePutsBreakLink(t)
+}
