@@ -7,7 +7,10 @@ import (
 
 	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/store"
+	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/internal/wire"
 )
 
@@ -26,6 +29,10 @@ func TestStalledSeedDoesNotKeepTheDatabaseFull(t *testing.T) {
 			return wire.Serve(ctx, codec.V1, listener, wire.Backend{Relay: target})
 		},
 	)
+	testsupport.WaitUntil(t, testTimeout, "the feature version has risen", func() bool {
+		return s.source.getStatus(0).Control.GetFeatureVersion() == version.Current
+	})
 	s.openLink(1 << 30)
+	s.target.execute(replication.Command{BeginSeed: s.source.execute(replication.Command{Ballot: 1}).GetSeedCommand()})
 	s.requirePutsBreakLink(t)
 }

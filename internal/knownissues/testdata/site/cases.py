@@ -1,4 +1,5 @@
 """Usage: cases.py CASE BINARY. Each run_CASE function returns (has_held, expected, got). CONTROL=1 omits its trigger."""
+import glob
 import json
 import os
 import signal
@@ -115,6 +116,111 @@ def run_late_target_delays_link_recovery(site):
         is_finished.set()
         throttler.join()
     return exit_status == 0, "a write within 6 s", repr(output)
+
+
+def run_uncommitted_write_keeps_revision(site):
+    """The source is restored from copies of its leader's directory. Trigger: that holds an uncommitted put."""
+    site.put_key(SOURCE, "/key", "value")
+    leader = site.get_leader("source")
+    followers = [name for name in SOURCE if name != leader]
+    rules = site.block_packets([leader], followers)
+    if not IS_CONTROL:
+        site.run_client(site.build_etcdctl_command([leader], "put", "/key", "uncommitted"), timeout=1)
+    site.kill_processes([leader])
+    revision = site.put_key(followers, "/key", "acknowledged")
+    site.kill_processes(followers)
+    site.unblock_packets(rules)
+    site.wipe_disks(followers)
+    for name in followers:
+        subprocess.run(["cp", "-a", site.get_data_directory(leader), site.get_data_directory(name)], check=True)
+    site.start_processes(SOURCE)
+    site.put_key(SOURCE, "/other", "value")
+    restored_revision = json.loads(site.run_client(site.build_etcdctl_command(SOURCE, "get", "/key", "-w", "json"))[1])["kvs"][0]["mod_revision"]
+    return restored_revision != revision, f"no other write at revision {revision}", f"one at revision {restored_revision}"
+
+
+def run_restore_loses_lock_key(site):
+    """A stock client holds a lock across a restore. Trigger: the backup has its lease but not its key."""
+    site.put_key(SOURCE, "/key", "value")
+    lease = site.run_client(site.build_etcdctl_command(SOURCE, "lease", "grant", "60"))[1].split()[1]
+    acquire_command = site.build_etcdctl_command(SOURCE, "put", f"/lock/{lease}", "holder", "--lease", lease)
+    if IS_CONTROL:
+        site.run_client(acquire_command)
+    site.pause_processes(SOURCE)
+    site.back_up_disks(SOURCE)
+    site.resume_processes(SOURCE)
+    wait_until(lambda: site.run_client(acquire_command)[0] == 0, "the first holder's key")
+    site.kill_processes(SOURCE)
+    site.restore_disks(SOURCE)
+    site.start_processes(SOURCE)
+    site.put_key(SOURCE, "/key", "value")
+    commands = [("lock", "/lock", "true"), ("lease", "keep-alive", "--once", lease)]
+    holder_count = sum(site.run_client(site.build_etcdctl_command(SOURCE, *command), timeout=4)[0] == 0 for command in commands)
+    return holder_count < 2, "at most one holder", holder_count
+
+
+def run_first_lost_entry_is_overwritten(site):
+    """One node misses a restore, and must exit to keep the lost writes. Trigger: they are a single log entry."""
+    site.kill_processes(BRIDGES + ORCHESTRATORS)
+    time.sleep(5)  # The feature version rises.
+    site.back_up_disks(SOURCE[1:])
+    for _ in range(2 if IS_CONTROL else 1):
+        site.put_key(SOURCE[:1], "/key", "value")
+    time.sleep(0.5)
+    site.kill_processes(SOURCE)
+    site.restore_disks(SOURCE[1:])
+    site.start_processes(SOURCE[1:])
+    site.put_key(SOURCE[1:], "/other", "value")
+    site.start_processes(SOURCE[:1])
+    time.sleep(5)
+    exit_status = site.processes[SOURCE[0]].poll()
+    return exit_status is not None, "that the only holder of the put exits", f"exit status {exit_status}"
+
+
+def run_torn_logs_wait_for_absent_node(site):
+    """Four of five nodes restart. Trigger: the logs of two have a damaged end."""
+    site.put_key(SOURCE, "/key", "value")
+    site.kill_processes(SOURCE)
+    for name in [] if IS_CONTROL else SOURCE[:2]:
+        with open(max(glob.glob(f"{site.get_data_directory(name)}/wal/*.log")), "r+b") as segment:
+            segment.truncate(len(segment.read().rstrip(b"\0")) - 1)
+    site.start_processes(SOURCE[:4])
+    _, value = site.run_client(site.build_kv_command(SOURCE[:4], "--timeout", "10s", "get", "/key"))
+    return value == "value", "that the cluster resumes", repr(value)
+
+
+def run_empty_foreign_node_stops_namesake(site):
+    """An empty node of another cluster with the same names starts. Trigger: one of its peer addresses is in this cluster."""
+    arguments = site.specifications[SOURCE[0]]["arguments"]
+    peers = [f"{name}=127.0.0.1:{9001 + index}" for index, name in enumerate(SOURCE)]
+    if not IS_CONTROL:
+        peers[1] = arguments[arguments.index("--peers") + 1].split(",")[1]
+    replacements = {"--peers": ",".join(peers), "--data-dir": f"{site.directory}/foreign", "--listen": "127.0.0.1:9010", "--debug-listen": "127.0.0.1:9011"}
+    foreign = site.start_client([site.binary, *map(replacements.get, ["", *arguments], arguments)])
+    time.sleep(5)
+    if foreign.poll() is not None:
+        raise SetupError(f"the foreign node exited: {foreign.stdout.read()}")
+    exit_status = site.processes[SOURCE[0]].poll()
+    return exit_status is None, "that its namesake keeps running", f"exit status {exit_status}"
+
+
+def run_own_log_fills_disk(site):
+    """One node's disk has 24 MiB, and one key is overwritten, deleted and compacted. Trigger: the puts total 30 MB."""
+    path = site.get_data_directory(SOURCE[0])
+    site.kill_processes(SOURCE[:1])
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=24m,mode=700", "tmpfs", path], check=True)
+    try:
+        site.start_processes(SOURCE[:1])
+        site.put_key(SOURCE[:1], "/key", "old")
+        for _ in range(3 if IS_CONTROL else 300):
+            site.run_client(site.build_kv_command(SOURCE[1:], "put", "/large", "v" * 100_000))
+        site.run_client(site.build_etcdctl_command(SOURCE[1:], "del", "/large"))
+        site.run_client(site.build_etcdctl_command(SOURCE[1:], "compact", str(site.put_key(SOURCE[1:], "/key", "new"))))
+        time.sleep(45)  # The history is freed, and a checkpoint is due.
+        is_full = '"disk_full"' in json.dumps(site.get_site_status())
+    finally:
+        subprocess.run(["umount", "--lazy", path])
+    return not is_full, "that a checkpoint frees the log", "the alert disk_full" if is_full else "no alert"
 
 
 def run_full_disks_prevent_election(site):
