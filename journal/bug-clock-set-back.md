@@ -21,3 +21,4 @@ In general, restore one backup twice with the same clock and no other party. The
 **Cost.** A primary that was unproven for over 5 s jumps twice. An orchestrator's clock that is far ahead now moves the revision there, as a node's does.
 
 **Test.** `simulation` TestRestoreWithAClockThatWasSetBackReusesNoRevision; `state` TestJumpWithAClockThatWasSetBack. It was not run on real processes.
+`knownissues` TestSecondRestoreWithAnEarlierClockReusesNoRevision shows what remains, and is expected to fail.

@@ -23,3 +23,5 @@ A segment that an earlier release wrote has no marker, and is judged as before.
 ## Test
 
 `TestLogThatMayHaveLostEntriesIsNotIntact`, `TestMissingLastSegmentIsADamagedEnd`, `TestDamagedMetaPageIsCorruption`
+
+The script `torn-logs-wait-for-absent-node.sh` shows what remains, and is expected to fail.

@@ -18,3 +18,5 @@ None.
 ## Test
 
 `TestPeerOfAnotherInstanceSupersedesNoProcess`
+
+The script `empty-foreign-node-stops-namesake.sh` shows what remains, and is expected to fail.

@@ -18,3 +18,5 @@ own lock code.
 
 **Test.** `TestHoldEndsWithItsKey` in `client/concurrency`, and the audit's default case `standalone source is restored while locks
 are held`.
+
+The script `restore-loses-lock-key.sh` shows what remains, and is expected to fail.

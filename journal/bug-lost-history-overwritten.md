@@ -20,3 +20,5 @@ A few bytes in each record. A node that was stopped during a restore now exits t
 ## Test
 
 `TestNodeThatMissedARestoreNeverMixesHistories`
+
+The script `first-lost-entry-is-overwritten.sh` shows what remains, and is expected to fail.

@@ -41,3 +41,5 @@ A stock client's lock acquisition that is in flight during a restart of a quorum
 ## Test
 
 `TestLockIsNotAcquiredAtAnUncertainRevision`. `TestRetryIsNotAcknowledgedAtAnUncertainRevision` shows the rest, and is expected to fail.
+
+The script `uncommitted-write-keeps-revision.sh` shows what remains, and is expected to fail.

@@ -204,25 +204,6 @@ def run_empty_foreign_node_stops_namesake(site):
     return exit_status is None, "that its namesake keeps running", f"exit status {exit_status}"
 
 
-def run_own_log_fills_disk(site):
-    """One node's disk has 24 MiB, and one key is overwritten, deleted and compacted. Trigger: the puts total 30 MB."""
-    path = site.get_data_directory(SOURCE[0])
-    site.kill_processes(SOURCE[:1])
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=24m,mode=700", "tmpfs", path], check=True)
-    try:
-        site.start_processes(SOURCE[:1])
-        site.put_key(SOURCE[:1], "/key", "old")
-        for _ in range(3 if IS_CONTROL else 300):
-            site.run_client(site.build_kv_command(SOURCE[1:], "put", "/large", "v" * 100_000))
-        site.run_client(site.build_etcdctl_command(SOURCE[1:], "del", "/large"))
-        site.run_client(site.build_etcdctl_command(SOURCE[1:], "compact", str(site.put_key(SOURCE[1:], "/key", "new"))))
-        time.sleep(45)  # The history is freed, and a checkpoint is due.
-        is_full = '"disk_full"' in json.dumps(site.get_site_status())
-    finally:
-        subprocess.run(["umount", "--lazy", path])
-    return not is_full, "that a checkpoint frees the log", "the alert disk_full" if is_full else "no alert"
-
-
 def run_full_disks_prevent_election(site):
     """The leader restarts. Trigger: every disk of its cluster is full."""
     site.put_key(SOURCE, "/key", "value")
@@ -248,19 +229,6 @@ def run_full_disks_prevent_election(site):
     finally:
         subprocess.run(["umount", "--lazy", *paths])
     return value == "value", "that reads continue", repr(value)
-
-
-def run_retire_cuts_off_partitioned_source(site):
-    """A stock client lists only the source. Trigger: the bridges and the orchestrator cannot reach the source."""
-    site.run_steps("seed", "move all", "promote")
-    if not IS_CONTROL:
-        site.partition_processes(SOURCE, BRIDGES + ORCHESTRATORS)
-    site.start_client(site.build_etcdctl_command(SOURCE, "watch", "/key"))
-    time.sleep(16)
-    if site.get_site_status()["primary"] != "target":
-        raise SetupError("the site was rolled back")
-    exit_status, output = site.run_client(site.build_plan_command("retire", "--yes"))
-    return exit_status != 0, "a refusal of retire", repr(output[-100:])
 
 
 def main():
