@@ -100,5 +100,9 @@ A request handler that kills its own node must do so in another goroutine, or it
 
 ## The mutation "jump at a takeover"
 
-The simulation stops after a few failing seeds, and which ones run depends on scheduling. Without the jump, most report a revision below one that a client saw
-after an earlier jump, and few report discarded state, so the mutation test failed although the mutation was caught. It now accepts both reports.
+The simulation stops after a few failing seeds, and which ones it reported depended on scheduling. Without the jump, most report a revision below one that a client saw
+after an earlier jump, and few report discarded state, so the mutation test failed although the mutation was caught. Accepting both reports left the cause, and was reverted.
+The simulation now reports the five lowest failing seeds, and `TestTakeoverReusesNoUnmirroredRevision` gives the report of a reused revision.
+
+The mutation "comparison before a seed" removes two comparisons, because the simulation passes without either one. `TestLossIsExactlyWhatThePrimaryLacks` fails
+without that of lineages, and `TestSeedErasesUncertainRevisionsOnlyAfterAMatchingDigest` without that of contents.

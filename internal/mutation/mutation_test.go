@@ -55,7 +55,7 @@ var mutations = []mutation{
 	{"forced rollback breaks the link", "state/control.go", "m.closeLink(replication.LinkBroken)", "", discarded + "|no node has released|no progress"},
 	{"restart of a cluster", "state/restart.go", "if m.control.Phase != replication.PhaseReady {", "if true {", discarded + "|stale reply|diverged"},
 	{"jump after a restart", "state/restart.go", "m.jumpRevision(unixMicroseconds, false, command.FirstUncertain)", "", discarded + "|stale reply|diverged"},
-	{"jump at a takeover", "state/control.go", "if !logged.isUnversioned {", "if !isTakeover {", discarded + `|stale reply .*: revision \d+, although revision \d{13,} was seen`},
+	{"jump at a takeover", "state/control.go", "if !logged.isUnversioned {", "if !isTakeover {", discarded},
 	{"comparison before a seed", "replication/history.go", seedComparisons, strings.NewReplacer("found || ", "found || false && ", "if isContained", "if true || isContained").Replace(seedComparisons), "a seed erases"},
 	{"lossless forced rollback", "replication/history.go", "|| continuation.IsLossless &&", "|| false &&", "no progress"},
 	{"branch check in the mirror", "state/mirror.go", "change.Branch != branch", "false", "diverged"},

@@ -4,9 +4,11 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -56,17 +58,22 @@ func TestMigrationKeepsItsPromises(t *testing.T) {
 	var startedCount, failureCount atomic.Uint64
 	var mutex sync.Mutex
 	var group sync.WaitGroup
-	coverage := map[string]int{}
+	coverage, failures := map[string]int{}, map[uint64]error{}
 	for range runtime.GOMAXPROCS(0) {
 		group.Go(func() {
-			for index := startedCount.Add(1); index <= *seedCount && failureCount.Load() < maxFailureCount; index = startedCount.Add(1) {
+			// Every index that is taken runs, so the lowest maxFailureCount failing seeds do not depend on scheduling.
+			for failureCount.Load() < maxFailureCount {
+				index := startedCount.Add(1)
+				if index > *seedCount {
+					return
+				}
 				seed := *firstSeed + index - 1
 				s, err := runSeed(seed, nil)
+				mutex.Lock()
 				if err != nil {
 					failureCount.Add(1)
-					t.Errorf("%v\nreplay: go test ./internal/simulation -run %s -seed %d", err, t.Name(), seed)
+					failures[seed] = err
 				}
-				mutex.Lock()
 				for name, count := range s.coverage {
 					coverage[name] += count
 				}
@@ -76,6 +83,9 @@ func TestMigrationKeepsItsPromises(t *testing.T) {
 		})
 	}
 	group.Wait()
+	for _, seed := range slices.Sorted(maps.Keys(failures))[:min(len(failures), maxFailureCount)] {
+		t.Errorf("%v\nreplay: go test ./internal/simulation -run %s -seed %d", failures[seed], t.Name(), seed)
+	}
 	t.Logf("%d seeds: %v", *seedCount, coverage)
 	if t.Failed() || *seedCount < defaultSeedCount {
 		return
