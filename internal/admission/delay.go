@@ -38,6 +38,9 @@ const (
 	returningRate = 0.01
 	// Above maxSharedSlowness another node is slow too, and moving clients would only add to an overload.
 	maxSharedSlowness = 2 * delayStep
+	// sharedSlownessLag is how long Sample.SharedSlowness takes to exceed that after an overload of all nodes
+	// begins: three samples for another node's estimate to grow, and one each to report and to distribute it.
+	sharedSlownessLag = 500 * time.Millisecond
 	// All clients leave while the process has been paused for maxPauseExcess longer than it has run: it has too few
 	// samples to raise the share gradually. One pause counts as at most maxCountedPause.
 	maxPauseExcess  = 600 * time.Millisecond
@@ -69,6 +72,8 @@ type Meter struct {
 	segmentStart, cpuStart Sample
 	stealDelay, readDelay  time.Duration
 	leavingShare           float64
+	// excessStartedAt is when leavingShare last rose from 0.
+	excessStartedAt time.Time
 	// pauseExcess is by how much the recent pauses exceed the time between them.
 	pauseExcess time.Duration
 	// These decaying counts are those of the responsive connections.
@@ -118,11 +123,17 @@ func (m *Meter) RecordSample(sample Sample) NodeLoad {
 	case sample.SharedSlowness > maxSharedSlowness:
 		m.leavingShare = 0
 	case excess > 0:
+		if m.leavingShare == 0 {
+			m.excessStartedAt = sample.At
+		}
 		m.leavingShare = min(m.leavingShare+leavingRate*min(float64(excess)/float64(maxExcess), 1)*sample.Interval.Seconds(), 1)
 	default:
 		m.leavingShare = max(m.leavingShare-returningRate*sample.Interval.Seconds(), 0)
 	}
-	load.LeavingShare, load.ReadDelay, load.WasPaused = m.leavingShare, m.readDelay, m.pauseExcess > 0
+	load.ReadDelay, load.WasPaused = m.readDelay, m.pauseExcess > 0
+	if sample.At.Sub(m.excessStartedAt) >= sharedSlownessLag {
+		load.LeavingShare = m.leavingShare
+	}
 	if m.pauseExcess >= maxPauseExcess {
 		load.LeavingShare = 1
 	}

@@ -146,3 +146,18 @@ func TestPacketLossSuspendsReadsAndThenPacesTheirBacklog(t *testing.T) {
 		t.Errorf("reads still wait %v", previous)
 	}
 }
+
+func TestNoClientLeavesTheFirstNodeToMeasureAnEvenOverload(t *testing.T) {
+	f := newMeterFixture()
+	f.runSamples(10, 0, 0)
+	f.sample.QueueDelay = 3 * targetQueueDelay
+	for _, sharedSlowness := range []time.Duration{0, 0, 50 * time.Millisecond, 150 * time.Millisecond, 350 * time.Millisecond} {
+		f.sample.SharedSlowness = sharedSlowness
+		if load := f.runSamples(1, 0, 0); load.LeavingShare != 0 {
+			t.Fatalf("at a shared slowness of %v, the load is %+v", sharedSlowness, load)
+		}
+	}
+	if load := f.runSamples(10, 0, 0); load.LeavingShare != 0 {
+		t.Errorf("1 s after the other nodes reported the overload, the load is %+v", load)
+	}
+}
