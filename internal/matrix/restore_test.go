@@ -39,6 +39,8 @@ type restoreSite struct {
 	config  client.Config
 	library *client.Client
 	stock   *clientv3.Client
+	// maxResumePoint is the revision before the restore.
+	maxResumePoint kv.Revision
 }
 
 // startWatches opens a watch of each client on watchedKey.
@@ -56,6 +58,12 @@ func (s *restoreSite) startWatches(start kv.Revision) map[string]revisionReader 
 		},
 		"stock": func() (revisions []kv.Revision, err error) {
 			response := <-responses
+			// A server with an outage sends a resume point before it ends the stream. One past a jump would hide the lost writes.
+			for ; response.IsProgressNotify(); response = <-responses {
+				if revision := kv.Revision(response.Header.Revision); revision > s.maxResumePoint {
+					s.t.Fatalf("the stock watch got resume point %d, expected at most %d, the revision before the restore", revision, s.maxResumePoint)
+				}
+			}
 			if response.CompactRevision != 0 {
 				return nil, kv.ErrCompacted
 			}
@@ -142,6 +150,9 @@ func (s *restoreSite) connectClients(stockEndpoints []string, clusters ...plan.C
 // checkRestore calls restore, which must lose the writes at revisions lost and keep those at
 // revisions kept. It checks that no client is misled, and returns the revisions of later writes.
 func (s *restoreSite) checkRestore(kept, lost []kv.Revision, restore func()) []kv.Revision {
+	head, err := s.stock.Get(s.ctx, watchedKey)
+	testsupport.RequireNoError(s.t, err)
+	s.maxResumePoint = kv.Revision(head.Header.Revision)
 	running, lastLost := s.startWatches(kept[0]), lost[len(lost)-1]
 	s.requireEvents(running, slices.Concat(kept, lost))
 	restore()
