@@ -34,7 +34,10 @@ func collectFakeStatus(t *testing.T, site plan.Site) (status core.SiteStatus) {
 		"o2:1/v1/replica": orchestrator.Replica{Name: "o2", IsDiskFull: true},
 		"o1:1/v1/status":  orchestrator.Status{Leader: "o1", Sites: []core.SiteStatus{paused}},
 	}
-	dial := func(context.Context, string) (net.Conn, error) {
+	dial := func(ctx context.Context, _ string) (net.Conn, error) {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
 		local, remote := net.Pipe()
 		go func() {
 			defer remote.Close()
