@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -16,7 +17,7 @@ import (
 	"github.com/zorvanne/cutover/internal/workload"
 )
 
-// samplePauseFactor is the least ratio of the pause after a sample to its duration. It bounds the CPU that counting takes.
+// samplePauseFactor is the least ratio of the pause after a sample to its CPU time. It bounds the CPU that counting takes.
 const samplePauseFactor = 20
 
 // Resources are the kernel's counters over the load or over one step.
@@ -74,9 +75,12 @@ func divideOrZero(dividend, divisor float64) float64 {
 
 // collectSeries samples until ctx ends, and once more. It ends early at an error.
 func collectSeries[T any](ctx context.Context, readCounters func() (T, error)) (series[T], error) {
+	// The thread's CPU time is then that of this goroutine.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	var samples series[T]
 	for {
-		isLast, start := ctx.Err() != nil, time.Now()
+		isLast, start, startCPUTime := ctx.Err() != nil, time.Now(), hoststat.GetThreadCPUTime()
 		counters, err := readCounters()
 		if err != nil {
 			return samples, err
@@ -84,7 +88,7 @@ func collectSeries[T any](ctx context.Context, readCounters func() (T, error)) (
 		if samples = append(samples, sample[T]{at: start, counters: counters}); isLast {
 			return samples, nil
 		}
-		wakeup.Sleep(ctx, max(sampleInterval, samplePauseFactor*time.Since(start)))
+		wakeup.Sleep(ctx, max(sampleInterval, samplePauseFactor*(hoststat.GetThreadCPUTime()-startCPUTime)))
 	}
 }
 

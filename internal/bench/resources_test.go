@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"math"
 	"testing"
 	"time"
@@ -22,5 +23,26 @@ func TestResourcesInterpolateBetweenSamples(t *testing.T) {
 		if difference := math.Abs(actual.StolenCPUShare-test.expectedShare) + math.Abs(actual.Hosts[0].PacketsPerS-test.expectedRate); !(difference < 1e-6) {
 			t.Errorf("got %+v, expected %+v", actual, test)
 		}
+	}
+}
+
+func TestDelayedSampleDoesNotPostponeTheNext(t *testing.T) {
+	const delay = time.Second
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	sampleCount := 0
+	samples, err := collectSeries(ctx, func() (int, error) {
+		if sampleCount++; sampleCount == 1 {
+			time.Sleep(delay)
+		} else {
+			cancel()
+		}
+		return sampleCount, nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if interval := samples[1].at.Sub(samples[0].at); interval >= samplePauseFactor*delay {
+		t.Errorf("the sample after one that waited %v without using CPU came after %v, expected about %v", delay, interval, delay+sampleInterval)
 	}
 }

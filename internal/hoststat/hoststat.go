@@ -4,8 +4,10 @@ package hoststat
 import (
 	"errors"
 	"os"
+	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 // Counters are a host's totals since it booted.
@@ -50,4 +52,12 @@ func ReadCounters() (Counters, error) {
 		}
 	}
 	return counters, errors.Join(hostnameErr, statisticsErr, snmpErr)
+}
+
+// GetThreadCPUTime returns the CPU time of the calling thread, to which the caller must be locked.
+func GetThreadCPUTime() time.Duration {
+	var elapsed unix.Timespec
+	// The call fails only for an unknown clock or an invalid address.
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &elapsed)
+	return time.Duration(elapsed.Nano())
 }
