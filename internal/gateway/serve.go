@@ -24,16 +24,20 @@ import (
 )
 
 // Serve runs the gateway of bridge on listener. When ctx ends, it lets its clients leave and returns nil.
-// It completes no handshake until it has reached a cluster, so clients use their other endpoints.
+// It completes no handshake until it has reached a cluster, so clients use their other endpoints. It closes listener.
 // The caller keeps source and target, the clients of the site's clusters, polling. Serve runs queue, in which requests wait.
 // etcdClients tracks the connections. logger gets the refusals at the limit of client connections.
 func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net.Listener, dial network.DialFunc, source, target *cluster.Client,
 	queue *admission.Queue, etcdClients *drain.Table, logger *slog.Logger,
 ) error {
+	defer listener.Close()
+	startupContext, endStartup := context.WithCancel(ctx)
+	clientListener := newStartupListener(startupContext, listener)
 	service, err := Connect(ctx, []client.Cluster{
 		{Protocol: site.Source.Version.String(), Endpoints: site.Source.Endpoints},
 		{Protocol: site.Target.Version.String(), Endpoints: site.Target.Endpoints},
 	}, dial, logger)
+	endStartup()
 	if err != nil {
 		if ctx.Err() != nil {
 			return nil
@@ -77,7 +81,7 @@ func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net
 	defer stopServing()
 	tasks.Go(func() { queue.Run(serveContext) })
 	tasks.Go(func() { etcdClients.MeasureOutages(serveContext, service, service.isServing) })
-	return wire.Serve(serveContext, codec.V1, listener, wire.Backend{
+	return wire.Serve(serveContext, codec.V1, clientListener, wire.Backend{
 		RegisterGRPC: func(server *grpc.Server) { etcdapi.Register(server, admittedService{service, queue}, member) },
 		EtcdClients:  etcdClients,
 		Logger:       logger,

@@ -34,6 +34,8 @@ type Stream struct {
 
 	table      *Table
 	connection *connection
+	// probeIndex is the result of recordArrival for a unary call.
+	probeIndex uint64
 	// The other fields are guarded by the mutex of table.
 	moveSignal, closeSignal chan struct{}
 	timer                   *time.Timer

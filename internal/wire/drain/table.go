@@ -79,9 +79,10 @@ type connection struct {
 	// streamEndedAt is when the drain last ended a stream.
 	streamEndedAt time.Time
 
-	// usageMutex alone guards usage, so that a call does not contend for the Table.
+	// usageMutex alone guards usage and arrivals, so that a call does not contend for the Table.
 	usageMutex sync.Mutex
 	usage      usage
+	arrivals   arrivalLog
 }
 
 func (c *connection) getUsage() usage {

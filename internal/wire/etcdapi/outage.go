@@ -18,6 +18,12 @@ const (
 	// From an outage of minHoldingOutage on, a new call waits unsent, so that it can still be refused without effect.
 	minHoldingOutage = 500 * time.Millisecond
 	holdInterval     = 100 * time.Millisecond
+	// minProbeAge gives a client whose circuit breaker is closed the time to show that, by another call or stream.
+	minProbeAge = 500 * time.Millisecond
+	// sentProbeTimeout is the outage that ends a sent write which may be a probe. It outlasts an election and a recovery.
+	sentProbeTimeout = 3 * time.Second
+	// An npm lease without a server opens a stream on a random host every 100 ms, so each host gets one within streamRetryPeriod.
+	streamRetryPeriod = 3 * time.Second
 )
 
 // getStreamTimeout returns the outage that ends a watch or keepalive stream.
@@ -28,14 +34,40 @@ func getStreamTimeout(canReopen bool) time.Duration {
 	return finalNotServingTimeout
 }
 
-// getCallTimeout returns the outage from which the calls of library are refused.
-func getCallTimeout(library replication.EtcdLibrary) time.Duration {
-	if library == replication.LibraryNode {
-		// In an outage of the whole site, refusals open the circuit breaker of every host. The client then
-		// cannot reopen a keepalive stream for up to drain.CircuitBreakerPeriod after the outage.
+// getCallTimeout returns the outage that ends call now. A sent write gets longer, because only this server can learn its outcome.
+//
+// Refusals open the npm package's circuit breaker. In an outage of the whole site they would do so for every host, and the client could
+// reopen no keepalive stream for up to drain.CircuitBreakerPeriod afterwards. Its calls are therefore held, unless that is harmful too.
+func getCallTimeout(call *drain.Stream, isSentWrite bool) time.Duration {
+	isNpm := call.Library == replication.LibraryNode
+	isProbe := isNpm && call.MayBeProbe(minProbeAge)
+	switch {
+	case isProbe && isSentWrite:
+		return sentProbeTimeout
+	case isProbe:
+		return notServingTimeout
+	case isSentWrite:
 		return finalNotServingTimeout
+	case !isNpm:
+		return getStreamTimeout(call.Library.CanMove())
+	case call.WasBusyWithin(call.GetOutage()) && !call.HasOpenedStreamWithin(streamRetryPeriod):
+		// Held calls accumulate, and no stream of this client is looking for a server.
+		return drain.CircuitBreakerPeriod
 	}
-	return getStreamTimeout(library.CanMove())
+	return finalNotServingTimeout
+}
+
+// checkWaitingCall reports whether the outage ends call. It also keeps the waiting calls from taking
+// all streams of their connection, because the client needs one to be sent to another server.
+func checkWaitingCall(ctx context.Context, call *drain.Stream, isSentWrite bool) (isOverdue bool) {
+	outage := call.GetOutage()
+	if outage < notServingTimeout {
+		return false
+	}
+	if call.Library.CanMove() {
+		grpcbudget.SuspendCredit(ctx, 2*healthCheckInterval)
+	}
+	return outage >= getCallTimeout(call, isSentWrite)
 }
 
 // holdDuringOutage returns nil once the server's outage has ended, or else the call's refusal or timeout.
@@ -44,8 +76,7 @@ func holdDuringOutage(ctx context.Context, call *drain.Stream) error {
 		if !wakeup.Sleep(ctx, holdInterval) {
 			return rpctypes.ErrGRPCTimeout
 		}
-		if outage := call.GetOutage(); outage >= getCallTimeout(call.Library) ||
-			call.Library == replication.LibraryNode && outage >= drain.CircuitBreakerPeriod && call.WasBusyWithin(outage) {
+		if checkWaitingCall(ctx, call, false) {
 			return call.RefuseCall(ctx)
 		}
 	}
@@ -54,15 +85,11 @@ func holdDuringOutage(ctx context.Context, call *drain.Stream) error {
 
 // sendRequest passes request to the store, and abandons it in an outage. Its errors are gRPC statuses.
 func (s *server) sendRequest(ctx context.Context, call *drain.Stream, request *kv.Request) (*kv.Response, error) {
-	timeout, isWrite := getCallTimeout(call.Library), request.IsWrite()
-	if isWrite {
-		// Only this server can learn the outcome.
-		timeout = finalNotServingTimeout
-	}
+	isWrite := request.IsWrite()
 	requestContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer time.AfterFunc(healthCheckInterval, func() {
-		for call.GetOutage() < timeout {
+		for !checkWaitingCall(ctx, call, isWrite) {
 			if !wakeup.Sleep(requestContext, healthCheckInterval) {
 				return
 			}

@@ -22,10 +22,15 @@ import (
 type isolatableService struct {
 	kv.Service
 	isIsolated atomic.Bool
+	// blockedWriteCount counts the writes that got no answer.
+	blockedWriteCount atomic.Int64
 }
 
 func (s *isolatableService) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
 	if s.isIsolated.Load() {
+		if request.IsWrite() {
+			s.blockedWriteCount.Add(1)
+		}
 		return nil, waitForContextError(ctx)
 	}
 	return s.Service.Do(ctx, request)
@@ -117,13 +122,16 @@ func TestHeldWriteKeepsItsDeadlineMargin(t *testing.T) {
 	service := &isolatableService{Service: marginService{startNode(t), margins}}
 	f, table := serveWithOutages(t, service, service.isServing)
 	connection := connectRaw(t, f.Endpoints()[0], grpc.WithUserAgent("grpc-node-js/1.9.0"))
+	// The first call of a connection would be refused as a possible probe.
+	_, err := pb.NewKVClient(connection).Range(f.ctx, &pb.RangeRequest{Key: []byte("k")})
+	testsupport.RequireNoError(t, err)
 	service.isIsolated.Store(true)
 	testsupport.WaitUntil(t, testTimeout, "calls are held", func() bool { return table.GetOutage() >= drain.OutageTimeout })
 	ctx, cancel := context.WithTimeout(f.ctx, 9*time.Second)
 	defer cancel()
 	// Less than 5 s then remain, of which 2% is less than the maximum margin.
 	defer time.AfterFunc(4500*time.Millisecond, func() { service.isIsolated.Store(false) }).Stop()
-	_, err := pb.NewKVClient(connection).Put(ctx, &pb.PutRequest{Key: []byte("k")})
+	_, err = pb.NewKVClient(connection).Put(ctx, &pb.PutRequest{Key: []byte("k")})
 	testsupport.RequireNoError(t, err)
 	requireEqual(t, "margin", <-margins, 100*time.Millisecond)
 }
@@ -143,7 +151,6 @@ func TestIdleServerThatOnlyForwardsHasNoLastingOutage(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 }
 
-// Held calls take the connection's streams, so the client could open no keepalive stream to be sent elsewhere.
 func TestBusyServerRefusesHeldNpmCallsEarly(t *testing.T) {
 	t.Parallel()
 	service := &isolatableService{Service: startNode(t)}
@@ -164,5 +171,93 @@ func TestBusyServerRefusesHeldNpmCallsEarly(t *testing.T) {
 	requireEqual(t, "status code of the first result", status.Code(<-results), codes.Unavailable)
 	if outage := table.GetOutage(); outage >= 30*time.Second {
 		t.Errorf("the first call was refused after an outage of %s, expected less than 30s", outage)
+	}
+}
+
+func requireEarlyEnd(t *testing.T, table *drain.Table, err error, expected codes.Code) {
+	t.Helper()
+	if outage := table.GetOutage(); status.Code(err) != expected || outage >= 25*time.Second {
+		t.Fatalf("error = %v after an outage of %s, expected code %s within 25s", err, outage, expected)
+	}
+}
+
+func TestSentWritesLeaveAStreamForKeepalives(t *testing.T) {
+	t.Parallel()
+	// This many calls exceed the server's capacity, so that it limits the connection's streams.
+	const writeCount = 1025
+	service := &isolatableService{Service: startNode(t)}
+	f, table := serveWithOutages(t, service, func() bool { return service.blockedWriteCount.Load() < writeCount })
+	connection := connectRaw(t, f.Endpoints()[0], grpc.WithUserAgent("grpc-node-js/1.9.0"))
+	service.isIsolated.Store(true)
+	for range writeCount {
+		go func() { _, _ = pb.NewKVClient(connection).Put(f.ctx, &pb.PutRequest{Key: []byte("k")}) }()
+	}
+	testsupport.WaitUntil(t, testTimeout, "streams are refused", func() bool { return table.GetOutage() >= drain.OutageTimeout })
+	stream, err := pb.NewLeaseClient(connection).LeaseKeepAlive(f.ctx)
+	testsupport.RequireNoError(t, err)
+	_, err = stream.Recv()
+	requireEarlyEnd(t, table, err, codes.FailedPrecondition)
+}
+
+func TestNpmProbeIsNotHeld(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		hasFailed, isSent bool
+		expected          codes.Code
+	}{
+		"on a new connection":    {expected: codes.Unavailable},
+		"after a timeout":        {hasFailed: true, expected: codes.Unavailable},
+		"sent before the outage": {isSent: true, expected: codes.FailedPrecondition},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			service := &isolatableService{Service: startNode(t)}
+			f, table := serveWithOutages(t, service, func() bool { return (test.hasFailed || test.isSent) && service.blockedWriteCount.Load() == 0 })
+			client := pb.NewKVClient(connectRaw(t, f.Endpoints()[0], grpc.WithUserAgent("grpc-node-js/1.9.0")))
+			service.isIsolated.Store(true)
+			if test.hasFailed {
+				ctx, cancel := context.WithCancel(f.ctx)
+				go func() { _, _ = client.Put(ctx, &pb.PutRequest{Key: []byte("k")}) }()
+				testsupport.WaitUntil(t, testTimeout, "the put arrives", func() bool { return service.blockedWriteCount.Load() == 1 })
+				cancel()
+			}
+			if !test.isSent {
+				testsupport.WaitUntil(t, testTimeout, "calls are held", func() bool { return table.GetOutage() >= drain.OutageTimeout })
+			}
+			_, err := client.Put(f.ctx, &pb.PutRequest{Key: []byte("k")})
+			requireEarlyEnd(t, table, err, test.expected)
+		})
+	}
+}
+
+// Streams keep arriving in an outage of the whole site, in which refusals would open the circuit breaker of every host.
+func TestBusyServerHoldsTheCallsOfAClientThatRetriesStreams(t *testing.T) {
+	t.Parallel()
+	service := &isolatableService{Service: startNode(t)}
+	f, table := serveWithOutages(t, service, service.isServing)
+	connection := connectRaw(t, f.Endpoints()[0], grpc.WithUserAgent("grpc-node-js/1.9.0"))
+	service.isIsolated.Store(true)
+	testsupport.WaitUntil(t, testTimeout, "streams are refused", func() bool { return table.GetOutage() >= drain.OutageTimeout })
+	openStream := func() {
+		stream, err := pb.NewLeaseClient(connection).LeaseKeepAlive(f.ctx)
+		testsupport.RequireNoError(t, err)
+		_, err = stream.Recv()
+		requireEqual(t, "status code of the stream", status.Code(err), codes.FailedPrecondition)
+	}
+	openStream()
+	results := make(chan error, 600)
+	for range cap(results) {
+		go func() {
+			_, err := pb.NewKVClient(connection).Range(f.ctx, &pb.RangeRequest{Key: []byte("k")})
+			results <- err
+		}()
+	}
+	testsupport.WaitUntil(t, testTimeout, "the outage outlasts the early refusal", func() bool {
+		openStream()
+		return table.GetOutage() >= drain.CircuitBreakerPeriod+time.Second
+	})
+	service.isIsolated.Store(false)
+	for range cap(results) {
+		testsupport.RequireNoError(t, <-results)
 	}
 }

@@ -1,6 +1,7 @@
 package grpcbudget
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,6 +59,8 @@ func (l *ServerLoad) IsBusy() bool {
 type callCounts struct {
 	mutex                          sync.Mutex
 	callCount, streamCount, credit int64
+	// suspendedUntil is when the connection may get a credit again.
+	suspendedUntil time.Time
 }
 
 // beginCall counts a unary call until endCall.
@@ -70,11 +73,30 @@ func (c *Connection) beginCall() {
 	switch credit := getCredit(c.calls.credit, c.calls.callCount, c.server.addCall(), c.server.callerCount.Load()); {
 	case c.calls.credit != unlimitedCredit && !c.server.IsBusy():
 		// Calls in transit are not counted, so a distant client's credit may never grow by use.
-		c.calls.credit = unlimitedCredit
-		c.writer.setStreamLimit(MaxStreamCount)
-	case credit != c.calls.credit:
+		c.removeCredit()
+	case credit != c.calls.credit && time.Now().After(c.calls.suspendedUntil):
 		c.calls.credit = credit
 		c.writer.setStreamLimit(c.calls.streamCount + credit)
+	}
+}
+
+// removeCredit needs the mutex of c.calls.
+func (c *Connection) removeCredit() {
+	c.calls.credit = unlimitedCredit
+	c.writer.setStreamLimit(MaxStreamCount)
+}
+
+// SuspendCredit lets the connection of ctx's call open streams without a credit for the next duration.
+// The credit relies on calls to complete: while none does, a new keepalive stream would wait in the client indefinitely.
+func SuspendCredit(ctx context.Context, duration time.Duration) {
+	c := findConnection(ctx)
+	if c == nil {
+		return
+	}
+	c.calls.mutex.Lock()
+	defer c.calls.mutex.Unlock()
+	if c.calls.suspendedUntil = time.Now().Add(duration); c.calls.credit != unlimitedCredit {
+		c.removeCredit()
 	}
 }
 

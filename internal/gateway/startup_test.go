@@ -1,0 +1,48 @@
+package gateway_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/admission"
+	"github.com/zorvanne/cutover/internal/gateway"
+	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/internal/wire/drain"
+)
+
+func TestGatewayThatStartsIsolatedClosesConnections(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testsupport.RequireNoError(t, err)
+	var isHealed atomic.Bool
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		if !isHealed.Load() {
+			return nil, errors.New("the gateway is isolated")
+		}
+		return network.DialTCP(ctx, address)
+	}
+	stopped := make(chan error, 1)
+	go func() {
+		stopped <- gateway.Serve(t.Context(), s.Site, s.Bridges[0], listener, dial, s.monitor.Source, s.monitor.Target,
+			admission.NewQueue(), &drain.Table{IsGateway: true}, slog.New(slog.DiscardHandler))
+	}()
+	t.Cleanup(func() { testsupport.RequireNoError(t, <-stopped) })
+
+	conn, err := network.DialTCP(s.ctx, listener.Addr().String())
+	testsupport.RequireNoError(t, err)
+	defer conn.Close()
+	testsupport.RequireNoError(t, conn.SetReadDeadline(time.Now().Add(waitTimeout)))
+	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Fatalf("Read returned %v, expected %v", err, io.EOF)
+	}
+	isHealed.Store(true)
+	s.putKey(s.connectEtcd([]string{listener.Addr().String()}), "key", "after the partition")
+}
