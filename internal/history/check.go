@@ -48,8 +48,8 @@ type site struct {
 	index        int
 	name         string
 	faultWindows intervalSet[microseconds]
-	// eventWindows holds the fault window of each event, unmerged.
-	eventWindows []period
+	// doubleFaults holds the times at which the site had two faults at once.
+	doubleFaults intervalSet[microseconds]
 	// The model holds the revisions from start to head that are in spans.
 	start, head kv.Revision
 	spans       []revisionSpan
@@ -121,15 +121,16 @@ func newRun(directory string, manifest *Manifest) *run {
 		r.steps = append(r.steps, period{convertTime(step.Start), convertTime(step.End)})
 	}
 	for index, described := range manifest.Sites {
-		var windows []period
+		var windows, faults []period
 		for _, event := range manifest.Events {
 			if event.hitsSite(index) {
 				windows = append(windows, period{convertTime(event.Start), convertTime(event.End) + recoveryTime})
+				faults = append(faults, period{convertTime(event.Start), convertTime(event.End) + restartTime})
 			}
 		}
 		r.sites = append(r.sites, &site{
 			violationLog: r.newViolationLog(), index: index, name: cmp.Or(described.Name, fmt.Sprintf("site-%d", index+1)),
-			start: max(described.StartRevision, 1), faultWindows: mergeIntervals(windows), eventWindows: windows,
+			start: max(described.StartRevision, 1), faultWindows: mergeIntervals(windows), doubleFaults: findOverlaps(faults),
 		})
 	}
 	for index := range manifest.ShardCount {

@@ -94,8 +94,8 @@ func (s *shard) collectRecord(r *record) {
 		l := s.getLease(s.getClient(r.client), r.lease)
 		l.abandoned = min(l.abandoned, r.time)
 	case recordFirstRenewalTimeout:
-		// Only overlapping faults may cause an outage of this length. With fewer, the store has made the client give the lease up.
-		if c := s.getClient(r.client); c.site.countFaults(period{r.time - microseconds(FirstRenewalTimeout.Microseconds()), r.time}) < 2 {
+		// Only simultaneous faults may cause an outage of this length. With fewer, the store has made the client give the lease up.
+		if c := s.getClient(r.client); !c.site.doubleFaults.overlaps(period{r.time - microseconds(FirstRenewalTimeout.Microseconds()), r.time}) {
 			l := s.getLease(c, r.lease)
 			l.abandoned = min(l.abandoned, r.time)
 		}

@@ -183,16 +183,6 @@ func (s *site) verifyLeaseLoss(l *lease, lost microseconds, total *meter) {
 		l, s.formatTime(lost), s.formatTime(l.lastAcknowledgedSend))
 }
 
-// countFaults returns the number of events whose fault window overlaps during.
-func (s *site) countFaults(during period) (count int) {
-	for _, window := range s.eventWindows {
-		if window.overlaps(during) {
-			count++
-		}
-	}
-	return count
-}
-
 // verifyExpiryDelay returns the milliseconds for which l's keys certainly outlived its TTL.
 func (s *site) verifyExpiryDelay(l *lease) float64 {
 	revision := kv.Revision(l.hadKeysAt.Load())

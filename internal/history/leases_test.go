@@ -53,8 +53,10 @@ func TestLeaseRules(t *testing.T) {
 			s.writers[0].RecordLeaseLost(s.alice.id, 1)
 		}},
 		{"first renewal that times out without a fault", []Rule{RuleLostLease}, timeOutFirstRenewal()},
-		{"first renewal that times out in one fault", []Rule{RuleLostLease}, timeOutFirstRenewal("old_leader")},
-		{"first renewal that times out in two faults", nil, timeOutFirstRenewal("old_cluster", "new_cluster")},
+		{"first renewal that times out in one fault", []Rule{RuleLostLease}, timeOutFirstRenewal(0)},
+		{"first renewal that times out in two faults", nil, timeOutFirstRenewal(0, 0)},
+		{"first renewal that times out in a fault during a restart", nil, timeOutFirstRenewal(0, 2*second)},
+		{"first renewal that times out in consecutive faults", []Rule{RuleLostLease}, timeOutFirstRenewal(0, 4*second)},
 		{"lease renewed since a pause", []Rule{RuleLostLease}, func(s *script) {
 			put := grantLeaseKey(s)
 			s.alice.applyFault(FaultPause, second)
@@ -171,11 +173,12 @@ func TestLockRules(t *testing.T) {
 	})
 }
 
-func timeOutFirstRenewal(faultTargets ...string) func(*script) {
+// timeOutFirstRenewal adds a fault of 1 s at each of faultOffsets.
+func timeOutFirstRenewal(faultOffsets ...microseconds) func(*script) {
 	return func(s *script) {
 		s.alice.grantLease(1)
-		for _, target := range faultTargets {
-			s.addFaultWindow(target, s.now, s.now+second)
+		for _, offset := range faultOffsets {
+			s.addFaultWindow("old_leader", s.now+offset, s.now+offset+second)
 		}
 		s.now += 5 * second
 		s.writers[0].RecordFirstRenewalTimeout(s.alice.id, 1)

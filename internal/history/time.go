@@ -20,6 +20,8 @@ const (
 
 	// recoveryTime extends fault windows and client exclusions past the end of their event.
 	recoveryTime = 5 * second
+	// restartTime is how long after its event a fault still counts as simultaneous with another.
+	restartTime = 2 * second
 	// sameMachineClockError covers the error in the clock origins of two Writers.
 	sameMachineClockError microseconds = 50
 )
@@ -56,6 +58,19 @@ func mergeIntervals[T cmp.Ordered](intervals []interval[T]) intervalSet[T] {
 		}
 	}
 	return merged
+}
+
+// findOverlaps returns what at least two of intervals cover.
+func findOverlaps[T cmp.Ordered](intervals []interval[T]) intervalSet[T] {
+	var overlaps []interval[T]
+	for index, a := range intervals {
+		for _, b := range intervals[:index] {
+			if a.overlaps(b) {
+				overlaps = append(overlaps, interval[T]{max(a.start, b.start), min(a.end, b.end)})
+			}
+		}
+	}
+	return mergeIntervals(overlaps)
 }
 
 func (s intervalSet[T]) overlaps(other interval[T]) bool {
