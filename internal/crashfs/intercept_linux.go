@@ -13,6 +13,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 const (
@@ -31,7 +33,7 @@ var mounts sync.Map
 func RunIsolated(t *testing.T, body func()) {
 	if os.Getenv(isolatedVariable) == t.Name() {
 		if errno := startInterception(); errno != 0 {
-			t.Skipf("seccomp user notification needs Linux 5.19: %v", errno)
+			testsupport.SkipUnsupported(t, "seccomp user notification needs Linux 5.19: %v", errno)
 		}
 		body()
 		return

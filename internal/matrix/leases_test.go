@@ -39,7 +39,7 @@ func TestLateRenewalsOfOneGroupDelayNoOtherGroupsFailover(t *testing.T) {
 func TestSaturatedClientNetworkLosesNoLease(t *testing.T) {
 	const ttlMS = 10_000
 	if output, err := exec.CommandContext(t.Context(), "unshare", "--map-root-user", "--net", "tc", "qdisc", "add", "dev", "lo", "root", "htb").CombinedOutput(); err != nil {
-		t.Skipf("this machine cannot limit the network of a new namespace: %v: %s", err, output)
+		testsupport.SkipUnsupported(t, "this machine cannot limit the network of a new namespace: %v: %s", err, output)
 	}
 	// Only a saturation that ends within the TTL plus lease.MaxExpiryDelay is certain to lose no lease.
 	scenario, err := os.ReadFile(filepath.Join(scenarioDirectory, "flow-saturated-network.yaml"))

@@ -162,7 +162,7 @@ func writeSyncOverlay(t *testing.T) (sites []string, overlayPath string) {
 		return file.Name()
 	}
 	testsupport.RequireNoError(t, filepath.WalkDir(filepath.Dir(internalPath), func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() && slices.Contains([]string{".git", "bin", "testdata", "crashfs"}, entry.Name()) {
+		if err != nil || entry.IsDir() && slices.Contains([]string{".git", "bin", "testdata", "crashfs", "testsupport"}, entry.Name()) {
 			return cmp.Or(err, fs.SkipDir)
 		}
 		if !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {

@@ -9,7 +9,11 @@ import (
 	"time"
 )
 
-const pollInterval = 2 * time.Millisecond
+const (
+	pollInterval = 2 * time.Millisecond
+	// requireSupportVariable, if not empty, makes SkipUnsupported fail.
+	requireSupportVariable = "CUTOVER_TEST_REQUIRE_SUPPORT"
+)
 
 // Failer is the part of testing.TB that rapid.T also has.
 type Failer interface {
@@ -23,6 +27,15 @@ func RequireNoError(t Failer, err error) {
 	if err != nil {
 		t.Fatalf("unexpected error: %v", err)
 	}
+}
+
+// SkipUnsupported skips a test that this machine cannot run. In CI, which sets requireSupportVariable, it fails the test.
+func SkipUnsupported(tb testing.TB, format string, arguments ...any) {
+	tb.Helper()
+	if os.Getenv(requireSupportVariable) != "" {
+		tb.Fatalf(requireSupportVariable+" is set, but "+format, arguments...)
+	}
+	tb.Skipf(format, arguments...)
 }
 
 // WaitUntil polls condition until it returns true. After timeout it fails the test with description.
