@@ -258,7 +258,9 @@ func (d *differential) compareLargeValues() {
 		compareCall[pb.PutResponse](d, pb.KV_Put_FullMethodName, request)
 	}
 	key, end := []byte("large/"), []byte("large0")
-	compareCall[pb.DeleteRangeResponse](d, pb.KV_DeleteRange_FullMethodName, &pb.DeleteRangeRequest{Key: key, RangeEnd: end})
+	if !compareCall[pb.DeleteRangeResponse](d, pb.KV_DeleteRange_FullMethodName, &pb.DeleteRangeRequest{Key: key, RangeEnd: end}) {
+		d.failRequest("delete of three 900 KiB values", "it failed on both servers")
+	}
 	if d.compareWatchStream(&pb.WatchCreateRequest{Key: key, RangeEnd: end, StartRevision: d.head, PrevKv: true, Fragment: true}) == 0 {
 		d.failRequest("watch of a delete of three 900 KiB values", "the site sent no fragment")
 	}

@@ -33,6 +33,8 @@ const (
 	compactionInterval = 5 * time.Second
 	// stepPause lets a drain move the server's watches before the next step.
 	stepPause = time.Second
+	// maxRequestWait is the promised bound, and the default timeout of the server's checks of etcd.
+	maxRequestWait = 2 * time.Second
 )
 
 // errorLine matches the start of a log line of severity error.
@@ -43,6 +45,7 @@ type apiServer struct {
 	*program
 	url, token string
 	client     *http.Client
+	stalls     *testsupport.StallMeter
 }
 
 type configMap struct {
@@ -104,7 +107,7 @@ func TestKubernetesThroughMigration(t *testing.T) {
 
 func startAPIServer(s *site) *apiServer {
 	t, directory, address := s.t, s.t.TempDir(), s.reserveAddress("kube-apiserver")
-	server := &apiServer{url: "https://" + address, token: rand.Text()}
+	server := &apiServer{url: "https://" + address, token: rand.Text(), stalls: testsupport.StartStallMeter(t)}
 	key, err := rsa.GenerateKey(rand.Reader, 2048)
 	testsupport.RequireNoError(t, err)
 	keyPath, tokenPath := filepath.Join(directory, "service-account.key"), filepath.Join(directory, "tokens.csv")
@@ -117,7 +120,7 @@ func startAPIServer(s *site) *apiServer {
 		"--bind-address="+host, "--advertise-address="+host, "--secure-port="+port, "--endpoint-reconciler-type=none",
 		"--cert-dir="+directory, "--token-auth-file="+tokenPath, "--service-cluster-ip-range=10.0.0.0/24",
 		"--service-account-key-file="+keyPath, "--service-account-signing-key-file="+keyPath, "--service-account-issuer="+server.url,
-		"--etcd-healthcheck-timeout="+waitTimeout.String(), "--etcd-readycheck-timeout="+waitTimeout.String(), "--vmodule=compact=4")
+		"--vmodule=compact=4")
 	waitUntil(t, func(ctx context.Context) error {
 		testsupport.RequireNoError(t, server.checkRunning())
 		certificates, err := os.ReadFile(filepath.Join(directory, "apiserver.crt"))
@@ -171,10 +174,33 @@ func (s *apiServer) call(ctx context.Context, method, path string, body, result 
 	return json.NewDecoder(response).Decode(result)
 }
 
+// callWithinLimit also fails if the call takes over maxRequestWait, apart from stalls of the machine.
+func (s *apiServer) callWithinLimit(ctx context.Context, method, path string, body, result *configMap) error {
+	start := time.Now()
+	if err := s.call(ctx, method, path, body, result); err != nil {
+		return err
+	}
+	end := time.Now()
+	if stalled := s.stalls.SumStalls(start, end); end.Sub(start)-stalled > maxRequestWait {
+		return fmt.Errorf("%s %s took %v with %v of stalls, expected at most %v", method, path, end.Sub(start), stalled, maxRequestWait)
+	}
+	return nil
+}
+
 func (s *apiServer) startReadinessCheck(t *testing.T) load {
 	return startLoad(t, "readiness check", func(ctx context.Context) error {
 		time.Sleep(10 * roundInterval)
-		return s.call(ctx, http.MethodGet, "/readyz", nil, nil)
+		start := time.Now()
+		err := s.callWithinLimit(ctx, http.MethodGet, "/readyz", nil, nil)
+		if err == nil {
+			return nil
+		}
+		// The server does not subtract stalls, and repeats the result of a check for half of its timeout.
+		if stalled := s.stalls.SumStalls(start.Add(-maxRequestWait*3/2), time.Now()); stalled >= maxRequestWait/2 {
+			t.Logf("after %v of stalls: %v", stalled, err)
+			return nil
+		}
+		return err
 	})
 }
 
@@ -188,7 +214,7 @@ func (s *apiServer) startController(t *testing.T, name string) load {
 	events := json.NewDecoder(watch)
 	var latest int64
 	writeObject := func(ctx context.Context, method, path, eventType string, object *configMap) error {
-		if err := s.call(ctx, method, path, object, object); err != nil {
+		if err := s.callWithinLimit(ctx, method, path, object, object); err != nil {
 			return err
 		}
 		var event struct {
@@ -204,7 +230,7 @@ func (s *apiServer) startController(t *testing.T, name string) load {
 			return fmt.Errorf("after resourceVersion %d, %s returned %+v and the watch delivered %+v", latest, method, object, event)
 		}
 		var list configMap
-		if err := s.call(ctx, http.MethodGet, listPath, nil, &list); err != nil {
+		if err := s.callWithinLimit(ctx, http.MethodGet, listPath, nil, &list); err != nil {
 			return err
 		}
 		if latest = list.Metadata.ResourceVersion; latest < version {
