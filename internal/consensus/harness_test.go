@@ -464,15 +464,21 @@ func (c *testCluster) writeCommand(index, size int, retryInterval time.Duration)
 }
 
 // runOnStableCluster repeats attempt, which starts a cluster and returns the result of waitForProposal.
-// The bound makes the test fail if the product itself causes those events.
+// Only a stall of the machine permits another attempt, so the test fails if the product itself causes those events.
 func runOnStableCluster(t *testing.T, attempt func() bool) {
 	t.Helper()
 	const maxAttemptCount = 3
+	stalls := testsupport.StartStallMeter(t)
 	for range maxAttemptCount {
+		start := time.Now()
 		if attempt() {
 			return
 		}
-		t.Log("a node logged a second election, a lost connection or dropped proposals")
+		stalled := stalls.SumStalls(start, time.Now())
+		t.Logf("a node logged a second election, a lost connection or dropped proposals; the machine stalled for %v", stalled)
+		if stalled == 0 {
+			t.FailNow()
+		}
 	}
 	t.Fatalf("each of %d clusters may have lost proposals, although no fault was injected", maxAttemptCount)
 }

@@ -35,12 +35,14 @@ func newHoldingEndpoint(started chan<- struct{}) mockEndpoint {
 
 // retryAfterTimeouts repeats call while it fails with one of EndpointClient's timeouts, of 1 s for a
 // connection attempt and 2 s for a silence, which a machine that is short of CPU exceeds.
-// A server that starves its connection causes the same errors, so the attempts are bounded.
+// A server that starves its connection causes the same errors, so only a stall of the machine permits another attempt.
 func retryAfterTimeouts(t *testing.T, call func(context.Context) error) error {
 	const maxAttemptCount = 3
+	stalls := testsupport.StartStallMeter(t)
 	for attemptCount := 1; ; attemptCount++ {
+		start := time.Now()
 		err := call(newContext(t))
-		if err == nil || attemptCount == maxAttemptCount || !endpointTimeoutPattern.MatchString(err.Error()) {
+		if err == nil || attemptCount == maxAttemptCount || !endpointTimeoutPattern.MatchString(err.Error()) || stalls.SumStalls(start, time.Now()) == 0 {
 			return err
 		}
 		t.Logf("attempt %d: %v", attemptCount, err)
