@@ -19,8 +19,12 @@ import (
 	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
-// waitTimeout detects a hang, and is no latency limit.
-const waitTimeout = time.Minute
+const (
+	// waitTimeout detects a hang, and is no latency limit.
+	waitTimeout = time.Minute
+	// minDetachStall is the shortest time without progress after which a recovery starts.
+	minDetachStall = 350 * time.Millisecond
+)
 
 func TestMain(m *testing.M) { testsupport.RunTestsOrCommand(m, cli.Main) }
 
@@ -33,9 +37,12 @@ type site struct {
 	testbed      *testbed.Testbed
 	orchestrator *orchestrator.Client
 	monitor      testbed.SiteMonitor
+	stalls       *testsupport.StallMeter
+	startedAt    time.Time
 }
 
 func startSite(tb testing.TB) *site {
+	stalls, startedAt := testsupport.StartStallMeter(tb), time.Now()
 	config := testbed.Config{Binary: os.Args[0], Directory: tb.TempDir(), SiteCount: 1, Groups: []string{"native"}}
 	bed, err := testbed.Start(config, func(err error) { tb.Errorf("a process failed: %v", err) })
 	testsupport.RequireNoError(tb, err)
@@ -45,7 +52,12 @@ func startSite(tb testing.TB) *site {
 	ctx, cancel := context.WithTimeout(tb.Context(), 5*waitTimeout)
 	tb.Cleanup(cancel)
 	testsupport.RequireNoError(tb, monitor.WaitUntilReady(ctx))
-	return &site{Site: bed.Plan.Sites[0], tb: tb, ctx: ctx, testbed: bed, orchestrator: monitor.Orchestrator, monitor: monitor.Sites[0]}
+	s := &site{
+		Site: bed.Plan.Sites[0], tb: tb, ctx: ctx, testbed: bed, orchestrator: monitor.Orchestrator, monitor: monitor.Sites[0],
+		stalls: stalls, startedAt: startedAt,
+	}
+	tb.Cleanup(s.requireNoRecovery)
+	return s
 }
 
 func (s *site) issueStep(text string) error {
@@ -62,16 +74,23 @@ func (s *site) runSteps(steps ...string) {
 	}
 }
 
-// requireNoRollback fails the test if the orchestrator has forced a rollback, since no test injects a fault.
-func (s *site) requireNoRollback() {
+// requireNoRecovery fails the test if the orchestrator has acted by itself, since no test injects a fault during a migration.
+// Only a detach may follow a stall of the machine, which can hold up the source's disks alone.
+func (s *site) requireNoRecovery() {
 	s.tb.Helper()
-	status, err := s.orchestrator.GetStatus(s.ctx)
+	ctx, cancel := context.WithTimeout(context.Background(), waitTimeout) // s.ctx ends before the cleanups.
+	defer cancel()
+	status, err := s.orchestrator.GetStatus(ctx)
 	if err != nil {
 		return
 	}
 	for _, site := range status.Sites {
-		if site.Orchestration != nil && strings.Contains(site.Orchestration.LastRecovery, "rollback") {
-			s.tb.Fatalf("the orchestrator rolled back without a fault: %s", site.Orchestration.LastRecovery)
+		if site.Orchestration == nil || site.Orchestration.LastRecovery == "" {
+			continue
+		}
+		recovery, stalled := site.Orchestration.LastRecovery, s.stalls.SumStalls(s.startedAt, time.Now())
+		if !strings.HasPrefix(recovery, "detach") || stalled < minDetachStall {
+			s.tb.Fatalf("the orchestrator recovered without a fault, and with %v of stalls: %s", stalled, recovery)
 		}
 	}
 }
@@ -79,7 +98,7 @@ func (s *site) requireNoRollback() {
 func (s *site) waitUntil(check func() error) {
 	s.tb.Helper()
 	testsupport.RequireNoError(s.tb, testbed.WaitUntil(s.ctx, waitTimeout, func(context.Context) error {
-		s.requireNoRollback()
+		s.requireNoRecovery()
 		return check()
 	}))
 }
