@@ -48,6 +48,8 @@ func (s *restoreSite) startWatches(start kv.Revision) map[string]revisionReader 
 	watch, err := s.library.Watch(s.ctx, kv.SingleKey(watchedKey), client.WatchOptions{StartRevision: start})
 	testsupport.RequireNoError(s.t, err)
 	responses := s.stock.Watch(s.ctx, watchedKey, clientv3.WithRev(int64(start)))
+	// stockCursor is the revision after which the stock watch would resume.
+	stockCursor := start - 1
 	return map[string]revisionReader{
 		"library": func() (revisions []kv.Revision, err error) {
 			events, err := watch.Next(s.ctx)
@@ -58,17 +60,21 @@ func (s *restoreSite) startWatches(start kv.Revision) map[string]revisionReader 
 		},
 		"stock": func() (revisions []kv.Revision, err error) {
 			response := <-responses
-			// A server with an outage sends a resume point before it ends the stream. One past a jump would hide the lost writes.
+			// A server with an outage sends a resume point before it ends the stream. One past a jump would hide the lost writes,
+			// and one below the cursor would repeat events.
 			for ; response.IsProgressNotify(); response = <-responses {
-				if revision := kv.Revision(response.Header.Revision); revision > s.maxResumePoint {
-					s.t.Fatalf("the stock watch got resume point %d, expected at most %d, the revision before the restore", revision, s.maxResumePoint)
+				revision := kv.Revision(response.Header.Revision)
+				if revision < stockCursor || revision > s.maxResumePoint {
+					s.t.Fatalf("the stock watch got resume point %d, expected from its cursor %d to %d, the revision before the restore", revision, stockCursor, s.maxResumePoint)
 				}
+				stockCursor = revision
 			}
 			if response.CompactRevision != 0 {
 				return nil, kv.ErrCompacted
 			}
 			for _, event := range response.Events {
-				revisions = append(revisions, kv.Revision(event.Kv.ModRevision))
+				stockCursor = kv.Revision(event.Kv.ModRevision)
+				revisions = append(revisions, stockCursor)
 			}
 			return revisions, errors.Join(response.Err(), s.ctx.Err())
 		},
