@@ -15,17 +15,18 @@ import (
 
 func TestLockCommandEndsWithItsDescendants(t *testing.T) {
 	// The worker is an orphan, has a session of its own, and ignores SIGTERM.
-	const script = `(setsid sh -c 'trap "" TERM; echo $$; exec sleep 100' &); sleep 100; true`
+	const script = `(setsid sh -c 'trap "" TERM; echo $$ $0; exec sleep 100' $PPID &); sleep 100; true`
 	for name, trigger := range map[string]struct {
-		signal       syscall.Signal
-		signalsGroup bool
-		ttl          string
+		signal    syscall.Signal
+		recipient string
+		ttl       string
 	}{
-		"lost":          {0, false, "1h"},
-		"hangup":        {syscall.SIGHUP, false, "1h"},
-		"killed":        {syscall.SIGKILL, false, "1h"},
-		"group killed":  {syscall.SIGKILL, true, "1h"},
-		"group stopped": {syscall.SIGSTOP, true, "4s"},
+		"lost":              {0, "", "1h"},
+		"hangup":            {syscall.SIGHUP, "holder", "1h"},
+		"killed":            {syscall.SIGKILL, "holder", "1h"},
+		"group killed":      {syscall.SIGKILL, "group", "1h"},
+		"group stopped":     {syscall.SIGSTOP, "group", "4s"},
+		"supervisor killed": {syscall.SIGKILL, "supervisor", "1h"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startKVFixture(t, "v2")
@@ -38,14 +39,20 @@ func TestLockCommandEndsWithItsDescendants(t *testing.T) {
 			holder.Stdout, holder.SysProcAttr = writer, &syscall.SysProcAttr{Setpgid: true}
 			testsupport.RequireNoError(t, holder.Start())
 			writer.Close()
-			var workerID int
-			_, err = fmt.Fscan(reader, &workerID)
+			var workerID, supervisorID int
+			_, err = fmt.Fscan(reader, &workerID, &supervisorID)
 			testsupport.RequireNoError(t, err)
+			testsupport.WaitUntil(t, 20*time.Second, "the supervisor has left the job's group", func() bool {
+				groupID, err := syscall.Getpgid(supervisorID)
+				return err == nil && groupID != holder.Process.Pid
+			})
 
-			switch {
-			case trigger.signal == 0:
+			switch trigger.recipient {
+			case "":
 				f.requireOutput("1 deleted at revision 3\n", "del", "/lock/", "--prefix")
-			case trigger.signalsGroup:
+			case "supervisor":
+				testsupport.RequireNoError(t, syscall.Kill(supervisorID, trigger.signal))
+			case "group":
 				testsupport.RequireNoError(t, syscall.Kill(-holder.Process.Pid, trigger.signal))
 			default:
 				testsupport.RequireNoError(t, holder.Process.Signal(trigger.signal))
@@ -68,5 +75,19 @@ func TestLockCommandEndsWithItsDescendants(t *testing.T) {
 				t.Error("kv lock succeeded, although its command was terminated")
 			}
 		})
+	}
+}
+
+// The kernel sends SIGHUP to a group with a stopped member when an exit makes that group orphaned.
+func TestLockCommandSparesItsCallersStoppedProcesses(t *testing.T) {
+	const script = `sleep 100 >/dev/null 2>&1 & kill -STOP $!
+until grep -q stopped /proc/$!/status; do sleep 0.01; done
+"$@"; grep State /proc/$!/status; kill -KILL $!`
+	f := startKVFixture(t, "v2")
+	arguments := slices.Concat([]string{"-c", script, "sh", os.Args[0], "kv"}, f.flags, []string{"lock", "/lock", "--", "true"})
+	caller := exec.CommandContext(f.ctx, "sh", arguments...)
+	caller.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if output, err := caller.CombinedOutput(); err != nil || string(output) != "State:\tT (stopped)\n" {
+		t.Errorf("the caller printed %q with error %v, expected only that its other process is still stopped", output, err)
 	}
 }

@@ -39,6 +39,9 @@ func runSupervised(ctx context.Context, command *cobra.Command, arguments, envir
 	if _, err := exec.LookPath(arguments[0]); err != nil {
 		return err
 	}
+	if err := becomeSubreaper(); err != nil {
+		return err
+	}
 	reader, writer, err := os.Pipe()
 	if err != nil {
 		return err
@@ -60,7 +63,22 @@ func runSupervised(ctx context.Context, command *cobra.Command, arguments, envir
 	// Pdeathsig follows the thread, not the process.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	return supervisor.Run()
+	err = supervisor.Run()
+	if state := supervisor.ProcessState; state != nil && !state.Exited() {
+		terminateOrphans()
+	}
+	return err
+}
+
+// terminateOrphans terminates the processes that a killed supervisor has left to this one.
+func terminateOrphans() {
+	ctx, cancel := context.WithTimeout(context.Background(), supervisorTimeout)
+	defer cancel()
+	go func() {
+		defer cancel()
+		reapChildren(0, nil, make(chan struct{}))
+	}()
+	terminateDescendants(ctx.Done())
 }
 
 func newKVSupervisorCommand() *cobra.Command {
@@ -96,20 +114,33 @@ func notifyOfTerminalSignals(ctx context.Context) (context.Context, context.Canc
 	return signal.NotifyContext(ctx, syscall.SIGQUIT, syscall.SIGHUP)
 }
 
-// superviseCommand leaves the command's descendants running only if it exits by itself, as after starting a daemon.
-func superviseCommand(ctx context.Context, arguments []string) (exitCode int, _ error) {
+// becomeSubreaper makes this process adopt the orphans of its descendants, so that signalDescendants finds them.
+func becomeSubreaper() error {
 	if self, err := procfs.Self(); err != nil || self.PID != os.Getpid() {
-		return 0, errors.Join(errors.New("/proc does not list the processes of this PID namespace"), err)
+		return errors.Join(errors.New("/proc does not list the processes of this PID namespace"), err)
 	}
 	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
-		return 0, fmt.Errorf("become a subreaper: %w", err)
+		return fmt.Errorf("become a subreaper: %w", err)
+	}
+	return nil
+}
+
+// superviseCommand leaves the command's descendants running only if it exits by itself, as after starting a daemon.
+func superviseCommand(ctx context.Context, arguments []string) (exitCode int, _ error) {
+	if err := becomeSubreaper(); err != nil {
+		return 0, err
 	}
 	child := exec.Command(arguments[0], arguments[1:]...)
 	child.Stdin, child.Stdout, child.Stderr = os.Stdin, os.Stdout, os.Stderr
 	child.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	runtime.LockOSThread()
-	if err := startInOriginalGroup(child); err != nil {
+	if err := child.Start(); err != nil {
 		return 0, err
+	}
+	// From another group of the same session, this process would keep the job's group from being orphaned
+	// until the command exits. The kernel would then send SIGHUP to that group if a member is stopped.
+	if _, err := syscall.Setsid(); err != nil {
+		return 0, fmt.Errorf("leave the session: %w", err)
 	}
 	statuses, reaped := make(chan syscall.WaitStatus, 1), make(chan struct{})
 	go reapChildren(child.Process.Pid, statuses, reaped)
@@ -125,22 +156,6 @@ func superviseCommand(ctx context.Context, arguments []string) (exitCode int, _ 
 		status = <-statuses
 	}
 	return getExitCode(status), nil
-}
-
-// startInOriginalGroup starts child in this process's group, and moves this process to a new one.
-func startInOriginalGroup(child *exec.Cmd) error {
-	// A background group may be stopped for printing an error. The child must not inherit this disposition.
-	defer signal.Ignore(syscall.SIGTTOU)
-	groupID := syscall.Getpgrp()
-	if groupID == 0 {
-		// A group of another PID namespace can only be inherited.
-		return errors.Join(child.Start(), syscall.Setpgid(0, 0))
-	}
-	if err := syscall.Setpgid(0, 0); err != nil {
-		return fmt.Errorf("leave process group %d: %w", groupID, err)
-	}
-	child.SysProcAttr.Setpgid, child.SysProcAttr.Pgid = true, groupID
-	return child.Start()
 }
 
 func getExitCode(status syscall.WaitStatus) int {
