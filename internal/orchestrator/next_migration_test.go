@@ -1,17 +1,22 @@
 package orchestrator_test
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/orchestrator"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/testbed"
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 func TestFinishedTargetMigratesToNewNodes(t *testing.T) {
@@ -29,6 +34,36 @@ func TestFinishedTargetMigratesToNewNodes(t *testing.T) {
 	p.Select(0, testbed.RoleTarget).Terminate()
 	p.checkWrites()
 	p.expectCommand("status", 0, "newer, epoch", "standalone")
+}
+
+func TestRestoredSourceIsFencedUnderTheNextPlan(t *testing.T) {
+	p := startTopology(t)
+	source, firstSite := p.Select(0, testbed.RoleSource), p.Plan.Sites[0]
+	restoreDisks, err := source.CopyDisks()
+	testsupport.RequireNoError(t, err)
+	p.runSteps("run", "retire")
+	p.Select(0, testbed.RoleBridge).Terminate()
+	restart := source.Kill()
+	p.startNextMigration()
+	p.replaceWriters()
+	p.runSteps("resume")
+	testsupport.RequireNoError(t, restoreDisks())
+	restart()
+
+	observer := orchestrator.NewObserver(firstSite, nil)
+	ctx, cancel := context.WithCancel(t.Context())
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel()
+	group.Go(func() { observer.Run(ctx) })
+	p.waitUntil(func(context.Context) error {
+		status, found := observer.GetCluster(core.RoleSource).GetView().GetLeader()
+		if !found || status.Control.Phase != replication.PhaseFenced || status.Control.Configuration.Epoch != 1 {
+			return fmt.Errorf("the restored source has status %+v, expected it fenced at epoch 1", status)
+		}
+		return nil
+	})
+	p.checkWrites()
 }
 
 // startNextMigration starts a v2 cluster of three nodes and a bridge, and makes the plan lead from the target to them.

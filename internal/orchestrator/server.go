@@ -171,6 +171,13 @@ func (s *server) runForEachSite(ctx context.Context, task func(name string)) {
 }
 
 func (s *server) driveSite(ctx context.Context, name string, term core.Term) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() {
+		for ctx.Err() == nil {
+			s.fenceFormerClusters(ctx, name)
+		}
+	})
 	for ctx.Err() == nil {
 		driver := newSiteDriver(s, s.log.getSnapshot().Sites[name].Site, term)
 		s.drivers.Store(name, driver)

@@ -45,6 +45,8 @@ type SiteState struct {
 	RunningName string `json:"running_name,omitempty"`
 	// Replaced returns if the running operation is refused. A step that replaces that operation or its plan clears it.
 	Replaced *IdleState `json:"replaced,omitempty"`
+	// FormerClusters is oldest first. No step, refusal or rename removes one.
+	FormerClusters []FormerCluster `json:"former_clusters,omitempty"`
 	// History holds the latest finished operations, oldest first.
 	History []Progress `json:"history"`
 	// Audit is in log order.
@@ -242,6 +244,9 @@ func (s State) replaceSite(site SiteState) State {
 	sites := make(map[string]SiteState, len(s.Sites)+1)
 	maps.Copy(sites, s.Sites)
 	site.Version++
+	if !s.HasEarlierRules {
+		site.FormerClusters = s.Sites[site.Site.Name].listFormerClusters(site)
+	}
 	sites[site.Site.Name] = site
 	s.Sites = sites
 	return s

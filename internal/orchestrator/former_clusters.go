@@ -1,0 +1,54 @@
+package orchestrator
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/zorvanne/cutover/internal/orchestrator/core"
+	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/internal/security/certs"
+	"github.com/zorvanne/cutover/internal/wakeup"
+)
+
+// fenceFormerClusters observes the core.SiteState.FormerClusters of the site called name. It returns when they change or ctx ends.
+func (s *server) fenceFormerClusters(ctx context.Context, name string) {
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel()
+	observed := s.log.getSnapshot().Sites[name].FormerClusters
+	for _, former := range observed {
+		site := plan.Site{Name: name, Source: former.Cluster}
+		observer := NewObserver(site, certs.NewSiteDialer(s.config.Credentials, s.config.ControlDial, site))
+		observer.SetPollInterval(core.ReplicaPollInterval)
+		group.Go(func() { observer.Run(ctx) })
+		group.Go(func() {
+			wakeup.RunEvery(ctx, tickInterval, func() { s.fenceFormerCluster(ctx, name, former, observer) })
+		})
+	}
+	for current := s.log.getSnapshot(); slices.EqualFunc(observed, current.Sites[name].FormerClusters, core.FormerCluster.Equal); current = s.log.getSnapshot() {
+		select {
+		case <-ctx.Done():
+			return
+		case <-current.replaced:
+		}
+	}
+}
+
+// fenceFormerCluster makes one attempt, if former needs a fence. Like any fence it needs a current log; see needsCurrentRecord.
+func (s *server) fenceFormerCluster(ctx context.Context, name string, former core.FormerCluster, observer *Observer) {
+	views := observer.GetObservation()[core.RoleSource]
+	fence := s.log.getSnapshot().FindFormerClusterFence(former, views)
+	if fence == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, executeTimeout)
+	defer cancel()
+	if !s.confirmLeadership(ctx) || s.log.getSnapshot().FindFormerClusterFence(former, views) == nil {
+		return
+	}
+	_, err := observer.GetCluster(core.RoleSource).Execute(ctx, fence)
+	s.config.Logger.Warn("sent a fence to a former cluster", "site", name, "cluster", former.Cluster.Name, "epoch", fence.Fence.Configuration.Epoch, "error", err)
+	wakeup.Sleep(ctx, core.ReplicaPollInterval) // Until the next poll the statuses do not show the fence.
+}
