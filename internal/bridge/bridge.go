@@ -55,6 +55,7 @@ type direction struct {
 
 // Run seeds and mirrors until ctx ends.
 func Run(ctx context.Context, config Config) {
+	config.Source.OtherCluster, config.Target.OtherCluster = config.Target, config.Source
 	var group sync.WaitGroup
 	for _, d := range []*direction{
 		{config.Name, config.Source, config.Target, config.Logger.With("direction", "source to target"), config.ObserveForwardLag},

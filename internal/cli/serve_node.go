@@ -146,7 +146,7 @@ func serveNode(ctx context.Context, options nodeOptions) error {
 		if request.IsEtcdBusy {
 			etcdClients.RecordBusyPeer()
 		}
-		status, _ := node.GetStatus(ctx, nil) // A local call cannot fail.
+		status, _ := node.GetStatus(ctx, request) // A local call cannot fail.
 		etcdClients.FillStatus(status)
 		return status
 	}

@@ -45,6 +45,8 @@ type Client struct {
 	PollInterval time.Duration
 	// NewStatusRequest, if set before Run, returns the request of each poll.
 	NewStatusRequest func() *replication.StatusRequest
+	// OtherCluster, if set before Run, is the client whose silence each poll reports as StatusRequest.PeerSilence.
+	OtherCluster *Client
 	// PlannedRelays, if set before any call, is the Confirmation.PlannedRelays of a bridge that relays calls to this cluster.
 	PlannedRelays string
 
@@ -124,6 +126,10 @@ func (c *Client) pollNode(ctx context.Context, index int) {
 	if c.NewStatusRequest != nil {
 		request = c.NewStatusRequest()
 	}
+	if c.OtherCluster != nil {
+		request = cmp.Or(request, &replication.StatusRequest{})
+		request.PeerSilence = c.OtherCluster.getSilence()
+	}
 	sentAt := time.Now()
 	status, err := c.nodes[index].GetStatus(ctx, request)
 	c.mutex.Lock()
@@ -140,6 +146,17 @@ func (c *Client) pollNode(ctx context.Context, index int) {
 	}
 	c.views[index].Err = err
 	c.updateOrder()
+}
+
+// getSilence returns the positive time since any node last sent anything, or since New.
+func (c *Client) getSilence() time.Duration {
+	c.mutex.Lock()
+	silence := time.Since(slices.MaxFunc(c.receivedAt, time.Time.Compare))
+	c.mutex.Unlock()
+	for _, node := range c.nodes {
+		silence = min(silence, time.Since(node.GetLastArrival()))
+	}
+	return max(silence, time.Nanosecond)
 }
 
 // updateOrder sorts the nodes by rank. It aborts the calls of a node only if that cannot answer and another can:

@@ -306,7 +306,8 @@ type Status struct {
 	// PeerContactAge is the time since this node last got a Confirm from the other
 	// cluster through a bridge, or since the link was opened. Probes run every 100 ms.
 	PeerContactAge time.Duration `field:"15" json:"peer_contact_age_ns"`
-	// RelaySilence is the part of PeerContactAge in which no bridge has sent this node anything, not even the answer to a ping.
+	// RelaySilence is the part of PeerContactAge in which no bridge has sent this node anything, not even the answer to a ping,
+	// or in which the bridges report the same of the other cluster.
 	// That takes one round trip, and a Confirm about five. A build of feature version 2 reports 0.
 	RelaySilence time.Duration `field:"32" json:"-"`
 	// Lag is how long the oldest change that the standby lacks has been waiting, as
@@ -373,6 +374,8 @@ type StatusRequest struct {
 	IsEtcdBusy bool `field:"1"`
 	// EtcdMembers lists the gateways and source nodes whose names a bridge knows.
 	EtcdMembers []EtcdMember `field:"2"`
+	// PeerSilence is set by a bridge, to the positive time since any node of the other cluster last sent it anything.
+	PeerSilence time.Duration `field:"3"`
 }
 
 // GetHeadroom returns the reading of the cluster whose nodes reported statuses.

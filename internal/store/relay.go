@@ -45,6 +45,10 @@ type relaySet struct {
 	// relays has the preferred one first.
 	relays   atomic.Pointer[[]*relay]
 	warnOnce sync.Once
+
+	reportMutex sync.Mutex
+	// reportedAt is when a bridge last reported a PeerSilence, and peerHeardAt the latest frame of the other cluster that any report shows.
+	reportedAt, peerHeardAt time.Time
 }
 
 func (s *relaySet) getRelays() []*relay {
@@ -180,12 +184,26 @@ func (n *Node) runProbes(ctx context.Context) {
 	})
 }
 
-// fillStatus sets status.RelaySilence. It needs status.PeerContactAge.
-func (s *relaySet) fillStatus(status *replication.Status) {
-	status.RelaySilence = status.PeerContactAge
-	for _, candidate := range s.getRelays() {
-		status.RelaySilence = min(status.RelaySilence, time.Since(candidate.Destination.GetLastArrival()))
+// recordPeerSilence records request, which may be nil, and returns for how long the bridges had not heard the other cluster at their last report.
+func (s *relaySet) recordPeerSilence(now time.Time, request *replication.StatusRequest) time.Duration {
+	s.reportMutex.Lock()
+	defer s.reportMutex.Unlock()
+	if request != nil && request.PeerSilence > 0 {
+		if heardAt := now.Add(-request.PeerSilence); heardAt.After(s.peerHeardAt) {
+			s.peerHeardAt = heardAt
+		}
+		s.reportedAt = now
 	}
+	return s.reportedAt.Sub(s.peerHeardAt)
+}
+
+// fillStatus sets status.RelaySilence in the answer to request. It needs status.PeerContactAge.
+func (s *relaySet) fillStatus(request *replication.StatusRequest, status *replication.Status) {
+	silence := status.PeerContactAge
+	for _, candidate := range s.getRelays() {
+		silence = min(silence, time.Since(candidate.Destination.GetLastArrival()))
+	}
+	status.RelaySilence = min(status.PeerContactAge, max(silence, s.recordPeerSilence(time.Now(), request)))
 }
 
 // Confirm implements replication.Relay.

@@ -38,3 +38,10 @@ func TestRelaySilenceSeparatesASlowLinkFromALostOne(t *testing.T) {
 	stopRelay()
 	testsupport.WaitUntil(t, testTimeout, "the bridge is silent", func() bool { return s.target.getStatus(0).RelaySilence > time.Second })
 }
+
+func TestRelaySilenceIncludesABridgeThatReachesNoNodeOfTheOtherCluster(t *testing.T) {
+	s := startSite(t)
+	s.seed()
+	s.source.stopAll()
+	testsupport.WaitUntil(t, testTimeout, "the target reports the silence", func() bool { return s.target.getStatus(0).RelaySilence > 3*time.Second })
+}

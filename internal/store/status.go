@@ -9,7 +9,7 @@ import (
 )
 
 // GetStatus implements replication.Endpoint.
-func (n *Node) GetStatus(context.Context, *replication.StatusRequest) (*replication.Status, error) {
+func (n *Node) GetStatus(_ context.Context, request *replication.StatusRequest) (*replication.Status, error) {
 	v, raft := n.current.Load(), n.raft.GetState()
 	stats := v.Keys.GetStats()
 	status := &replication.Status{
@@ -22,7 +22,7 @@ func (n *Node) GetStatus(context.Context, *replication.StatusRequest) (*replicat
 		ConnectedPeers: n.raft.ListConnectedPeers(), LogWriteAge: n.raft.GetLogWriteAge(), Headroom: *n.headroom.Load(),
 	}
 	n.health.fillStatus(v, status)
-	n.relays.fillStatus(status)
+	n.relays.fillStatus(request, status)
 	n.bulk.fillStatus(status)
 	n.config.Space.fillStatus(v.View, status)
 	n.fillGroups(status)
