@@ -87,7 +87,7 @@ type Notice struct {
 	// Disconnected is true if Serving is false because the node, which has a leader, has been out of contact with the
 	// other cluster, or behind it, for longer than an election takes. The client then need not wait for one, or try the node's peers.
 	Disconnected bool `field:"5"`
-	// Keyspace is zero if the cluster is empty, or the node is catching up after a restart.
+	// Keyspace is zero if the cluster is empty, or the node is catching up after a restart, or it is a fenced primary of release v0.1.0.
 	// A client uses only nodes that show the keyspace that it started with.
 	Keyspace KeyspaceID `field:"6"`
 	// Empty is true if the node has caught up with its cluster, and that awaits `cutover init` or a seed.
