@@ -196,7 +196,9 @@ func (r *auditRun) recordMigration(bridgeRestarts []func(context.Context) error)
 	if r.recordRetireRefusals(ctx, random) {
 		if r.losesSource() {
 			r.loseSource(ctx, random)
-			r.completeSteps(ctx, stepMoveAll, stepLastRetire)
+			retire := stepLastRetire
+			retire.AbandonsSource = true
+			r.completeSteps(ctx, stepMoveAll, retire)
 		} else {
 			r.completeSteps(ctx, stepSeed, stepMoveAll, stepPromote, stepLastRetire)
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -135,6 +136,7 @@ func (r *run) issueStep(ctx context.Context, s *site, step scenario.Step) error 
 	if movesClients {
 		command.Group = r.scenario.GetRoutedGroup(step.Target)
 	}
+	command.AbandonsSource = step.Action == scenario.StepRetire && r.isSourceDestroyed(s)
 	var activity string
 	_, err := r.monitor.Orchestrator.RunStep(ctx, s.Name, command, func(progress core.Progress) {
 		if activity = progress.Message; progress.Total > 0 {
@@ -165,6 +167,15 @@ func (r *run) issueStep(ctx context.Context, s *site, step scenario.Step) error 
 		r.testbed.Select(s.index, testbed.RoleSource, testbed.RoleBridge).Terminate()
 	}
 	return nil
+}
+
+// isSourceDestroyed reports whether events have ended so many source nodes of s that no quorum can return.
+func (r *run) isSourceDestroyed(s *site) bool {
+	if r.testbed == nil {
+		return false
+	}
+	nodes := r.testbed.Select(s.index, testbed.RoleSource)
+	return len(slices.DeleteFunc(nodes, (*testbed.Process).IsTerminated)) <= len(nodes)/2
 }
 
 // waitForClients checks the orchestrator's word against the clients' own connections.

@@ -15,10 +15,13 @@ func TestRetireIsRefusedWhileTheSourceIsPartitioned(t *testing.T) {
 	s.runSteps("retire --abandon-source")
 }
 
-func TestRetireNeedsNoFlagForASourceThatRefusesConnections(t *testing.T) {
+func TestRetireIsRefusedWhileAFirewallRejectsConnectionsToTheSource(t *testing.T) {
 	s := startWithClientsOnLastNode(t, "run")
-	s.source.down, s.source.pollErr = true, syscall.ECONNREFUSED
-	s.runSteps("retire")
+	s.source.hidden, s.source.pollErr, s.linkDown = true, syscall.ECONNREFUSED, true
+	s.runFor(time.Minute)
+	s.connectSourceClient()
+	s.expectOutcome(s.submitStep("retire"), OutcomeRefused, "cannot be counted", s.Source.Endpoints[0], "--abandon-source")
+	s.runSteps("retire --abandon-source")
 }
 
 func TestAbandonSourceKeepsTheGateForCountedClients(t *testing.T) {

@@ -58,15 +58,15 @@ func (c *clusterFacts) checkNodesObserved() *refusal {
 		c.Name, formatList(quoteAll(names)), formatList(problems))
 }
 
-// checkSourceIsNotSilent fails if the source has no quorum of statuses, and a node without one may be running behind a partition.
-// Only a refused connection or the operator shows that it has stopped.
+// checkSourceIsNotSilent fails if the source has no quorum of statuses, so a node without one may be running behind a partition.
+// Only the operator can tell that it has stopped: a firewall refuses connections as a host without the process does.
 func (f *siteFacts) checkSourceIsNotSilent() *refusal {
 	if operation := f.record.Operation; f.source.hasQuorum() || operation != nil && operation.Step.AbandonsSource {
 		return nil
 	}
 	var addresses []string
 	for _, view := range f.source.views {
-		if !f.source.isFresh(view) && !view.isRefusing() {
+		if !f.source.isFresh(view) {
 			addresses = append(addresses, view.Address)
 		}
 	}
@@ -74,7 +74,7 @@ func (f *siteFacts) checkSourceIsNotSilent() *refusal {
 		return nil
 	}
 	return refuseTemporarily("make the source's nodes reachable; or, if they are down for good, cutover retire --abandon-source",
-		"the clients of cluster %s cannot be counted: there is neither a status nor a refused connection from %s", f.source.Name, formatList(addresses))
+		"the clients of cluster %s cannot be counted: it has no quorum, and there is no status from %s", f.source.Name, formatList(addresses))
 }
 
 // hasUnplannedNode reports whether more nodes run unobserved than the plan has endpoints without a fresh status.
