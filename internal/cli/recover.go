@@ -92,15 +92,15 @@ func takeOverStandalone(command *cobra.Command, migration *plan.Plan, site plan.
 	defer stop()
 	client := orchestrator.NewClient(migration, certs.NewDialer(policy.Credentials, network.DialTCP, migration))
 	defer client.Close()
-	index, leader, leaderErr := client.FindLeader(ctx)
+	index, replica, leaderErr := client.FindReplicaWithLeader(ctx)
 	observation := observers[0].GetObservation()
 	role, takeover, err := core.NewStandaloneTakeover(time.Now(), site, observation, name)
 	if err == nil && takeover == nil {
 		return fmt.Sprintf("already done: "+resultFormat, name, core.DescribeSite(site, migration.Settings, observation, core.OrchestratorView{}).Epoch), nil
 	}
 	if err == nil && leaderErr == nil {
-		err = fmt.Errorf("replica %s at %s leads the orchestrator, which may have made the other cluster the primary, so omit --without-orchestrator",
-			leader.Name, migration.Orchestrators[index])
+		err = fmt.Errorf("the replica at %s reports that %s leads the orchestrator, which may have made the other cluster the primary, so omit --without-orchestrator",
+			migration.Orchestrators[index], replica.Leader)
 	}
 	if err != nil {
 		return "", fmt.Errorf("%w: %w; nothing changed", errRecoverRefused, err)

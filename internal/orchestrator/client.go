@@ -71,6 +71,15 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 // FindLeader asks every replica once, and returns the leader and its index in
 // Plan.Orchestrators. A replica answers as the leader only with a quorum.
 func (c *Client) FindLeader(ctx context.Context) (int, Replica, error) {
+	return c.findReplica(ctx, func(replica Replica) bool { return replica.IsLeader })
+}
+
+// FindReplicaWithLeader is FindLeader for any replica that knows a leader, which itself may be unreachable.
+func (c *Client) FindReplicaWithLeader(ctx context.Context) (int, Replica, error) {
+	return c.findReplica(ctx, func(replica Replica) bool { return replica.Leader != "" })
+}
+
+func (c *Client) findReplica(ctx context.Context, matches func(Replica) bool) (int, Replica, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
@@ -83,7 +92,7 @@ func (c *Client) FindLeader(ctx context.Context) (int, Replica, error) {
 		go func() {
 			var replica Replica
 			err := c.callReplica(ctx, address, replicaPath, nil, &replica)
-			if err == nil && !replica.IsLeader {
+			if err == nil && !matches(replica) {
 				err = fmt.Errorf("%s is not the leader", address)
 			}
 			answers <- answer{index, replica, err}

@@ -2,13 +2,19 @@ package orchestrator_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
+	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/orchestrator"
 	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/internal/version"
 )
 
 func TestClientErrorNamesTheAddressWithoutAScheme(t *testing.T) {
@@ -18,5 +24,20 @@ func TestClientErrorNamesTheAddressWithoutAScheme(t *testing.T) {
 	_, _, err := client.FindLeader(t.Context())
 	if !errors.Is(err, cause) || !strings.HasSuffix(err.Error(), ": 127.0.0.1:1: handshake failed") || strings.Contains(err.Error(), "http:") {
 		t.Errorf("FindLeader returned %v, expected the address and the cause without a URL", err)
+	}
+}
+
+func TestFollowerShowsALeaderThatIsUnreachable(t *testing.T) {
+	for _, leader := range []string{"o2", ""} {
+		follower := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Cutover-Version", fmt.Sprint(version.Current))
+			_ = json.NewEncoder(writer).Encode(orchestrator.Replica{Name: "o1", Leader: leader})
+		}))
+		client := orchestrator.NewClient(&plan.Plan{Orchestrators: []string{follower.Listener.Addr().String()}}, network.DialTCP)
+		if _, replica, err := client.FindReplicaWithLeader(t.Context()); replica.Leader != leader || (err == nil) != (leader != "") {
+			t.Errorf("for a follower of %q, FindReplicaWithLeader returned %+v and %v", leader, replica, err)
+		}
+		client.Close()
+		follower.Close()
 	}
 }

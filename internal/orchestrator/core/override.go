@@ -121,9 +121,25 @@ func NewStandaloneTakeover(now time.Time, site plan.Site, observation Observatio
 		return 0, nil, fmt.Errorf("cluster %s is %s, expected unproven or fenced", name, describePhase(cluster.latest))
 	case other.latest.Control.IsPrimary(other.Name):
 		return 0, nil, fmt.Errorf("cluster %s is running as the primary of epoch %d; stop its nodes first", other.Name, other.getEpoch())
+	case !other.isHealthy() && f.findWitness(other) != "":
+		return 0, nil, fmt.Errorf("%s reaches cluster %s, which may be the primary and gives this command no quorum of statuses; stop its nodes first", f.findWitness(other), other.Name)
 	}
 	to := replication.Configuration{Epoch: f.getOverrideEpoch(now, cluster), Primary: name}
 	return cluster.role, &replication.Command{Transition: &replication.Transition{Kind: replication.Takeover, From: cluster.getEpoch(), To: to}}, nil
+}
+
+// findWitness names a party that is in contact with cluster, or returns "".
+func (f *siteFacts) findWitness(cluster *clusterFacts) string {
+	other := f.getOtherCluster(cluster)
+	if age := other.getContactAge(); age > 0 && age <= maxStatusAge {
+		return fmt.Sprintf("cluster %s", other.Name)
+	}
+	for _, gateway := range f.listFreshGateways() {
+		if cluster == f.target && len(cluster.fresh) == 0 && gateway.Status.ReachesOnlyTarget {
+			return "the gateway at " + gateway.Address
+		}
+	}
+	return ""
 }
 
 // checkOverridePlan fails if a takeover by cluster could reach, or outrank, a cluster that the plan does not describe.
