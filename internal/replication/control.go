@@ -137,6 +137,8 @@ type StepStamp struct {
 	// Serial increases with each adoption, and each step that holds, resumes or undoes others.
 	Serial   uint64 `field:"1" json:"serial"`
 	IsPaused bool   `field:"2" json:"is_paused,omitempty"`
+	// PausedAt, in Unix microseconds, is 0 without IsPaused. No step that the pausing log knows has a later time.
+	PausedAt int64 `field:"3" json:"paused_at,omitempty"`
 }
 
 // IsUnproven reports whether the cluster waits for another party to vouch for its disks.

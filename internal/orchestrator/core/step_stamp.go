@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/version"
 )
@@ -21,7 +23,22 @@ func (s *SiteState) countStep(step Step) {
 }
 
 func (s SiteState) getStepStamp() replication.StepStamp {
-	return replication.StepStamp{Serial: s.Record.StepSerial, IsPaused: s.Paused}
+	stamp := replication.StepStamp{Serial: s.Record.StepSerial, IsPaused: s.Paused}
+	if s.Paused {
+		stamp.PausedAt = int64(s.Record.Ballot) // A pause that an adoption has restored is in no audit record.
+		for _, record := range s.Audit {
+			stamp.PausedAt = max(stamp.PausedAt, record.Time.UnixMicro())
+		}
+	}
+	return stamp
+}
+
+// hasResumeAfter reports whether the log has a resume that the log which made stamp did not know. An older build gives
+// a resume no serial, and keeps only its audit record. One in a backup of the pausing log never counts, whatever the clocks.
+func (s SiteState) hasResumeAfter(stamp replication.StepStamp) bool {
+	return slices.ContainsFunc(s.Audit, func(record AuditRecord) bool {
+		return record.Step == string(ActionResume) && record.Outcome == OutcomeDone && record.Time.UnixMicro() > stamp.PausedAt
+	})
 }
 
 // canStoreStep reports whether cluster would store the stamp of a command.
@@ -54,7 +71,7 @@ func (t *tick) adoptLastStep(statuses ...*replication.Status) (isLogOlder bool) 
 			last = status.Control.LastStep
 		}
 	}
-	t.next.StepSerial, t.next.IsResumed, t.decision.Pauses = last.Serial+1, false, last.IsPaused && !t.record.IsResumed
+	t.next.StepSerial, t.next.IsResumed, t.decision.Pauses = last.Serial+1, false, last.IsPaused && !t.record.IsResumed && !t.durable.hasResumeAfter(last)
 	return last.Serial > t.record.StepSerial
 }
 
