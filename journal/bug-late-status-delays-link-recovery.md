@@ -13,6 +13,8 @@ The core's mock had one fault for a cut link and for a congested one. Its tests 
 
 **Cost.** A network so full that no frame of any bridge reaches any node of a cluster for 1.3 s, or four times the statuses' delay, now causes a recovery.
 
-**What remains.** If the target is late and the nodes reach the bridges, but the bridges reach no node of one cluster, the timeout is still 30 s.
+**A bridge that reaches no node.** It still answered the pings, so the timeout stayed 30 s. Each poll of a bridge now carries the time since any frame of the other cluster,
+and `RelaySilence` includes the lowest of those. Counting the bridges' polls at the unreached cluster was rejected: a poll can wait behind a large batch on a slow link, and a frame cannot.
+On real processes the write met the script's 6 s in three runs of three.
 
-**Tests.** `TestFailureOfABusySiteIsStillRecoveredInTime/link_lost`, `TestRelaySilenceSeparatesASlowLinkFromALostOne`.
+**Tests.** `TestFailureOfABusySiteIsStillRecoveredInTime/link_lost`, `TestRelaySilenceSeparatesASlowLinkFromALostOne`, `TestRelaySilenceIncludesABridgeThatReachesNoNodeOfTheOtherCluster`.

@@ -27,5 +27,4 @@ If no such party reaches the source within its 1 s, it serves any client that ha
 Take two runs: a cluster that never migrated loses power at time T, and a migrated one is restored to T while cut off. The nodes' disks, flags, clocks and
 messages are equal in both. The first must resume unaided, so the second does. A complete fix has to give up that restart.
 
-The orchestrator also stops observing a retired source once it accepts the next plan. That part has a fix left to try, which has not been built:
-keep that cluster's endpoints in the site's record, poll them, and fence a standalone primary of the keyspace below `EarlierEpoch`.
+A source that has left the plan is [still fenced](bug-retired-source-leaves-the-plan.md).

@@ -4,8 +4,10 @@
 
 **Cause.** After 13 s without a status a node counted as stopped. Silence does not tell a partition from a destroyed machine.
 
-**Fix.** Without a quorum of statuses, each other node must refuse connections, or the operator passes `--abandon-source`. A longer timeout would only need a longer partition, and the last statuses miss a client that connects later.
+**Fix.** Without a quorum of statuses the operator must pass `--abandon-source`. A longer timeout would only need a longer partition, and the last statuses miss a client that connects later.
 
-**Cost.** Retiring a source whose machines are off needs the flag. A firewall that rejects connections still looks like a stopped process.
+The first fix also accepted nodes that refuse connections, but a rejecting firewall gives the same error. Asking the bridges would cover only a firewall that spares them.
 
-**Test.** `core` TestRetireIsRefusedWhileTheSourceIsPartitioned and TestRetireNeedsNoFlagForASourceThatRefusesConnections.
+**Cost.** Retiring a source whose quorum is down always needs the flag. `bench` passes it once a scenario has destroyed that quorum.
+
+**Test.** `core` TestRetireIsRefusedWhileTheSourceIsPartitioned and TestRetireIsRefusedWhileAFirewallRejectsConnectionsToTheSource.

@@ -9,6 +9,7 @@
 | Option | Why not |
 |---|---|
 | Pause after each restart of the orchestrator's quorum | A restore looks like a restart, after which a run must continue unaided. |
+| Store it on the bridges too | They have no disks, and a restore of the site restarts them. |
 | Refuse a pause that no cluster stores | The operator could not hold a migration during an outage. |
 
 **Test.** `internal/knownissues/testdata/site/unstored-pause-is-lost.sh`, expected to fail.
