@@ -23,8 +23,8 @@ type checker struct {
 	decided     map[replication.Configuration]bool
 	entered     map[replication.Epoch]replication.Configuration
 	newestEpoch replication.Epoch
-	// overrides holds the configurations that an operator's override has decided.
-	overrides map[replication.Configuration]bool
+	// overrides maps each configuration that an operator's override has decided to the head at that time.
+	overrides map[replication.Configuration]kv.Revision
 	// revisions holds each released revision, and head the latest. They form one chain until something is lost.
 	revisions          map[kv.Revision]revisionRecord
 	head               kv.Revision
@@ -53,7 +53,7 @@ type groupEpoch struct {
 func newChecker(s *scheduler, source kv.ClusterName) *checker {
 	return &checker{
 		scheduler: s, decided: map[replication.Configuration]bool{{Epoch: 1, Primary: source}: true, {}: true},
-		overrides: map[replication.Configuration]bool{},
+		overrides: map[replication.Configuration]kv.Revision{},
 		entered:   map[replication.Epoch]replication.Configuration{},
 		revisions: map[kv.Revision]revisionRecord{1: {}}, head: 1, valueRevisions: map[string]kv.Revision{},
 		assignments: map[groupEpoch]kv.ClusterName{}, leasesByKey: map[string]*leaseRecord{},
@@ -110,10 +110,11 @@ func (c *checker) checkCommit(command *state.Command, before, after *state.View)
 		failf("cluster %s entered %+v, which is undecided or differs from %+v", after.Name, configuration, earlier)
 	}
 	c.entered[configuration.Epoch] = configuration
-	if c.overrides[configuration] && configuration.Primary == after.Name && configuration != before.Control.Configuration {
-		// The previous primary may have jumped since the decision.
+	if head, isOverride := c.overrides[configuration]; isOverride && configuration.Primary == after.Name && configuration != before.Control.Configuration {
 		delete(c.overrides, configuration)
-		c.allowRewind()
+		if c.head != head {
+			c.allowRewind() // The previous primary has released more since the decision.
+		}
 	}
 	madeChange := after.Position != before.Position && (command.Request != nil || command.Tick != nil)
 	if madeChange && configuration.Primary != after.Name {

@@ -116,7 +116,7 @@ func (o *orchestrator) commitDecision(decision *core.Decision) {
 	if operation := before.Operation; operation != nil && operation.Step.Primary != "" && decision.Kind == "takeover" {
 		// The previous primary may serve until its fence arrives, and its copy is abandoned.
 		o.checker.allowRewind()
-		o.checker.overrides[decision.Record.Transition.To] = true
+		o.checker.overrides[decision.Record.Transition.To] = o.checker.head
 	}
 	if decision.Record.Transition != before.Transition || decision.Record.Applied != before.Applied {
 		o.onTransition()

@@ -127,10 +127,6 @@ func (s *site) requireProgress() {
 	s.requireWrites()
 	s.requireStep(core.Step{Action: core.ActionResume})
 	s.requireStep(core.Step{Action: core.ActionRun})
-	if s.orchestrator.logSerial > 0 || s.checker.hasLoss {
-		// A restore may have undone moves of a run that then continued.
-		s.requireStep(core.Step{Action: core.ActionMove, Group: "all"})
-	}
 	survivor, last := s.target, core.Step{Action: core.ActionRetire}
 	if s.orchestrator.getRecord().Transition.To.Mode == replication.ModeSync && !s.checker.mayRewind && s.drawChance(0.3) {
 		s.runUntil("the source was in sync mode", func() bool { return s.canLose(s.target) && s.canLose(s.source) })

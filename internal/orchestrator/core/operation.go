@@ -203,7 +203,27 @@ func (t *tick) advanceOperation() {
 		t.reportPause()
 		return
 	}
+	if failed := t.checkFinishedMoves(); failed != nil {
+		t.blockTask(failed)
+		return
+	}
 	t.runTask(task)
+}
+
+// checkFinishedMoves fails if the primary lacks a move that the operation has finished, as after a restore.
+// The refusal is temporary, because the status of a new leader can be behind.
+func (t *tick) checkFinishedMoves() *refusal {
+	operation := t.record.Operation
+	if operation.Failure != "" || t.isRetired() {
+		return nil
+	}
+	for _, task := range operation.Tasks[:operation.TaskIndex] {
+		if task.Kind == taskMove && !t.isRoutedTo(task.Group, t.target) && t.checkPrimary() == nil {
+			return refuseTemporarily(formatMoveCommand(task.Group), "group %q has moved, but cluster %s no longer routes it to cluster %s, as after a restore",
+				task.Group, t.primary.Name, t.target.Name)
+		}
+	}
+	return nil
 }
 
 func (t *tick) resetTaskMemory(task Task) {
