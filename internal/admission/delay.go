@@ -58,7 +58,7 @@ type Sample struct {
 	ResponsiveSentCount, ResponsiveRetransmittedCount uint64
 	// BusyTime and StolenTime are the totals of the host's processors.
 	BusyTime, StolenTime time.Duration
-	// QueueDelay is the wait of a group that is within its share. It shows a lack of CPU, since admission keeps timers on time.
+	// QueueDelay is Scheduler.GetLocalDelay. It shows a lack of CPU, since admission keeps timers on time.
 	QueueDelay time.Duration
 	// SharedSlowness is the second highest NodeLoad.Slowness of the cluster.
 	SharedSlowness time.Duration

@@ -167,6 +167,13 @@ func (q *Queue) GetLoad(group string) GroupLoad {
 	return q.scheduler.GetLoad(group)
 }
 
+// GetLocalDelay is Scheduler.GetLocalDelay.
+func (q *Queue) GetLocalDelay() time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.scheduler.GetLocalDelay()
+}
+
 // ListLoads returns the load of each group, and the recent wait of a group that is within its share.
 func (q *Queue) ListLoads() (loads map[string]GroupLoad, fairDelay time.Duration) {
 	q.mutex.Lock()

@@ -76,6 +76,8 @@ type flow[T any] struct {
 	// runningCost is that of the started tickets. finishedCost is that of the tickets that
 	// have finished since the last Sweep, and previousCost that of the interval before.
 	runningCost, finishedCost, previousCost Cost
+	// admittedDelay is the longest wait of the tickets that were admitted since the last Sweep.
+	admittedDelay time.Duration
 	// isBacklogged is true while the flow is in its class's heap, at heapIndex.
 	isBacklogged bool
 	heapIndex    int
@@ -87,9 +89,8 @@ type group[T any] struct {
 	service   service
 	flowClock fairClock
 	GroupLoad
-	// admittedDelay is the longest wait of the requests that were admitted since the last Sweep, if isUsed.
-	admittedDelay time.Duration
-	isUsed        bool
+	// isUsed is true if a ticket was added since the last Sweep.
+	isUsed bool
 }
 
 // GroupLoad describes the requests of one group on one node.
@@ -116,6 +117,8 @@ type Scheduler[T any] struct {
 	usedGroupCount Cost
 	// linkWindowCount is GroupLoad.LinkWindowCount.
 	linkWindowCount Cost
+	// localDelay is the result of GetLocalDelay.
+	localDelay time.Duration
 }
 
 // SetLinkRoundTrip sets the time for which a read holds its slot, without any queueing, to ask the other cluster.
@@ -249,7 +252,7 @@ func (s *Scheduler[T]) TakeNext(getTime func() time.Time) *Ticket[T] {
 		next.group.flowClock.advance(next.service)
 	}
 	ticket := next.getOldest()
-	next.group.admittedDelay = max(next.group.admittedDelay, getTime().Sub(ticket.queuedAt))
+	next.admittedDelay = max(next.admittedDelay, getTime().Sub(ticket.queuedAt))
 	s.unlinkTicket(ticket)
 	s.startTicket(ticket)
 	return ticket
@@ -299,18 +302,24 @@ func (s *Scheduler[T]) Shed(ticket *Ticket[T]) {
 // Sweep removes and returns the tickets to shed, and measures each group's QueueDelay.
 // fairDelay is the shortest of those among the groups in use: what a group within its share waits.
 func (s *Scheduler[T]) Sweep(now time.Time) (shed []*Ticket[T], fairDelay time.Duration) {
-	s.usedGroupCount = 0
+	s.usedGroupCount, s.localDelay = 0, 0
 	for name, g := range s.groups {
-		g.QueueDelay = g.admittedDelay
+		var localDelay time.Duration
+		g.QueueDelay = 0
 		for class := range g.flows {
-			for f := &g.flows[class]; f.waiting.Len() > 0; {
+			f := &g.flows[class]
+			flowDelay, isWaitingForCommits := f.admittedDelay, s.isWaitingForCommits(f)
+			for f.admittedDelay = 0; f.waiting.Len() > 0; {
 				ticket := f.getOldest()
 				delay := now.Sub(ticket.queuedAt)
-				if g.QueueDelay = max(g.QueueDelay, delay); delay < MaxQueueDelay || f.class >= ForwardedWrite {
+				if flowDelay = max(flowDelay, delay); delay < MaxQueueDelay || f.class >= ForwardedWrite {
 					break
 				}
 				s.Shed(ticket)
 				shed = append(shed, ticket)
+			}
+			if g.QueueDelay = max(g.QueueDelay, flowDelay); !isWaitingForCommits {
+				localDelay = max(localDelay, flowDelay)
 			}
 		}
 		switch {
@@ -318,10 +327,13 @@ func (s *Scheduler[T]) Sweep(now time.Time) (shed []*Ticket[T], fairDelay time.D
 			if s.usedGroupCount++; s.usedGroupCount == 1 || g.QueueDelay < fairDelay {
 				fairDelay = g.QueueDelay
 			}
+			if s.usedGroupCount == 1 || localDelay < s.localDelay {
+				s.localDelay = localDelay
+			}
 		case g.ShedCount == 0 || len(s.groups) > maxIdleGroupCount:
 			delete(s.groups, name)
 		}
-		g.admittedDelay, g.isUsed = 0, false
+		g.isUsed = false
 	}
 	for _, g := range s.groups {
 		for class := range g.flows {
@@ -332,6 +344,14 @@ func (s *Scheduler[T]) Sweep(now time.Time) (shed []*Ticket[T], fairDelay time.D
 	}
 	return shed, fairDelay
 }
+
+// isWaitingForCommits reports whether f holds writes that lack a slot. The writes that hold the slots are in queues that all nodes share.
+func (s *Scheduler[T]) isWaitingForCommits(f *flow[T]) bool {
+	return (f.class == Write || f.class == ForwardedWrite) && f.waiting.Len() > 0 && (!f.isBacklogged || s.usedSlots[f.class] >= slotCounts[f.class])
+}
+
+// GetLocalDelay returns the fairDelay of the last Sweep without the waits for commits, which would be as long on another node.
+func (s *Scheduler[T]) GetLocalDelay() time.Duration { return s.localDelay }
 
 // GetLoad returns the load of one group.
 func (s *Scheduler[T]) GetLoad(groupName string) (load GroupLoad) {

@@ -179,3 +179,15 @@ func TestIdleGroupsWithShedRequestsAreBounded(t *testing.T) {
 		t.Errorf("%d idle groups are listed, expected 1 to 1024", count)
 	}
 }
+
+func TestWaitForCommitsIsNotALocalDelay(t *testing.T) {
+	for turnCount, expected := range map[Cost]time.Duration{0: time.Second, 1 << 20: 0} {
+		var f fixture
+		f.AddTurns(turnCount)
+		f.addTickets(64, "group", Write, 32)
+		f.now = f.now.Add(time.Second)
+		if _, fairDelay := f.Sweep(f.now); fairDelay != time.Second || f.GetLocalDelay() != expected {
+			t.Errorf("with %d turns the fair delay is %v and the local delay %v, expected 1s and %v", turnCount, fairDelay, f.GetLocalDelay(), expected)
+		}
+	}
+}

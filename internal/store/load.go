@@ -25,7 +25,7 @@ func (n *Node) runLoadMeasurements(ctx context.Context) {
 			BusyTime: time.Duration(host.BusySeconds * float64(time.Second)), StolenTime: time.Duration(host.StolenSeconds * float64(time.Second)),
 		}
 		sample.ResponsiveSentCount, sample.ResponsiveRetransmittedCount = socket.GetResponsiveCounts()
-		_, sample.QueueDelay = n.admission.ListLoads()
+		sample.QueueDelay = n.admission.GetLocalDelay()
 		load := meter.RecordSample(sample)
 		load.ActiveSessionCount = n.sessions.countActive()
 		n.load.Store(&load)

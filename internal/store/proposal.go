@@ -15,6 +15,9 @@ import (
 // errRoleChanged tells the caller to decide again where its request goes.
 var errRoleChanged = errors.New("the node's role changed")
 
+// maxRepeatedBytes is the size of the largest request that is repeated without evidence of its loss.
+const maxRepeatedBytes = 16 << 10
+
 // proposalTable holds the callers that wait for a command's result. Each attempt has its own token,
 // so that the first copy of a repeated command says nothing about the proposals that followed it.
 type proposalTable struct {
@@ -30,13 +33,16 @@ type proposalTable struct {
 type attempt struct {
 	proposal *proposal
 	number   uint64
+	// isProbe marks an empty command. Once it is applied, an earlier attempt that was not has been lost.
+	isProbe bool
 }
 
 type proposal struct {
 	result chan state.Result
 	tokens []uint64
-	// lastAttempt is the number of the latest attempt.
+	// lastAttempt is the highest number of an attempt that may precede this proposal's latest one in the log.
 	lastAttempt uint64
+	isLarge     bool
 }
 
 func newProposal() *proposal { return &proposal{result: make(chan state.Result, 1)} }
@@ -44,21 +50,32 @@ func newProposal() *proposal { return &proposal{result: make(chan state.Result, 
 // beginAttempt returns a token if p should be proposed now. Unless force is set, that needs
 // evidence of a loss, because repeating proposals that are merely queued makes the queue grow without end.
 // A node's proposals are applied in order, so the evidence is a later one that was applied. If there is no
-// later one to wait for, one caller repeats its own.
-func (t *proposalTable) beginAttempt(p *proposal, now time.Time, force bool) (token uint64, isDue bool) {
+// later one to wait for, one caller repeats its own, or proposes a probe if its own is large.
+func (t *proposalTable) beginAttempt(p *proposal, now time.Time, force bool) (token uint64, isDue, isProbe bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if !force && t.appliedAttempt < p.lastAttempt && now.Sub(t.attemptedAt) < serving.ReproposeDelay || len(p.result) > 0 {
-		return 0, false
+	isNeeded := force || t.appliedAttempt > p.lastAttempt
+	if !isNeeded && now.Sub(t.attemptedAt) < serving.ReproposeDelay || len(p.result) > 0 {
+		return 0, false, false
 	}
 	if t.waiters == nil {
 		t.waiters = map[uint64]attempt{}
 	}
 	t.nextToken++
 	t.lastAttempt++
-	t.waiters[t.nextToken], t.attemptedAt = attempt{p, t.lastAttempt}, now
-	p.tokens, p.lastAttempt = append(p.tokens, t.nextToken), t.lastAttempt
-	return t.nextToken, true
+	isProbe = !isNeeded && p.isLarge
+	t.waiters[t.nextToken], t.attemptedAt = attempt{p, t.lastAttempt, isProbe}, now
+	if p.tokens = append(p.tokens, t.nextToken); !isProbe {
+		p.lastAttempt = t.lastAttempt
+	}
+	return t.nextToken, true, isProbe
+}
+
+// endAttempt follows the Propose of an attempt. Those that began meanwhile may have overtaken it while it was encoded.
+func (t *proposalTable) endAttempt(p *proposal) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	p.lastAttempt = t.lastAttempt
 }
 
 func (t *proposalTable) remove(p *proposal) {
@@ -84,9 +101,10 @@ func (t *proposalTable) deliver(commands []state.Command, results []state.Result
 	defer t.mutex.Unlock()
 	for i := range commands {
 		if waiter, found := t.waiters[commands[i].Token]; found {
-			t.removeLocked(waiter.proposal)
-			t.appliedAttempt = max(t.appliedAttempt, waiter.number)
-			waiter.proposal.result <- results[i]
+			if t.appliedAttempt = max(t.appliedAttempt, waiter.number); !waiter.isProbe {
+				t.removeLocked(waiter.proposal)
+				waiter.proposal.result <- results[i]
+			}
 		}
 	}
 }
@@ -95,6 +113,7 @@ func (t *proposalTable) deliver(commands []state.Command, results []state.Result
 // It returns errRoleChanged if abort is closed first.
 func (n *Node) commit(ctx context.Context, command state.Command, abort <-chan struct{}) (state.Result, error) {
 	waiter := newProposal()
+	waiter.isLarge = command.Request != nil && command.Request.GetSize() > maxRepeatedBytes
 	defer n.proposals.remove(waiter)
 	timer := time.NewTimer(serving.ReproposeDelay)
 	defer timer.Stop()
@@ -128,9 +147,15 @@ func (n *Node) commit(ctx context.Context, command state.Command, abort <-chan s
 }
 
 func (n *Node) attemptProposal(ctx context.Context, p *proposal, command state.Command, force bool) error {
-	token, isDue := n.proposals.beginAttempt(p, time.Now(), force)
+	token, isDue, isProbe := n.proposals.beginAttempt(p, time.Now(), force)
 	if !isDue {
 		return nil
+	}
+	if isProbe {
+		// Every version applies it without effect.
+		command = state.Command{}
+	} else {
+		defer n.proposals.endAttempt(p)
 	}
 	command.Token = token
 	return n.raft.Propose(ctx, state.EncodeCommand(n.format, command))

@@ -15,13 +15,13 @@ func TestOnlyLostProposalsAreRepeated(t *testing.T) {
 	var proposals []*proposal
 	for range 100 {
 		p := newProposal()
-		token, _ := table.beginAttempt(p, now, true)
+		token, _, _ := table.beginAttempt(p, now, true)
 		tokens, proposals = append(tokens, token), append(proposals, p)
 	}
 	countRepeats := func(candidates []*proposal) (count int) {
 		now = now.Add(serving.ReproposeDelay)
 		for _, p := range candidates {
-			if _, isDue := table.beginAttempt(p, now, false); isDue {
+			if _, isDue, _ := table.beginAttempt(p, now, false); isDue {
 				count++
 			}
 		}
@@ -44,5 +44,37 @@ func TestOnlyLostProposalsAreRepeated(t *testing.T) {
 	}
 	if count := countRepeats(proposals[51:]); count != 1 {
 		t.Errorf("%d queued proposals were repeated, expected 1", count)
+	}
+}
+
+func TestLargeProposalIsRepeatedOnlyAfterAProbeHasPassedIt(t *testing.T) {
+	var table proposalTable
+	now, large := time.Now(), newProposal()
+	large.isLarge = true
+	table.beginAttempt(large, now, true)
+	var probeToken uint64
+	for range 3 {
+		now = now.Add(serving.ReproposeDelay)
+		token, isDue, isProbe := table.beginAttempt(large, now, false)
+		if probeToken = token; !isDue || !isProbe {
+			t.Fatalf("a queued proposal has isDue %t and isProbe %t, expected a probe", isDue, isProbe)
+		}
+	}
+	table.deliver([]state.Command{{Token: probeToken}}, []state.Result{{}})
+	if _, isDue, isProbe := table.beginAttempt(large, now, false); !isDue || isProbe {
+		t.Errorf("a lost proposal has isDue %t and isProbe %t, expected a repeat", isDue, isProbe)
+	}
+}
+
+func TestProposalThatIsOvertakenDuringItsEncodingIsNotRepeated(t *testing.T) {
+	var table proposalTable
+	now, slow, fast := time.Now(), newProposal(), newProposal()
+	table.beginAttempt(slow, now, true)
+	token, _, _ := table.beginAttempt(fast, now, true)
+	table.endAttempt(fast)
+	table.endAttempt(slow)
+	table.deliver([]state.Command{{Token: token}}, []state.Result{{}})
+	if _, isDue, _ := table.beginAttempt(slow, now, false); isDue {
+		t.Error("a proposal was repeated because of one that preceded it in the queue")
 	}
 }

@@ -87,7 +87,7 @@ func newNode(s *site) *node {
 		n.load = loadMeter.RecordSample(admission.Sample{
 			At: n.GetTime(), Interval: loadInterval, SentCount: n.link.sentCount, RetransmittedCount: n.link.retransmittedCount,
 			ResponsiveSentCount: n.link.deliveredSentCount, ResponsiveRetransmittedCount: n.link.deliveredRetransmittedCount,
-			QueueDelay: n.status.QueueDelay, SharedSlowness: n.getSharedSlowness(),
+			QueueDelay: n.scheduler.GetLocalDelay(), SharedSlowness: n.getSharedSlowness(),
 		})
 		n.sessions = slices.DeleteFunc(n.sessions, func(s *session) bool { return s.isClosedOnNode })
 		for _, s := range n.sessions {
