@@ -103,6 +103,11 @@ func (k *call) retryUntilDone(ctx context.Context) (*kv.Response, error) {
 			_ = c.changed.wait(ctx, &c.mutex)
 			continue
 		}
+		if delay := c.recordUse(s, now); delay > 0 && k.request.Renew == nil {
+			c.router.ReleaseSession(now, s.id, now)
+			c.waitForStallEnd(ctx, delay)
+			continue
+		}
 		response, isCancelled, err := k.sendAttempt(ctx, s, now)
 		if err == nil {
 			return response, nil
@@ -170,6 +175,10 @@ func (k *call) sendAttempt(ctx context.Context, s *session, now time.Time) (_ *k
 	c.mutex.Unlock()
 	response, err := s.connection.DoUntil(ctx, rerouted, &k.request)
 	endedAt := time.Now()
+	needsPing := err != nil && k.request.Renew != nil && errors.Is(ctx.Err(), context.DeadlineExceeded)
+	if needsPing {
+		s.connection.SendPing()
+	}
 	c.mutex.Lock()
 	if s.attemptCount--; s.attemptCount == 0 {
 		s.checkTimer.Stop()
@@ -178,6 +187,9 @@ func (k *call) sendAttempt(ctx context.Context, s *session, now time.Time) (_ *k
 	if err == nil {
 		c.router.HandleReply(endedAt, s.id, now)
 		c.floor = max(c.floor, response.Revision)
+	} else if needsPing {
+		c.router.HandlePing(endedAt, s.id)
+		c.stepRouter(time.Now())
 	}
 	return response, err != nil && (ctx.Err() != nil || s.rerouted != rerouted), err
 }

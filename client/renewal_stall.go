@@ -1,6 +1,13 @@
 package client
 
-import "context"
+import (
+	"context"
+	"time"
+)
+
+// renewalOnlyDuration is how long a session that is first used during a renewalStall carries only renewals. It spans several retransmissions.
+// On each new session, a large request would otherwise precede the renewal, and the watches' backlog its reply. See journal/bug-overload-loses-live-lease.md.
+const renewalOnlyDuration = time.Second
 
 // renewalStall lasts from a renewal's timeout until another is answered, or its leases have ended. Meanwhile the client has one call of each
 // kind in progress. On a saturated network, renewals would otherwise wait in the socket behind the whole backlog,
@@ -49,6 +56,45 @@ func (k *call) waitForTurn(ctx context.Context) {
 		k.stall = stall
 	case <-stall.ended:
 	case <-ctx.Done():
+	}
+}
+
+// recordUse notes that s is needed for a call or for watches, and returns for how much longer it carries only renewals.
+func (c *Client) recordUse(s *session, now time.Time) time.Duration {
+	if s.firstUsedAt.IsZero() {
+		s.firstUsedAt = now
+	}
+	if c.renewalStall == nil {
+		return 0
+	}
+	return renewalOnlyDuration - now.Sub(s.firstUsedAt)
+}
+
+// holdAttaches keeps the watches in the outbox of s while that carries only renewals.
+func (c *Client) holdAttaches(s *session) {
+	if delay := c.recordUse(s, time.Now()); delay > 0 && !s.isHoldingAttaches {
+		s.isHoldingAttaches = true
+		c.goroutines.Go(func() {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			if c.renewalStall != nil {
+				c.waitForStallEnd(context.Background(), delay)
+			}
+			s.isHoldingAttaches = false
+			c.flushOutbox(s)
+		})
+	}
+}
+
+// waitForStallEnd returns once the client's stall or ctx has ended, or after timeout. It releases the mutex meanwhile.
+func (c *Client) waitForStallEnd(ctx context.Context, timeout time.Duration) {
+	stall := c.renewalStall
+	c.mutex.Unlock()
+	defer c.mutex.Lock()
+	select {
+	case <-stall.ended:
+	case <-ctx.Done():
+	case <-time.After(timeout):
 	}
 }
 

@@ -3,6 +3,8 @@ package client_test
 import (
 	"context"
 	"errors"
+	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -68,4 +70,83 @@ func TestRequestsYieldToARenewalThatHasTimedOut(t *testing.T) {
 			testsupport.RequireNoError(t, putKey(ctx, "key"))
 		})
 	}
+}
+
+func TestStalledRenewalIsAloneOnANewSession(t *testing.T) {
+	ctx, site, c := startSiteAndClient(t)
+	firstNode := site.FindNode(c)
+	for _, node := range slices.Concat(site.Nodes[:]...) {
+		node.SetFaults(clienttest.Faults{Unseeded: node != firstNode})
+	}
+	var hasTimedOut atomic.Bool
+	site.SetInterceptor(func(ctx context.Context, _ *clienttest.Node, request *kv.Request, execute executeFunc) (*kv.Response, error) {
+		if request.Renew == nil {
+			return execute()
+		}
+		hasTimedOut.Store(request.Renew.RenewalIDs[0].Sequence > 1)
+		<-ctx.Done()
+		return nil, ctx.Err()
+	})
+	watch, err := c.Watch(ctx, kv.SingleKey("watched"), client.WatchOptions{})
+	testsupport.RequireNoError(t, err)
+	_, err = c.Grant(ctx, time.Second)
+	testsupport.RequireNoError(t, err)
+	clienttest.WaitUntil(t, "a renewal has timed out", hasTimedOut.Load)
+
+	startedAt := time.Now()
+	firstNode.Kill()
+	site.Put("watched", "value")
+	site.SetFaults(clienttest.Source, clienttest.Faults{})
+	var users sync.WaitGroup
+	defer users.Wait()
+	for name, useSession := range map[string]func() error{
+		"put":   func() error { _, err := c.Put(ctx, "key", nil); return err },
+		"watch": func() error { _, err := watch.Next(ctx); return err },
+	} {
+		users.Go(func() {
+			if err, elapsed := useSession(), time.Since(startedAt); err != nil || elapsed < time.Second {
+				t.Errorf("the %s returned %v after %v, expected success after 1 s of only renewals", name, err, elapsed)
+			}
+		})
+	}
+}
+
+// oneWayConnection drops what is written once isBlocked is set, as does a path that cannot carry one of its segments.
+type oneWayConnection struct {
+	net.Conn
+	isBlocked *atomic.Bool
+}
+
+func (c oneWayConnection) Write(buffer []byte) (int, error) {
+	if c.isBlocked.Load() {
+		return len(buffer), nil
+	}
+	return c.Conn.Write(buffer)
+}
+
+func TestRenewalsLeaveASessionThatOnlyReceives(t *testing.T) {
+	t.Parallel()
+	ctx, site := clienttest.NewContext(t), clienttest.StartSite(t)
+	var isBlocked atomic.Pointer[atomic.Bool]
+	isBlocked.Store(new(atomic.Bool))
+	var confirmedSentAt atomic.Pointer[time.Time]
+	config := site.GetConfig()
+	config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		connection, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
+		return oneWayConnection{connection, isBlocked.Load()}, err
+	}
+	config.TraceRenewal = func(kv.LeaseID) func(client.Renewal) {
+		return func(renewal client.Renewal) {
+			if renewal.Err == nil {
+				confirmedSentAt.Store(&renewal.SentAt)
+			}
+		}
+	}
+	_, err := clienttest.StartClient(t, config).Grant(ctx, 3*time.Second)
+	testsupport.RequireNoError(t, err)
+	clienttest.WaitUntil(t, "a renewal is confirmed", func() bool { return confirmedSentAt.Load() != nil })
+
+	isBlocked.Swap(new(atomic.Bool)).Store(true)
+	blockedAt := time.Now()
+	clienttest.WaitUntil(t, "a later renewal is confirmed", func() bool { return confirmedSentAt.Load().After(blockedAt) })
 }

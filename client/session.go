@@ -34,6 +34,9 @@ type session struct {
 	rerouted     chan struct{}
 	attemptCount int
 	checkTimer   *time.Timer
+	// firstUsedAt is when the router first chose the session for a call or for watches, or zero.
+	firstUsedAt       time.Time
+	isHoldingAttaches bool
 
 	// outbox is the next message. A goroutine exists to send it only while sending is true.
 	outbox  kv.SessionMessage
@@ -102,6 +105,7 @@ func (c *Client) reportArrivals() {
 		if s.connection != nil {
 			dataAt, replyFragmentAt, transferDuration := s.connection.GetArrivals()
 			c.router.HandleArrivals(s.id, dataAt, replyFragmentAt, transferDuration)
+			c.router.HandlePong(s.id, s.connection.GetLastPong())
 		}
 	}
 }
@@ -132,6 +136,7 @@ func (c *Client) executeAction(action route.Action) {
 	case route.Attach:
 		s.attachments = make(map[kv.WatchID]*attachment, len(c.watches))
 		c.floor = max(c.floor, s.revision)
+		c.holdAttaches(s)
 		c.attachWatches()
 	case route.Detach:
 		c.detachWatches(s)
@@ -276,7 +281,7 @@ func (c *Client) flushOutbox(s *session) {
 
 // takeMessage removes the next message from the outbox. It returns nil if that is empty.
 func (s *session) takeMessage() *kv.SessionMessage {
-	if len(s.outbox.Attach) == 0 && len(s.outbox.Cancel) == 0 && s.outbox.Report == nil && !s.outbox.RequestProgress {
+	if (len(s.outbox.Attach) == 0 || s.isHoldingAttaches) && len(s.outbox.Cancel) == 0 && s.outbox.Report == nil && !s.outbox.RequestProgress {
 		return nil
 	}
 	message := s.outbox
@@ -285,7 +290,7 @@ func (s *session) takeMessage() *kv.SessionMessage {
 	queued, size := message.Attach, 0
 	message.Attach = queued[:0]
 	for i, request := range queued {
-		if size >= maxAttachBytes {
+		if size >= maxAttachBytes || s.isHoldingAttaches {
 			s.outbox.Attach = queued[i:]
 			break
 		}

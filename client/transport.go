@@ -17,6 +17,9 @@ type connection interface {
 	DoUntil(ctx context.Context, cancelled <-chan struct{}, request *kv.Request) (*kv.Response, error)
 	// GetArrivals returns the arguments of route.Router.HandleArrivals.
 	GetArrivals() (dataAt, replyFragmentAt time.Time, transferDuration time.Duration)
+	// SendPing makes a node that receives it advance GetLastPong, however long its requests take. It does not block.
+	SendPing()
+	GetLastPong() time.Time
 	// Done is closed when the connection has ended.
 	Done() <-chan struct{}
 }

@@ -106,6 +106,12 @@ func (c *Connection) ReceiveOrPark(resume func()) (*kv.Update, error) {
 	return c.client.ReceiveOrPark(resume)
 }
 
+// SendPing is that method of mux.Client.
+func (c *Connection) SendPing() { c.client.SendPing() }
+
+// GetLastPong is that method of mux.Client.
+func (c *Connection) GetLastPong() time.Time { return c.client.GetLastPong() }
+
 // GetArrivals is that method of mux.Client.
 func (c *Connection) GetArrivals() (dataAt, replyFragmentAt time.Time, transferDuration time.Duration) {
 	return c.client.GetArrivals()

@@ -20,11 +20,16 @@ const (
 	probeDelay = 300 * time.Millisecond
 	// suspectTimeout is how long an idle session may leave a probe unanswered before it counts as silent.
 	suspectTimeout = 8 * time.Second
+	// pingTimeout is how long a ping may be unanswered. It follows a renewal's timeout, and allows for several retransmissions.
+	pingTimeout = time.Second
 	// silentRetention is how long a silent session may still prove to have been slow. A later message ends an outage.
 	silentRetention = 1500 * time.Millisecond
 	// minStallTimeout, plus up to as much jitter, is how long a Serving node may hold a request. It is a
 	// last resort against a defect: a node that cannot answer stops being Serving long before that.
 	minStallTimeout = 3 * time.Second
+	// Each stall doubles that timeout, up to maxStallDoublings times, until a reply is prompt. If the cause is a queue that
+	// all nodes share, each copy of a request lengthens it. See journal/bug-write-burst-collapses.md.
+	maxStallDoublings = 3
 )
 
 func (s *Session) initializeDetector() {
@@ -77,7 +82,7 @@ func (r *Router) HandleMessage(now time.Time, id SessionID) {
 	}
 	// The margin is constant between two messages, so a deadline does not move.
 	s.observedDelay = s.getCorroboratedDelay(now)
-	s.receivedAt, s.silent, s.isProbed, s.answered = now, false, false, true
+	s.receivedAt, s.silent, s.isProbed, s.answered = now, s.isBlocked, false, true
 	if now.Sub(s.dialedAt) > stableSessionAge {
 		r.clusters[s.Cluster].failureCount = 0
 	}
@@ -87,8 +92,30 @@ func (r *Router) HandleMessage(now time.Time, id SessionID) {
 // the heartbeats behind it while it is transferred and decoded, and on another session it would start again.
 func (r *Router) HandleArrivals(id SessionID, dataAt, replyFragmentAt time.Time, transferDuration time.Duration) {
 	if s := r.findSession(id); s != nil {
-		s.silent = s.silent && !dataAt.After(s.dataAt)
+		s.silent = s.isBlocked || s.silent && !dataAt.After(s.dataAt)
 		s.dataAt, s.replyFragmentAt, s.transferDuration = dataAt, replyFragmentAt, transferDuration
+	}
+}
+
+// HandlePing records that the driver has pinged a session, no earlier than at. Heartbeats show only that one direction of a
+// connection works, and a renewal ends before the stall timeout, so nothing else would move renewals that do not reach the node.
+func (r *Router) HandlePing(at time.Time, id SessionID) {
+	if s := r.findSession(id); s != nil && s.pingedAt.IsZero() {
+		s.pingedAt = at
+	}
+}
+
+// HandlePong records when a session last answered a ping. A part of a large message counts too, because it delays or replaces that answer.
+func (r *Router) HandlePong(id SessionID, at time.Time) {
+	s := r.findSession(id)
+	if s == nil || s.pingedAt.IsZero() {
+		return
+	}
+	if s.transferDuration > 0 {
+		at = getLater(at, s.dataAt)
+	}
+	if !getLater(at, s.replyFragmentAt).Before(s.pingedAt) {
+		s.pingedAt, s.silent, s.isBlocked = time.Time{}, s.silent && !s.isBlocked, false
 	}
 }
 
@@ -105,8 +132,13 @@ func (r *Router) isSuspect(s *Session) bool {
 	return s.isProbed && r.hasPassed(getLater(s.probedAt, s.dataAt).Add(responseTimeout+r.getMargin(s)))
 }
 
+// isStalled does not count the time for which the oldest request of s has waited behind earlier ones that were answered.
 func (r *Router) isStalled(s *Session) bool {
-	return len(s.sendTimes) > 0 && r.hasPassed(getLater(s.sendTimes[0], s.replyFragmentAt).Add(r.stallTimeout+2*r.getMargin(s)))
+	if len(s.sendTimes) == 0 {
+		return false
+	}
+	progressAt := getLater(getLater(s.sendTimes[0], s.oldestAnsweredAt), s.replyFragmentAt)
+	return r.hasPassed(progressAt.Add(r.stallTimeout<<r.stallDoublings + 2*r.getMargin(s)))
 }
 
 // detectFailures probes the quiet sessions that hold a request, and marks the silent ones.
@@ -136,7 +168,8 @@ func (r *Router) detectFailures() {
 		default:
 			deadline = s.receivedAt.Add(IdleInterval + kv.IdleHeartbeatInterval + responseTimeout)
 		}
-		if r.hasPassed(deadline.Add(margin)) {
+		s.isBlocked = !s.pingedAt.IsZero() && r.hasPassed(s.pingedAt.Add(pingTimeout+margin))
+		if s.isBlocked || r.hasPassed(deadline.Add(margin)) {
 			s.silent, s.silentAt = true, r.now
 		}
 	}

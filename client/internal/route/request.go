@@ -42,6 +42,12 @@ func (r *Router) HandleReply(now time.Time, id SessionID, sentAt time.Time) {
 		if now.Sub(sentAt) < normalDelay {
 			s.delay.Halve()
 		}
+		// Requests that start together may arrive in any order.
+		if len(s.sendTimes) == 0 || sentAt.Sub(s.sendTimes[0]) < normalDelay {
+			if s.oldestAnsweredAt = now; now.Sub(sentAt) < minStallTimeout/2 {
+				r.stallDoublings = 0
+			}
+		}
 		r.HandleMessage(now, id)
 		s.stalledUntil = time.Time{}
 		// The node takes a request as it does a periodic report.
@@ -113,7 +119,7 @@ func (r *Router) rerouteRequests() {
 		case h == healthServing:
 		case bestHealth > h && bestHealth >= healthNotServing && best != s:
 			if r.isStalled(s) {
-				s.stalledUntil = r.now.Add(r.stallTimeout)
+				s.stalledUntil, r.stallDoublings = r.now.Add(r.stallTimeout), min(r.stallDoublings+1, maxStallDoublings)
 			}
 			s.sendTimes = s.sendTimes[:0]
 			r.emitAction(Reroute, s)

@@ -92,6 +92,7 @@ type Router struct {
 	fellBack bool
 
 	electionTimeout, returnDelay, stallTimeout time.Duration
+	stallDoublings                             int
 	deferral                                   deferral
 	idleDialAt                                 time.Time
 	// activeServedAt is the last time at which the active session was seen fit for requests.

@@ -22,8 +22,10 @@ type Session struct {
 	isConnected bool
 	// open is true from the first Notice on.
 	open bool
-	// silent is true from a missed heartbeat to the next message.
+	// silent is true from a missed heartbeat to the next message, and while isBlocked.
 	silent bool
+	// isBlocked is true from the timeout of a ping to its answer.
+	isBlocked bool
 	// answered is true once a message has followed the latest Attach.
 	answered bool
 	// hasFallback is true if the node is Disconnected, and another was Serving after it reported that.
@@ -53,6 +55,10 @@ type Session struct {
 	// dataAt, replyFragmentAt and transferDuration are those of HandleArrivals.
 	dataAt, replyFragmentAt time.Time
 	transferDuration        time.Duration
+	// pingedAt is the time of the oldest ping without an answer, or zero.
+	pingedAt time.Time
+	// oldestAnsweredAt is the time of the last reply to a request that had been the oldest in progress.
+	oldestAnsweredAt time.Time
 	// stalledUntil keeps requests from returning at once to a node that has stalled one.
 	stalledUntil time.Time
 }

@@ -75,6 +75,8 @@ type simulation struct {
 	stalled  bool
 	sessions []*simulatedSession
 	requests []*simulatedRequest
+	// getReplyTime, if set, replaces the node's delay for each copy of a request.
+	getReplyTime func() time.Time
 
 	dialCount, attachCount, copyCount int
 	probeCount, reportCount           int
@@ -239,6 +241,9 @@ func (s *simulation) advanceRequest(request *simulatedRequest) (done bool) {
 		}
 		s.copyCount++
 		request.sentAt, request.replyAt = s.now, s.drawArrival(&s.nodes[session.cluster][session.endpoint])
+		if s.getReplyTime != nil {
+			request.replyAt = s.getReplyTime()
+		}
 		if session.requestCount++; session.requestCount == 1 {
 			session.checkAt = s.now.Add(RequestCheckDelay)
 		}

@@ -28,6 +28,8 @@ type arrivalRecorder struct {
 	transferDuration    atomic.Int64
 	// anyPart holds the result of GetLastArrival.
 	anyPart arrivalTime
+	// pong holds the result of GetLastPong.
+	pong arrivalTime
 
 	frameAt time.Time
 	// transferStartedAt is zero while no message is incomplete.
@@ -61,6 +63,8 @@ func (c *Client) recordFrame(frame Frame) {
 	case frame.Type == FramePong && frame.ID != 0:
 		c.arrivals.data.setTime(now)
 		c.arrivals.replyFragment.setTime(now)
+	case frame.Type == FramePong:
+		c.arrivals.pong.setTime(now)
 	}
 }
 
@@ -102,3 +106,6 @@ func (c *Client) GetArrivals() (dataAt, replyFragmentAt time.Time, transferDurat
 
 // GetLastArrival returns when the latest part of a frame of any type arrived.
 func (c *Client) GetLastArrival() time.Time { return c.arrivals.anyPart.getTime() }
+
+// GetLastPong returns when the latest answer to SendPing arrived. Before the first, it precedes the connection.
+func (c *Client) GetLastPong() time.Time { return c.arrivals.pong.getTime() }
