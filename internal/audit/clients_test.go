@@ -72,7 +72,7 @@ func (r *auditRun) connectStock(a *actor, config clientv3.Config) (disconnect fu
 	config.DialOptions = []grpc.DialOption{grpc.WithContextDialer(a.gate.dialAddress)}
 	stock, err := clientv3.New(config)
 	r.requireSuccess(err)
-	a.driver, a.localReadKind = stockDriver{stock}, kindSerializableRead
+	a.driver, a.localReadKind = stockDriver{stock, r.actors[0].driver}, kindSerializableRead
 	return func() { _ = stock.Close() }
 }
 

@@ -13,10 +13,16 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
+
+	"github.com/zorvanne/cutover/internal/replication"
 )
 
 // stockDriver is etcd's own client. Any error of a write leaves its outcome unknown.
-type stockDriver struct{ *clientv3.Client }
+type stockDriver struct {
+	*clientv3.Client
+	// library grants the leases that are shorter than clientv3's minimum, so that a client stall can outlast them.
+	library driver
+}
 
 func convertStockEntry(keyValue *mvccpb.KeyValue) entry {
 	if keyValue == nil {
@@ -139,6 +145,9 @@ func (d stockDriver) runWatch(ctx context.Context, watch *watchRecord, onStart f
 }
 
 func (d stockDriver) grantLease(ctx context.Context, ttl time.Duration) (int64, error) {
+	if ttl < replication.MinClientv3TTLSeconds*time.Second {
+		return d.library.grantLease(ctx, ttl)
+	}
 	response, err := d.Grant(ctx, int64(ttl.Seconds()))
 	if err != nil {
 		return 0, err

@@ -12,6 +12,7 @@ import (
 	"github.com/zorvanne/cutover/client"
 	"github.com/zorvanne/cutover/client/concurrency"
 	"github.com/zorvanne/cutover/internal/history"
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -41,6 +42,10 @@ type heldLease struct {
 func (a *actor) establishLease(spec leaseSpec, random *rand.Rand) error {
 	// The store counts TTLs in whole seconds.
 	ttl := time.Duration(math.Ceil(spec.ttl.Seconds())) * time.Second
+	if _, isStock := a.driver.(*etcdDriver); isStock {
+		// The history must have the TTL that the server grants.
+		ttl = max(ttl, replication.MinClientv3TTLSeconds*time.Second)
+	}
 	var lease *grantedLease
 	err := a.retry(func() error {
 		_, err := a.recordCall(&history.Invocation{Type: history.Grant, TTL: ttl}, func(_ history.OperationID, reply *history.Reply) (err error) {

@@ -3,7 +3,6 @@ package etcdapi_test
 import (
 	"context"
 	"net"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,9 +12,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/testsupport"
-	"github.com/zorvanne/cutover/internal/wakeup"
-	"github.com/zorvanne/cutover/kv"
 )
 
 // skipExpectedFailure skips a test that shows its known issue, and fails one that no longer does.
@@ -82,33 +80,13 @@ func TestKnownIssueShorterProxyTimeoutRepeatsAWrite(t *testing.T) {
 	skipExpectedFailure(t, service.requestCount.Load() > 1, "clientv3 repeats a write that a proxy has cancelled")
 }
 
-// stallingService renews lease 1, and answers nothing between its first renewal and stalledUntil.
-type stallingService struct {
-	kv.Service
-	ttlSeconds   int64
-	stalledUntil time.Time
-	hasRenewed   atomic.Bool
-}
-
-func (s *stallingService) Do(ctx context.Context, _ *kv.Request) (*kv.Response, error) {
-	if s.hasRenewed.Swap(true) {
-		wakeup.Sleep(ctx, time.Until(s.stalledUntil))
-	}
-	return &kv.Response{Leases: []kv.Lease{{ID: 1, TTLSeconds: s.ttlSeconds}}}, nil
-}
-
-func TestKnownIssueShortestLeaseIsLostInAStallOfTwoSeconds(t *testing.T) {
-	f := newFixture(t)
-	granted, err := f.Grant(f.ctx, 1)
-	testsupport.RequireNoError(t, err)
-	var isRenewed bool
-	synctest.Test(t, func(t *testing.T) {
-		renewalInterval := time.Duration(granted.TTL) * time.Second / 3
-		service := &stallingService{ttlSeconds: granted.TTL, stalledUntil: time.Now().Add(renewalInterval + 2500*time.Millisecond)}
-		renewals, err := connectInMemory(t, service).KeepAlive(t.Context(), 1)
-		testsupport.RequireNoError(t, err)
-		<-renewals
-		_, isRenewed = <-renewals
-	})
-	skipExpectedFailure(t, !isRenewed, "clientv3, which renews up to 0.5 s late, abandons a lease of the minimum TTL in a stall of 2 s")
+func TestKnownIssueDrainSendsAnUnrequestedProgressResponse(t *testing.T) {
+	t.Parallel()
+	address, table := serveDrainable(t, startNode(t))
+	f := &fixture{Client: connectWithOptions(t, address), t: t, ctx: newContext(t)}
+	watch := f.Watch(f.ctx, "idle")
+	f.put("other", "")
+	table.SetState(replication.DrainState{Admitted: replication.FullAdmission})
+	response := <-watch
+	skipExpectedFailure(t, response.IsProgressNotify(), "a clientv3 watch without progress_notify gets a response without events")
 }

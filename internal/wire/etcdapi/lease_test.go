@@ -6,6 +6,8 @@ import (
 	"io"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -14,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -49,7 +52,7 @@ func TestLeaseCalls(t *testing.T) {
 
 func TestOnlyUnrenewedLeaseExpires(t *testing.T) {
 	f := newFixture(t)
-	renewed, abandoned := f.grant(3), f.grant(4)
+	renewed, abandoned := f.grant(5), f.grant(6)
 	_, err := f.KeepAlive(f.ctx, renewed)
 	testsupport.RequireNoError(t, err)
 	f.put("renewed", "", clientv3.WithLease(renewed))
@@ -136,4 +139,35 @@ func TestKeepalivesOverlapAndAreAnsweredInOrderAfterHalfClose(t *testing.T) {
 	}
 	_, err = stream.Recv()
 	requireError(t, err, io.EOF)
+}
+
+// stallingService renews lease 1, and answers nothing between its first renewal and stalledUntil.
+type stallingService struct {
+	kv.Service
+	ttlSeconds   int64
+	stalledUntil time.Time
+	hasRenewed   atomic.Bool
+}
+
+func (s *stallingService) Do(ctx context.Context, _ *kv.Request) (*kv.Response, error) {
+	if s.hasRenewed.Swap(true) {
+		wakeup.Sleep(ctx, time.Until(s.stalledUntil))
+	}
+	return &kv.Response{Leases: []kv.Lease{{ID: 1, TTLSeconds: s.ttlSeconds}}}, nil
+}
+
+func TestShortestClientv3LeaseOutlastsAStallOfTwoSeconds(t *testing.T) {
+	f := newFixture(t)
+	granted, err := f.Grant(f.ctx, 1)
+	testsupport.RequireNoError(t, err)
+	var isRenewed bool
+	synctest.Test(t, func(t *testing.T) {
+		renewalInterval := time.Duration(granted.TTL) * time.Second / 3
+		service := &stallingService{ttlSeconds: granted.TTL, stalledUntil: time.Now().Add(renewalInterval + 2500*time.Millisecond)}
+		renewals, err := connectInMemory(t, service).KeepAlive(t.Context(), 1)
+		testsupport.RequireNoError(t, err)
+		<-renewals
+		_, isRenewed = <-renewals
+	})
+	requireEqual(t, "renewal after the stall", isRenewed, true)
 }
