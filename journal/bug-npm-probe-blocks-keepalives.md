@@ -12,13 +12,16 @@ grpc-js waits without a timeout: 4 of 9 locks expired.
 nothing else arrives for 0.5 s. A sent write ends with an unknown outcome instead, from an outage of 3 s. A gateway that has reached no cluster after 1.5 s closes
 new connections until it has.
 
+That was not enough for two `Etcd3` objects in one process, which share a connection: each one's probe hid the other's, and 4 and 11 locks expired.
+From an outage of 5 s, a connection that has had a failure or was opened in the outage therefore gets no call held, unless its streams keep arriving.
+
 **Rejected.** Refusing every npm call [loses leases in an outage of the site](bug-site-outage-expires-npm-lease.md). A new connection alone does not
 identify a probe, because grpc-js reuses the connection of a closed channel for up to 10 s.
 
-**Cost.** In an outage of the site, a lone npm call on new connections can use up its retries before its deadline. clientv3 reaches a gateway that was slow to
+**Cost.** In an outage of the site, the calls of an npm client without leases can use up their retries before their deadline, on a new connection or after a timeout. clientv3 reaches a gateway that was slow to
 start only after its next backoff.
 
-**Left,** by reading. Two `Etcd3` objects of one process share a connection, so the calls of one can hide the probe of the other. A server that is paused, or that
+**Left,** by reading. One of two such objects can still hide the other's probe, by opening a stream there at least every 3 s. A server that is paused, or that
 the client cannot reach, blocks a keepalive as it does with etcd.
 
-**Test.** `TestNpmProbeIsNotHeld`, `TestOnlyAnUnprovenLastArrivalMayBeAProbe` and `TestGatewayThatStartsIsolatedClosesConnections`.
+**Test.** `TestNpmProbeIsNotHeld`, `TestConcurrentNpmProbesAreNotHeld`, `TestOnlyAnUnprovenLastArrivalMayBeAProbe` and `TestGatewayThatStartsIsolatedClosesConnections`.

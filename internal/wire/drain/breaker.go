@@ -22,6 +22,8 @@ type arrivalLog struct {
 	// arrivalCount counts calls and streams.
 	arrivalCount                         uint64
 	arrivedAt, streamArrivedAt, failedAt time.Time
+	// openedInOutageAt is the time of the first arrival, if the server had an outage then.
+	openedInOutageAt time.Time
 }
 
 // recordArrival returns the index of a call or stream that may be a probe, or else 0. One that arrived CircuitBreakerPeriod
@@ -40,17 +42,17 @@ func (l *arrivalLog) isProbePending(probeIndex uint64, minAge time.Duration, now
 	return probeIndex == l.arrivalCount && now.Sub(l.arrivedAt) >= minAge
 }
 
-func (c *connection) recordCallArrival() (probeIndex uint64) {
+func (t *Table) recordArrival(c *connection, isStream bool) (probeIndex uint64) {
 	c.usageMutex.Lock()
 	defer c.usageMutex.Unlock()
-	return c.arrivals.recordArrival(time.Now())
-}
-
-func (c *connection) recordStreamArrival() {
-	c.usageMutex.Lock()
-	defer c.usageMutex.Unlock()
-	c.arrivals.streamArrivedAt = time.Now()
-	c.arrivals.recordArrival(c.arrivals.streamArrivedAt)
+	now := time.Now()
+	if isStream {
+		c.arrivals.streamArrivedAt = now
+	}
+	if c.arrivals.arrivalCount == 0 && t.GetOutage() > 0 {
+		c.arrivals.openedInOutageAt = now
+	}
+	return c.arrivals.recordArrival(now)
 }
 
 // recordCallResult counts a call whose ctx has ended as a failure, because the client then ignores err.
@@ -71,6 +73,18 @@ func (s *Stream) MayBeProbe(minAge time.Duration) bool {
 	s.connection.usageMutex.Lock()
 	defer s.connection.usageMutex.Unlock()
 	return s.connection.arrivals.isProbePending(s.probeIndex, minAge, time.Now())
+}
+
+// MayShareProbes reports whether a circuit breaker of the connection's process may have opened since shortly before the outage.
+// The clients of one process share a connection and have separate breakers, so the calls of one can hide the probe of another from MayBeProbe.
+func (s *Stream) MayShareProbes() bool {
+	if s.connection == nil {
+		return false
+	}
+	s.connection.usageMutex.Lock()
+	defer s.connection.usageMutex.Unlock()
+	period := s.GetOutage() + CircuitBreakerPeriod
+	return time.Since(s.connection.arrivals.failedAt) < period || time.Since(s.connection.arrivals.openedInOutageAt) < period
 }
 
 // HasOpenedStreamWithin reports whether a watch or keepalive stream arrived on the connection during the last period.

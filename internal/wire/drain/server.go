@@ -93,7 +93,7 @@ func (s *Server) newUnaryInterceptor(c *connection) grpc.UnaryServerInterceptor 
 		if err := s.table.refuseIfUnusable(c, library, info.FullMethod); err != nil {
 			return nil, err
 		}
-		call := &Stream{Library: library, table: s.table, connection: c, probeIndex: c.recordCallArrival()}
+		call := &Stream{Library: library, table: s.table, connection: c, probeIndex: s.table.recordArrival(c, false)}
 		response, err := handler(context.WithValue(ctx, streamKey{}, call), request)
 		c.recordCallResult(ctx, err)
 		return response, err
@@ -125,7 +125,7 @@ func (s *Server) newStreamInterceptor(c *connection) grpc.StreamServerIntercepto
 		if err := s.table.refuseIfUnusable(c, library, info.FullMethod); err != nil {
 			return err
 		}
-		c.recordStreamArrival()
+		s.table.recordArrival(c, true)
 		tracked := s.table.addStream(c, library)
 		defer s.table.removeStream(tracked)
 		return handler(service, contextStream{serverStream, context.WithValue(serverStream.Context(), streamKey{}, tracked)})

@@ -50,8 +50,8 @@ func getCallTimeout(call *drain.Stream, isSentWrite bool) time.Duration {
 		return finalNotServingTimeout
 	case !isNpm:
 		return getStreamTimeout(call.Library.CanMove())
-	case call.WasBusyWithin(call.GetOutage()) && !call.HasOpenedStreamWithin(streamRetryPeriod):
-		// Held calls accumulate, and no stream of this client is looking for a server.
+	case (call.WasBusyWithin(call.GetOutage()) || call.MayShareProbes()) && !call.HasOpenedStreamWithin(streamRetryPeriod):
+		// Held calls accumulate or may block keepalives, and no stream of this client is looking for a server.
 		return drain.CircuitBreakerPeriod
 	}
 	return finalNotServingTimeout

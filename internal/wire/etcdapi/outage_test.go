@@ -261,3 +261,23 @@ func TestBusyServerHoldsTheCallsOfAClientThatRetriesStreams(t *testing.T) {
 		testsupport.RequireNoError(t, <-results)
 	}
 }
+
+// The clients of one Node.js process share a connection, and each has its own circuit breaker.
+func TestConcurrentNpmProbesAreNotHeld(t *testing.T) {
+	t.Parallel()
+	service := &isolatableService{Service: startNode(t)}
+	f, table := serveWithOutages(t, service, service.isServing)
+	client := pb.NewKVClient(connectRaw(t, f.Endpoints()[0], grpc.WithUserAgent("grpc-node-js/1.9.0")))
+	service.isIsolated.Store(true)
+	testsupport.WaitUntil(t, testTimeout, "calls are held", func() bool { return table.GetOutage() >= drain.OutageTimeout })
+	results := make(chan error, 2)
+	for range cap(results) {
+		go func() {
+			_, err := client.Range(f.ctx, &pb.RangeRequest{Key: []byte("k")})
+			results <- err
+		}()
+	}
+	for range cap(results) {
+		requireEarlyEnd(t, table, <-results, codes.Unavailable)
+	}
+}
