@@ -6,9 +6,15 @@
 
 **Cause.** The margin before the deadline was 2% of the time that remained after the hold, so the client timed out first and sent the write again.
 
-**Fix.** The margin is computed on arrival, and bounds the hold too. The bug remains open: on a busy machine, 3 to 19 keys of each client
-were still written twice. That cause is unconfirmed; the client may lag by more than the margin.
+**Fix.** The margin is computed on arrival, and bounds the hold too.
+
+**Open.** On a busy machine, 3 to 19 keys of each client were still written twice. The cause is the client's lag: in a run with 13 repeated keys, their retries began 11 to 101 ms
+after their deadline. Node.js runs a due timer before it reads the socket, so the package retries although the answer has arrived. An event loop that blocks for 150 ms
+repeats 13 to 16 keys in three outages, and one that does not block none.
+
+A larger margin would only tolerate a longer lag. The server cannot withdraw a write that is already in the leader's log, and
+[cannot tell the retry from a new write](bug-stock-write-repeated.md).
 
 **Cost.** A held write times out up to 100 ms earlier.
 
-**Test.** `TestHeldWriteKeepsItsDeadlineMargin`.
+**Test.** `TestHeldWriteKeepsItsDeadlineMargin`. `internal/knownissues/testdata/npm/lagging-npm-client-repeats-write.sh` is expected to fail.

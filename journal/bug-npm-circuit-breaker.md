@@ -21,7 +21,11 @@ before it.
 
 ## Cost
 
-A gateway with an npm client takes up to 11 s to stop, not 6 s.
+A gateway with an npm client takes up to 11 s to stop, not 6 s. Four stops took 5.0 to 5.2 s; the rest is the wait for connections that do not close.
+
+That remains open. One limit of 6 s would leave 1 s for the closing, which spreads thousands of clients over 4 s and gives watches 2 s to
+get their resume points. It would also cut the writes that meet a stall of 1 s, which npm then repeats. It was not built.
+`TestKnownIssueNpmClientProlongsTheShutdownOfAGateway` is an expected failure.
 
 ## Test
 

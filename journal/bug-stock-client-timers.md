@@ -1,6 +1,6 @@
 # Two limits that follow from stock clients' timers
 
-Both are open.
+The first is fixed, and the second is open.
 
 ## A clientv3 lease of 2 s is lost in a promote
 
@@ -9,11 +9,14 @@ lost 3, 0, 5 and 5; the previous release lost 0, 0, 0 and 16. In the run that we
 renewal that was later acknowledged, and the promote paused writes for 0.8 s.
 
 clientv3 renews up to 0.5 s late, takes 0.5 s to reopen a stream, and gives up one TTL after the last answer. With the 2 s for which a
-step may stall, it needs a TTL of 4.5 s. An answer that overstates the TTL would let a holder outlive its lease. The remaining fix is to
-grant clientv3 at least 5 s. It is not applied: every dead lease of 2 to 4 s would last 5 s, and the audit's client stalls, of up to
-4 s, would no longer expire a stock lock.
+step may stall, it needs a TTL of 4.5 s. An answer that overstates the TTL would let a holder outlive its lease. clientv3 is therefore
+granted at least 5 s. With 50 sessions that ask for 2 s, a promote and a pause of 1.5 s, three runs lost 1, 0 and 1 before, and none after.
+npm `etcd3` keeps 2 s: it renews on time and gives up only after two TTLs.
 
-`TestKnownIssueShortestLeaseIsLostInAStallOfTwoSeconds` is an expected failure.
+**Cost.** A dead clientv3 lease of 2 to 4 s lasts 5 s. `bench` asks for 5 s through stock clients. The audit's stock clients get their leases of 2 s from
+a library client, because its stalls, of up to 4 s, must still expire a stock lock; it thus no longer sends stock grants during faults.
+
+**Test.** `TestShortestClientv3LeaseOutlastsAStallOfTwoSeconds`.
 
 ## Retired hosts delay an npm watch
 

@@ -287,3 +287,18 @@ func TestStoppingGatewayServesOtherClientsAsLongAsNpm(t *testing.T) {
 		<-stopped
 	})
 }
+
+func TestKnownIssueNpmClientProlongsTheShutdownOfAGateway(t *testing.T) {
+	var elapsed time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		table, start := Table{IsGateway: true}, time.Now()
+		// This connection ignores its GOAWAY, as one with an unanswered call does.
+		recordRange(t, addConnection(t, &table), "user-agent", "grpc-node-js/1.9.0")
+		table.CloseConnections(t.Context(), shutdownTimeout)
+		elapsed = time.Since(start)
+	})
+	if elapsed <= shutdownTimeout+pollInterval {
+		t.Fatalf("the shutdown took %s, expected the known issue that it exceeds %s", elapsed, shutdownTimeout)
+	}
+	t.Skipf("expected failure: the shutdown took %s", elapsed)
+}
