@@ -14,7 +14,7 @@ subtrees that were empty over an interval of revisions are skipped, comparisons 
 
 A model tester of the core found the measurement's case independently. A model tester of this fix then stopped writes for 12 to 45 s with transactions just below the new limit:
 sorts of values under 1 KiB, ranges among 31 old deletes for each key, and keys with 500 versions. A sort now counts its comparisons. The other two cannot be counted equally on every replica, and
-need many passes over the same keys to matter. So from the fourth scan that overlaps an earlier one, each key counts 32 times.
+need many passes over the same keys to matter. So repeated scans counted each key 32 times, which [refused too much](bug-repeated-scans-refused.md).
 
 **Rejected.**
 
@@ -24,7 +24,6 @@ need many passes over the same keys to matter. So from the fourth scan that over
 - Charging all events since the revision: an hour at the planned load would refuse a range of one key.
 
 **Cost.** Some writes that took seconds are now refused, such as 127 ranges before the creation of 500,000 keys, or a whole sort by value of about 1 GiB.
-So are some that were quick, such as five compares of the same 400,000 keys.
 
 **What remains.** An old entry with tens of thousands of separate deletes and as many ranges over them,
 or with compares of many gigabytes, still takes as long on replay as it did.

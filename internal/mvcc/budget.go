@@ -15,22 +15,23 @@ type cost struct {
 	scanCount, pairCount int64
 	// putCount counts the puts so far, whose keys a later op may see, and putValueSteps the KiB of their values.
 	putCount, putValueSteps int64
-	// scanned holds the ranges of the scans so far, and overlapCount counts those that overlapped an earlier one.
-	scanned      rangeSet
-	overlapCount int
+	// deleteCount bounds the keys that the deletes so far remove.
+	deleteCount int64
+	// freePasses each hold disjoint ranges; see recordHistoryScan.
+	freePasses [4]rangeSet
 }
 
 // countReachableKeys bounds the keys that the op which is being prepared can find in keys at revision,
-// and the further keys that it must pass.
-func (e *execution) countReachableKeys(keys kv.KeyRange, revision kv.Revision) (foundCount, passedCount int64) {
+// the further keys that it must pass, and those of both that have a later version.
+func (e *execution) countReachableKeys(keys kv.KeyRange, revision kv.Revision) (foundCount, passedCount, changedCount int64) {
 	switch {
 	case keys.IsSingleKey():
-		return 1, 0
+		return 1, 0, 0
 	case revision > 0:
 		count := e.countKeys(keys, revision)
-		return count.live, count.absent + e.cost.putCount
+		return count.live, count.absent + e.cost.putCount, min(count.changed+e.cost.deleteCount, count.live+count.absent) + e.cost.putCount
 	}
-	return e.countKeys(keys, e.base).live + e.cost.putCount, 0
+	return e.countKeys(keys, e.base).live + e.cost.putCount, 0, 0
 }
 
 // addCost accounts for op, which is no transaction, before it runs.
@@ -46,10 +47,13 @@ func (e *execution) addCost(op *kv.Op) error {
 		if op.Put.ReturnPrevious {
 			e.cost.pairCount++
 		}
-	case op.Delete != nil && op.Delete.ReturnPrevious:
-		keyCount, _ := e.countReachableKeys(op.Delete.Keys, 0)
-		e.cost.scanCount += keyCount
-		e.cost.pairCount += keyCount
+	case op.Delete != nil:
+		keyCount, _, _ := e.countReachableKeys(op.Delete.Keys, 0)
+		e.cost.deleteCount += keyCount
+		if op.Delete.ReturnPrevious {
+			e.cost.scanCount += keyCount
+			e.cost.pairCount += keyCount
+		}
 	case op.Range != nil:
 		e.addRangeCost(op.Range)
 	}
@@ -57,7 +61,7 @@ func (e *execution) addCost(op *kv.Op) error {
 }
 
 func (e *execution) addRangeCost(request *kv.RangeRequest) {
-	scanCount, passedCount := e.countReachableKeys(request.Keys, request.Revision)
+	scanCount, passedCount, changedCount := e.countReachableKeys(request.Keys, request.Revision)
 	pairCount := scanCount
 	if request.CountOnly {
 		pairCount = 0
@@ -78,22 +82,26 @@ func (e *execution) addRangeCost(request *kv.RangeRequest) {
 	if request.SortBy != kv.FieldKey {
 		comparisonCount = int64(bits.Len64(uint64(pairCount)))
 	}
-	e.cost.scanCount += (scanCount+passedCount)*max(comparisonCount, e.recordScan(request.Keys)) - scanCount
+	e.cost.scanCount += scanCount*(max(comparisonCount, 1)-1) + passedCount
+	if changedCount > 0 && !e.recordHistoryScan(request.Keys) {
+		e.cost.scanCount += changedCount * maxFanOut
+	}
 	if request.SortBy == kv.FieldValue && scanCount > 1 {
 		e.cost.scanCount += e.countValueSteps(request) * comparisonCount
 	}
 }
 
-// recordScan returns what each key of a scan of keys counts for. A scan also passes old deletes, up to a leaf's worth for each key,
-// and searches the keys' versions. Both differ between replicas, so a write may pass the index only a few times without paying for the worst case.
-func (e *execution) recordScan(keys kv.KeyRange) (weight int64) {
-	const maxUnweightedOverlaps = 3
-	if e.environment.ChargesAllWork && !keys.IsSingleKey() && e.cost.scanned.addRange(keys) {
-		if e.cost.overlapCount++; e.cost.overlapCount > maxUnweightedOverlaps {
-			return maxFanOut + 1
+// recordHistoryScan notes a scan of keys that meets versions after its revision, and reports whether it fits in a free pass.
+// For each such key it searches the versions and passes up to a leaf's worth of old deletes. Both differ between replicas,
+// so the scans after the free passes pay for the worst case. No other key has that cost; see node.liveMask.
+func (e *execution) recordHistoryScan(keys kv.KeyRange) (isFree bool) {
+	for index := range e.cost.freePasses {
+		if pass := &e.cost.freePasses[index]; !pass.overlapsRange(keys) {
+			pass.addRange(keys)
+			return true
 		}
 	}
-	return 1
+	return false
 }
 
 // countValueSteps bounds the KiB of the values that request sorts.

@@ -103,18 +103,22 @@ func TestCountsDependOnlyOnTheHistory(t *testing.T) {
 	shared := execution{write: write{store: trimmed, base: trimmed.GetRevision()}}
 	for range 1000 {
 		keys, revision := kv.KeyRange{Key: formatWideKey(random.IntN(keyCount)), End: []byte{0}}, revisions[random.IntN(len(revisions))]
-		var liveCount, absentCount, visitedCount int64
+		var liveCount, absentCount, changedCount, visitedCount int64
 		whole.index.traverse(keys, &traversal{skip: func(*node, bool) bool { return false }, visit: func(latest *record) bool {
 			if whole.log.findVersion(latest, revision).isLive() {
 				liveCount++
 			} else if latest.modRevision > revision {
 				absentCount++
 			}
+			if latest.modRevision > revision {
+				changedCount++
+			}
 			return true
 		}})
 		count := shared.countKeys(keys, revision)
 		shared.visitKeys(keys, revision, false, func(*record) bool { visitedCount++; return true })
-		requireEqual(t, "live, absent and visited keys", []int64{count.live, count.absent, visitedCount}, []int64{liveCount, absentCount, liveCount})
+		requireEqual(t, "live, absent, changed and visited keys",
+			[]int64{count.live, count.absent, count.changed, visitedCount}, []int64{liveCount, absentCount, changedCount, liveCount})
 	}
 	if len(shared.emptySubtrees) == 0 {
 		t.Fatal("no count was shared")
@@ -151,26 +155,64 @@ func TestSortWithLimitHoldsFewRecords(t *testing.T) {
 func TestScanLimitChargesRepeatedScansAndComparisons(t *testing.T) {
 	store := New()
 	fillStore(t, store, 1000, 0)
-	revision := store.GetRevision()
+	earlierRevision := store.GetRevision()
+	fillStore(t, store, 1000, 0)
+	recentRevision := store.GetRevision()
+	fillStore(t, store, 10, 0)
+	deleteAll := []kv.Op{{Delete: &kv.DeleteRequest{Keys: allKeys}}}
 	var disjoint []kv.Op
 	for index := 0; index < 1000; index += 10 {
-		disjoint = append(disjoint, kv.Op{Range: &kv.RangeRequest{Keys: kv.KeyRange{Key: formatWideKey(index), End: formatWideKey(index + 10)}, Revision: revision}})
+		disjoint = append(disjoint, kv.Op{Range: &kv.RangeRequest{Keys: kv.KeyRange{Key: formatWideKey(index), End: formatWideKey(index + 10)}, Revision: earlierRevision}})
 	}
 	compare := kv.Compare{Keys: allKeys, Field: kv.FieldVersion, Operator: kv.Greater}
 	for name, test := range map[string]struct {
 		txn      kv.TxnRequest
 		expected error
 	}{
-		"a hundred disjoint ranges": {kv.TxnRequest{Then: disjoint}, nil},
-		"four overlapping ranges":   {kv.TxnRequest{Then: repeatRange(4, kv.RangeRequest{Revision: revision})}, nil},
-		"five overlapping ranges":   {kv.TxnRequest{Then: repeatRange(5, kv.RangeRequest{Revision: revision})}, errReplyTooLarge},
-		"five overlapping compares": {kv.TxnRequest{If: slices.Repeat([]kv.Compare{compare}, 5)}, errReplyTooLarge},
-		"sort for 10 keys":          {kv.TxnRequest{Then: repeatRange(1, kv.RangeRequest{SortBy: kv.FieldVersion, Limit: 10})}, nil},
-		"sort for 500 keys":         {kv.TxnRequest{Then: repeatRange(1, kv.RangeRequest{SortBy: kv.FieldVersion, Limit: 500})}, errReplyTooLarge},
+		"a hundred disjoint ranges":                {kv.TxnRequest{Then: disjoint}, nil},
+		"disjoint ranges after a wide one":         {kv.TxnRequest{Then: append(repeatRange(1, kv.RangeRequest{Revision: earlierRevision}), disjoint...)}, nil},
+		"disjoint ranges after counts":             {kv.TxnRequest{Then: append(repeatRange(5, kv.RangeRequest{CountOnly: true}), disjoint...)}, nil},
+		"four ranges over changed keys":            {kv.TxnRequest{Then: repeatRange(4, kv.RangeRequest{Revision: earlierRevision})}, nil},
+		"five ranges over changed keys":            {kv.TxnRequest{Then: repeatRange(5, kv.RangeRequest{Revision: earlierRevision})}, errReplyTooLarge},
+		"five ranges over the write's own deletes": {kv.TxnRequest{Then: append(deleteAll, repeatRange(5, kv.RangeRequest{Revision: recentRevision})...)}, errReplyTooLarge},
+		"six ranges over few changed keys":         {kv.TxnRequest{Then: repeatRange(6, kv.RangeRequest{Revision: recentRevision, Limit: 10})}, nil},
+		"a hundred limited ranges":                 {kv.TxnRequest{Then: repeatRange(100, kv.RangeRequest{Limit: 80})}, nil},
+		"eight overlapping compares":               {kv.TxnRequest{If: slices.Repeat([]kv.Compare{compare}, 8)}, nil},
+		"nine overlapping compares":                {kv.TxnRequest{If: slices.Repeat([]kv.Compare{compare}, 9)}, errReplyTooLarge},
+		"sort for 10 keys":                         {kv.TxnRequest{Then: repeatRange(1, kv.RangeRequest{SortBy: kv.FieldVersion, Limit: 10})}, nil},
+		"sort for 500 keys":                        {kv.TxnRequest{Then: repeatRange(1, kv.RangeRequest{SortBy: kv.FieldVersion, Limit: 500})}, errReplyTooLarge},
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, _, err := store.Execute(&kv.Op{Txn: &test.txn}, Environment{MaxScanCount: 8000, ChargesAllWork: true})
 			requireError(t, err, test.expected)
 		})
+	}
+}
+
+// Old deletes cannot be charged, because replicas trim them at different times.
+func TestScanDoesNotVisitOldDeletes(t *testing.T) {
+	const keyCount = 20_000
+	for _, stride := range []int{16, 500} {
+		store := New()
+		fillStore(t, store, keyCount, 0)
+		for index := 0; index < keyCount; index += stride {
+			deleteKeys(t, store, kv.KeyRange{Key: formatWideKey(index + 1), End: formatWideKey(index + stride)})
+		}
+		recordCount, deadSubtreeCount := 0, 0
+		store.index.traverse(allKeys, &traversal{
+			liveAt: store.GetRevision(),
+			skip: func(subtree *node, _ bool) bool {
+				if subtree.liveCount.Load() == 0 {
+					deadSubtreeCount++
+				}
+				return false
+			},
+			visit: func(*record) bool { recordCount++; return true },
+		})
+		requireEqual(t, "visited records and subtrees without a key", []int{recordCount, deadSubtreeCount}, []int{keyCount / stride, 0})
+
+		scan := execution{write: write{store: store}}
+		scan.visitKeys(kv.KeyRange{Key: formatWideKey(0), End: formatWideKey(10 * stride)}, store.GetRevision(), false, func(*record) bool { return true })
+		requireEqual(t, "steps of a scan of 10 keys", scan.stepCount, 10)
 	}
 }

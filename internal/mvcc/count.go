@@ -13,12 +13,14 @@ type keyCount struct {
 	live int64
 	// absent counts the keys that exist only at a later revision, which a scan must visit too. Earlier deletes
 	// are not counted: whether a replica still holds them depends on its history floor.
-	absent      int64
+	absent int64
+	// changed counts the keys that have a later version, which include the absent ones.
+	changed     int64
 	first, last kv.Revision
 }
 
 func (c *keyCount) add(other keyCount) {
-	*c = keyCount{c.live + other.live, c.absent + other.absent, max(c.first, other.first), min(c.last, other.last)}
+	*c = keyCount{c.live + other.live, c.absent + other.absent, c.changed + other.changed, max(c.first, other.first), min(c.last, other.last)}
 }
 
 // emptySubtrees holds the counts without a live key that one op has made of inner nodes, in revision order.
@@ -40,6 +42,7 @@ func (s emptySubtrees) findCount(subtree *node, revision kv.Revision) (count *ke
 func (e *execution) visitKeys(keys kv.KeyRange, revision kv.Revision, descending bool, visit func(*record) bool) bool {
 	return e.store.index.traverse(keys, &traversal{
 		descending: descending,
+		liveAt:     revision,
 		skip: func(subtree *node, _ bool) bool {
 			if count, known := subtree.getCountAt(revision); known {
 				return count == 0
@@ -108,10 +111,13 @@ func (e *execution) countRecord(latest *record, revision kv.Revision) keyCount {
 	if replacement != nil {
 		count.last = replacement.revision - 1
 	}
+	if latest.modRevision > revision {
+		count.changed = 1
+	}
 	if version.isLive() {
 		count.live = 1
-	} else if latest.modRevision > revision {
-		count.absent = 1
+	} else {
+		count.absent = count.changed
 	}
 	return count
 }

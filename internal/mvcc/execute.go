@@ -146,10 +146,10 @@ func (e *execution) preparePut(request *kv.PutRequest) error {
 }
 
 func (e *execution) evaluateCompare(compare *kv.Compare) bool {
-	found, weight := false, e.recordScan(compare.Keys)
+	found := false
 	holdsForAll := e.visitKeys(compare.Keys, e.base, false, func(r *record) bool {
 		found = true
-		e.cost.scanCount += weight
+		e.cost.scanCount++
 		if compare.Field == kv.FieldValue {
 			comparedBytes := min(len(compare.Value), int(r.valueLength))
 			if e.countStep(comparedBytes); e.environment.ChargesAllWork {

@@ -45,22 +45,16 @@ func (x *keyIndex) seek(key []byte) *record {
 
 // store makes added the latest record of the selected key. previous is the result of seek.
 func (x *keyIndex) store(added, previous *record) {
-	var countChange int64
-	if added.isLive() {
-		countChange++
-	}
-	if previous.isLive() {
-		countChange--
-	}
 	for _, step := range x.path {
 		step.node.lastChange.Store(int64(added.modRevision))
-		if countChange != 0 {
-			step.node.liveCount.Add(countChange)
-		}
+	}
+	if added.isLive() != previous.isLive() {
+		x.countLiveKey(added.isLive())
 	}
 	depth := len(x.path) - 1
 	leaf := x.path[depth]
 	if previous != nil {
+		leaf.node.setLiveBit(leaf.index, added.isLive())
 		leaf.node.records[leaf.index].Store(added)
 		return
 	}
@@ -77,6 +71,20 @@ func (x *keyIndex) store(added, previous *record) {
 		grown = newInner(slices.Replace(children, parent.index, parent.index+1, left, right), slices.Insert(separators, parent.index, separator))
 	}
 	x.replaceNode(depth, grown)
+}
+
+// countLiveKey adds the selected key to each liveCount on the path, or subtracts it, and updates the inner nodes' liveMask.
+func (x *keyIndex) countLiveKey(isLive bool) {
+	change := uint32(1)
+	if !isLive {
+		change = -change
+	}
+	for depth, step := range x.path {
+		if count := step.node.liveCount.Add(change); depth > 0 {
+			parent := x.path[depth-1]
+			parent.node.setLiveBit(parent.index, count > 0)
+		}
+	}
 }
 
 // replaceRecord stores moved, a copy of the selected key's latest record.

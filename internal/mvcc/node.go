@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"math"
 	"runtime"
 	"sort"
 	"sync/atomic"
@@ -27,9 +28,11 @@ type node struct {
 	// branches is nil in a leaf.
 	branches *branches
 	// lastChange bounds the revisions of the subtree's records from above, and
-	// liveCount counts those that are puts. The writer stores lastChange first.
+	// liveCount counts those that are puts. Bit i of liveMask is set if record i is a put, or
+	// child i holds one. The writer stores lastChange first.
 	lastChange atomic.Int64
-	liveCount  atomic.Int64
+	liveCount  atomic.Uint32
+	liveMask   atomic.Uint32
 	// width is the number of records or children.
 	width int
 	// fingerprints[i] is a hash of the key of records[i], so that a point lookup
@@ -55,7 +58,10 @@ func (n *node) spliceLeaf(index, removeCount int, inserted ...*record) *node {
 	copy(leaf.records[:], n.records[:index])
 	copy(leaf.records[index+len(inserted):], n.records[index+removeCount:n.width])
 	copy(leaf.fingerprints[index+len(inserted):], n.fingerprints[index+removeCount:])
+	mask := n.liveMask.Load()
+	leaf.liveMask.Store(mask&(1<<index-1) | mask>>(index+removeCount)<<(index+len(inserted)))
 	for i, r := range inserted {
+		leaf.setLiveBit(index+i, r.isLive())
 		leaf.records[index+i].Store(r)
 		leaf.fingerprints[index+i] = computeFingerprint(r.getKey())
 	}
@@ -65,13 +71,15 @@ func (n *node) spliceLeaf(index, removeCount int, inserted ...*record) *node {
 // newInner copies separators, of which there is one fewer than children.
 func newInner(children []*node, separators [][]byte) *node {
 	b := &branches{separators: bytes.Join(separators, nil)}
+	inner := &node{branches: b, width: len(children)}
 	for i, child := range children {
 		b.children[i].Store(child)
+		inner.setLiveBit(i, child.liveCount.Load() > 0)
 	}
 	for i, separator := range separators {
 		b.offsets[i+1] = b.offsets[i] + uint32(len(separator))
 	}
-	return &node{branches: b, width: len(children)}
+	return inner
 }
 
 // unpackInner returns the arguments of newInner that rebuild n.
@@ -120,8 +128,22 @@ func (n *node) hasChangedAfter(revision kv.Revision) bool {
 
 // getCountAt returns the subtree's number of keys at revision, unless it has changed since.
 func (n *node) getCountAt(revision kv.Revision) (count int64, known bool) {
-	count = n.liveCount.Load()
+	count = int64(n.liveCount.Load())
 	return count, !n.hasChangedAfter(revision)
+}
+
+// getMaskAt returns a bit for each record or child that may hold a key at revision.
+func (n *node) getMaskAt(revision kv.Revision) uint32 {
+	if mask := n.liveMask.Load(); !n.hasChangedAfter(revision) {
+		return mask
+	}
+	return math.MaxUint32
+}
+
+func (n *node) setLiveBit(index int, isLive bool) {
+	if mask := n.liveMask.Load(); isLive != (mask>>index&1 == 1) {
+		n.liveMask.Store(mask ^ 1<<index)
+	}
 }
 
 func (n *node) findChild(key []byte) int {
@@ -150,7 +172,8 @@ func (n *node) findLowerBound(key []byte) int {
 
 // summarize computes lastChange and liveCount of an unpublished node, and returns it.
 func (n *node) summarize() *node {
-	var lastChange, liveCount int64
+	var lastChange int64
+	var liveCount uint32
 	for i := range n.width {
 		if !n.isLeaf() {
 			child := n.getChild(i)

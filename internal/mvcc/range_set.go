@@ -31,16 +31,32 @@ func (s *rangeSet) containsKey(key []byte) bool {
 	return found
 }
 
-// addRange reports whether the set already held a part of keys.
-func (s *rangeSet) addRange(keys kv.KeyRange) (overlaps bool) {
-	start, end := string(keys.Key), string(keys.End)
+// getBounds returns keys as an entry of rangeSet.ends.
+func getBounds(keys kv.KeyRange) (start, end string) {
+	start, end = string(keys.Key), string(keys.End)
 	if keys.IsSingleKey() {
 		end = start + "\x00"
 	} else if keys.IsUnbounded() {
 		end = ""
 	}
-	if !precedesEnd(start, end) {
+	return start, end
+}
+
+// overlapsRange reports whether the set holds a part of keys, which is not empty.
+func (s *rangeSet) overlapsRange(keys kv.KeyRange) bool {
+	start, end := getBounds(keys)
+	overlaps := s.containsKey(keys.Key)
+	s.ends.Ascend(start, func(otherStart, _ string) bool {
+		overlaps = overlaps || precedesEnd(otherStart, end)
 		return false
+	})
+	return overlaps
+}
+
+func (s *rangeSet) addRange(keys kv.KeyRange) {
+	start, end := getBounds(keys)
+	if !precedesEnd(start, end) {
+		return
 	}
 	if earlier, _, found := s.findRange(keys.Key); found {
 		start = earlier
@@ -59,5 +75,4 @@ func (s *rangeSet) addRange(keys kv.KeyRange) (overlaps bool) {
 		s.ends.Delete(otherStart)
 	}
 	s.ends.Set(start, end)
-	return len(merged) > 0
 }

@@ -5,6 +5,8 @@ import "github.com/zorvanne/cutover/kv"
 // traversal visits the latest records of a range of keys in order.
 type traversal struct {
 	descending bool
+	// liveAt, unless 0, leaves out the tombstones and the empty children of each node that has not changed after that revision.
+	liveAt kv.Revision
 	// skip reports whether to leave out a subtree; contained is true if all of it is in the range.
 	skip func(subtree *node, contained bool) bool
 	// visit returns false to end the traversal.
@@ -30,10 +32,14 @@ func (t *traversal) walk(n *node, low, high []byte) bool {
 		return true
 	}
 	first, last := n.findSpan(low, high)
+	mask := n.getMaskAt(t.liveAt)
 	for offset := 0; offset <= last-first; offset++ {
 		index := first + offset
 		if t.descending {
 			index = last - offset
+		}
+		if mask>>index&1 == 0 {
+			continue
 		}
 		if n.isLeaf() {
 			if !t.visit(n.records[index].Load()) {
