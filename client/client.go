@@ -61,8 +61,9 @@ type Client struct {
 	watches     map[*Watch]struct{}
 	lastWatchID kv.WatchID
 
-	leases     map[kv.LeaseID]*Lease
-	renewTimer *time.Timer
+	leases      map[kv.LeaseID]*Lease
+	endedGrants endedGrants
+	renewTimer  *time.Timer
 	// renewAt is when renewTimer fires, or zero.
 	renewAt time.Time
 	// renewalStall is nil while renewals are answered, and without leases.

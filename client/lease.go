@@ -75,15 +75,17 @@ func (c *Client) GrantWithID(ctx context.Context, id kv.LeaseID, ttl time.Durati
 }
 
 // Revoke ends a lease and deletes its keys in one revision, which it returns.
-// If this client renews a lease with that id, it is [Lease.Revoke]. Otherwise it revokes whichever lease has the id now.
+// If id is that of one of this client's leases, also of one of the last 16,384 that have ended, it is [Lease.Revoke] of the latest.
+// Otherwise it revokes whichever lease has the id now, as a kv.RevokeRequest passed to [Client.Do] always does.
 func (c *Client) Revoke(ctx context.Context, id kv.LeaseID) (kv.Revision, error) {
 	c.mutex.Lock()
 	l := c.leases[id]
+	grantID, hasEnded := c.endedGrants.findGrant(id)
 	c.mutex.Unlock()
 	if l != nil {
 		return l.Revoke(ctx)
 	}
-	return c.executeForRevision(ctx, &kv.Request{Revoke: &kv.RevokeRequest{ID: id}})
+	return c.executeForRevision(ctx, &kv.Request{Revoke: &kv.RevokeRequest{ID: id, ChecksGrant: hasEnded, GrantID: grantID}})
 }
 
 // Revoke ends the lease and deletes its keys in one revision, which it returns. The lease ends locally first,
@@ -209,6 +211,7 @@ func (l *Lease) end(err error) {
 	}
 	l.err = err
 	delete(l.client.leases, l.id)
+	l.client.endedGrants.recordGrant(l.id, l.grantID)
 	l.client.removeStalledLease(l)
 	if l.validity != nil {
 		l.endValidity(err)

@@ -1,13 +1,23 @@
-# The holder of an ended lease could revoke a later one with its id
+# The holder of an ended lease could revoke a later one with its id (partly fixed)
 
-**Found by** a model that read the library while it fixed the reuse of lease ids. It was not seen on real processes.
+**Found by** a model that read the library while it fixed the reuse of lease ids. A test on real nodes then showed it.
 
-**Cause.** `Client.Revoke` takes an id, and checks the grant only while the client renews that lease. A deferred call after the
-lease's end, as in `kv lock`, went by the id alone.
+**Cause.** `Client.Revoke` takes an id, and checked the grant only while the client renewed that lease. A deferred call after the
+lease's end, as in `kv lock`, went by the id alone, and deleted another client's keys.
 
-**Fix.** `Lease.Revoke` always names its grant, and `kv lock` uses it. `Client.Revoke` keeps its meaning: remembering ended grants
-would make it refuse a deliberate revocation of another client's lease.
+**First fix.** `Lease.Revoke` always names its grant, and `kv lock` uses it. We left `Client.Revoke` alone, because remembering ended grants
+makes it refuse a deliberate revocation of another client's lease. But programs for `f45320d` have only that method.
 
-**Cost.** One more method. A program that reuses ids must call it.
+**Second fix.** The client remembers the grants of its last 16,384 ended leases, and `Client.Revoke` names them. A refusal loses nothing, and it is the
+answer that the client already gave until it had noticed the end.
 
-**Test.** `TestRevokeOfAnEndedLeaseNamesItsGrant` in `client`.
+Forgetting a grant after one call was rejected: an explicit and a deferred call often follow each other. So was forgetting it at `ErrLeaseExists`:
+a former holder that waits to get its id back sees that error, and still revokes at its exit.
+
+**Cost.** Up to 32,768 map entries in a client. A client that deliberately revokes another's lease with an id that it once held must send a `kv.RevokeRequest` with `Do`.
+
+**Still open.** If the same client was granted the id again, the call revokes that later lease, which ends locally first. The calls are then
+exactly those of a program that grants again after an expiry and later revokes, so no rule serves both.
+
+**Tests.** `TestRevokeOfAnEndedLeaseNamesItsGrant` in `client`, and `TestRevokeByIDSparesAnotherClientsLaterLease` in `internal/store`.
+`TestRevokeByIDSparesTheSameClientsLaterLease` is expected to fail.

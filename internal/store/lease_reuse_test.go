@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/client"
+	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/kv"
@@ -50,4 +51,51 @@ func TestHolderDoesNotAdoptALaterLeaseWithItsID(t *testing.T) {
 	if renewed := s.target.do(&kv.Request{Renew: &kv.RenewRequest{IDs: []kv.LeaseID{successor.ID}}}).Leases[0]; renewed.GrantID != successor.GrantID {
 		t.Errorf("the promoted target renews %+v, expected %+v", renewed, successor)
 	}
+}
+
+// grantAndEndLease returns a client whose lease with id has been revoked by another client, and has ended locally.
+func grantAndEndLease(t *testing.T, id kv.LeaseID) (*testCluster, *client.Client) {
+	c := startCluster(t, "source", codec.V1, false)
+	testsupport.WaitUntil(t, testTimeout, "the feature version has risen", func() bool {
+		return c.getStatus(0).Control.GetFeatureVersion() >= version.Corrections
+	})
+	holder, err := client.New(c.newContext(), client.Config{Clusters: []client.Cluster{{Protocol: "v1", Endpoints: c.address.Endpoints}}})
+	testsupport.RequireNoError(t, err)
+	t.Cleanup(func() { holder.Close() })
+	lease, err := holder.GrantWithID(c.newContext(), id, time.Hour)
+	testsupport.RequireNoError(t, err)
+	lease.Abandon()
+	c.do(&kv.Request{Revoke: &kv.RevokeRequest{ID: id}})
+	return c, holder
+}
+
+func TestRevokeByIDSparesAnotherClientsLaterLease(t *testing.T) {
+	t.Parallel()
+	const reusedID, foreignID = 41, 42
+	c, holder := grantAndEndLease(t, reusedID)
+	for _, id := range []kv.LeaseID{reusedID, foreignID} {
+		c.do(&kv.Request{Grant: &kv.GrantRequest{ID: id, TTLSeconds: 3600}})
+	}
+	for range 2 {
+		if _, err := holder.Revoke(c.newContext(), reusedID); !errors.Is(err, kv.ErrLeaseNotFound) {
+			t.Errorf("the revocation of an ended lease returned %v, expected ErrLeaseNotFound", err)
+		}
+	}
+	_, err := holder.Revoke(c.newContext(), foreignID)
+	testsupport.RequireNoError(t, err)
+	_, err = holder.Do(c.newContext(), &kv.Request{Revoke: &kv.RevokeRequest{ID: reusedID}})
+	testsupport.RequireNoError(t, err)
+}
+
+// This test is expected to fail, and then skips; see journal/bug-revoke-of-ended-lease.md.
+func TestRevokeByIDSparesTheSameClientsLaterLease(t *testing.T) {
+	t.Parallel()
+	const reusedID = 41
+	c, holder := grantAndEndLease(t, reusedID)
+	later, err := holder.GrantWithID(c.newContext(), reusedID, time.Hour)
+	testsupport.RequireNoError(t, err)
+	if _, err := holder.Revoke(c.newContext(), reusedID); err == nil && later.Err() != nil {
+		t.Skip("expected failure: a revocation that was meant for the ended lease has ended the later one")
+	}
+	t.Error("the later lease is intact; remove the known issue")
 }
