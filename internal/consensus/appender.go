@@ -14,6 +14,10 @@ const (
 	maxBacklogBytes = 256 << 20
 )
 
+// commitRecordTicks is how long the log and the commit index must be unchanged before that index is written by itself.
+// Until then the next entry is likely to carry it, and would have to wait for the extra sync.
+const commitRecordTicks = 7
+
 // appendTask is one of Raft's storage messages, with the data of its snapshot if it has one.
 type appendTask struct {
 	message  *raftpb.Message
@@ -31,8 +35,11 @@ type appender struct {
 
 	// queuedTerm and queuedVote belong to the loop: the newest values enqueued.
 	queuedTerm, queuedVote uint64
+	// commitIndex and quietTickCount belong to the loop too: the argument of the last tick, and the idle ticks since it changed.
+	commitIndex    uint64
+	quietTickCount int
 
-	// The next write. state is nil unless the term or vote has changed.
+	// The next write. state is nil unless a task has the term and vote.
 	state     *raftpb.HardState
 	entries   []*raftpb.Entry
 	responses []*raftpb.Message
@@ -41,12 +48,13 @@ type appender struct {
 func newAppender(n *Node, applier *applier) *appender {
 	return &appender{
 		node: n, applier: applier, queue: newMailbox[appendTask](), queuedTerm: n.storage.term, queuedVote: n.storage.vote,
+		commitIndex: max(n.storedCommitIndex, n.checkpoints.getID().Index), quietTickCount: commitRecordTicks,
 		slowWrites: newSlowStage(n.logger, "a log write was slow; check the disk"),
 	}
 }
 
 // enqueue accepts a storage message from the loop. A change of the commit index
-// alone is not written.
+// alone is left to tick.
 func (a *appender) enqueue(message *raftpb.Message, snapshot *checkpoint) {
 	if message.Term != nil && (message.GetTerm() != a.queuedTerm || message.GetVote() != a.queuedVote) {
 		a.queuedTerm, a.queuedVote = message.GetTerm(), message.GetVote()
@@ -60,6 +68,22 @@ func (a *appender) enqueue(message *raftpb.Message, snapshot *checkpoint) {
 		}
 		return
 	}
+	a.pushTask(message, snapshot)
+}
+
+// tick writes a commitIndex that no entry has followed, because checkHistory needs it after a restart.
+func (a *appender) tick(commitIndex uint64) {
+	if commitIndex != a.commitIndex {
+		a.commitIndex, a.quietTickCount = commitIndex, 0
+	}
+	if a.quietTickCount < commitRecordTicks && a.isIdle() {
+		if a.quietTickCount++; a.quietTickCount == commitRecordTicks {
+			a.pushTask(&raftpb.Message{Term: new(a.queuedTerm), Vote: new(a.queuedVote)}, nil)
+		}
+	}
+}
+
+func (a *appender) pushTask(message *raftpb.Message, snapshot *checkpoint) {
 	a.pendingCount.Add(1)
 	a.pendingBytes.Add(sumEntrySizes(message))
 	a.queue.push(appendTask{message: message, snapshot: snapshot})

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/internal/version"
 )
@@ -104,5 +105,42 @@ func TestWaitingProcessYieldsToALaterOne(t *testing.T) {
 	c.nodes[0].isIsolated.Store(false)
 	if err := c.waitForFailure(0); !errors.Is(err, errSuperseded) {
 		t.Fatalf("the waiting process stopped with %v, expected errSuperseded", err)
+	}
+}
+
+// The first node of foreign starts empty, with the address of a node of c for its second peer.
+func TestEmptyNodeOfAnotherClusterSupersedesNoProcess(t *testing.T) {
+	t.Parallel()
+	c, foreign := newTestCluster(t, codec.V2, 5), newTestCluster(t, codec.V2, 5)
+	foreign.startAll()
+	c.startAll()
+	foreign.stop(0)
+	foreign.eraseDirectory(0)
+	expected := c.getProcess(1).incarnations.list()
+
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	logger := slog.New(slog.DiscardHandler)
+	store, err := OpenDisk(ctx, foreign.format, foreign.nodes[0].directory, logger)
+	testsupport.RequireNoError(t, err)
+	defer store.Close()
+	peers := slices.Clone(foreign.peers)
+	peers[1] = c.peers[1]
+	misdirected, err := Open(Config{
+		Cluster: foreign.name, Node: peers[0].Name, Peers: peers, Listener: borrowedListener{foreign.nodes[0].listener},
+		Dial: network.DialTCP, Disk: store, Machine: &listMachine{}, Logger: logger,
+	})
+	testsupport.RequireNoError(t, err)
+	decision, err := misdirected.waitForDecision(ctx)
+	testsupport.RequireNoError(t, err)
+
+	if instance := foreign.getProcess(2).reporter.getReport().Identity.Instance; decision.identity.Instance != instance {
+		t.Errorf("the node joins instance %d, expected %d", decision.identity.Instance, instance)
+	}
+	if actual := c.getProcess(1).incarnations.list(); actual[0] != expected[0] {
+		t.Errorf("the incarnation of its namesake is %d, expected %d", actual[0], expected[0])
+	}
+	if own := misdirected.incarnations.list(); own[1] == expected[1] || foreign.getProcess(2).incarnations.list()[0] != own[0] {
+		t.Errorf("the node has the incarnations %v, expected that it exchanges them with its own cluster only", own)
 	}
 }

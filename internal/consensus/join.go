@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -162,28 +164,66 @@ func (n *Node) waitForDecision(ctx context.Context) (joinDecision, error) {
 	}
 }
 
-// pollPeers waits for every peer's answer or timeout, not only for the required
-// number, so that several old disks cannot outvote a reachable current one.
+// pollPeers decides from one poll of the peers.
+//
+// A poll supersedes this node's earlier process, and a node without an instance cannot tell a peer of another cluster from its own.
+// So such a node probes first, and polls only if that would let it join, and no peer of another instance. Only the poll proves anything.
 func (n *Node) pollPeers(ctx context.Context) (joinDecision, error) {
+	peers, own := listOthers(n.members.self, len(n.members.peers)), n.reporter.getReport()
+	if own.Identity.Instance != 0 {
+		return n.decideFromReports(n.collectReports(ctx, peers, false))
+	}
+	reports := n.collectReports(ctx, peers, true)
+	probed, err := n.decideFromReports(reports)
+	if err != nil {
+		return probed, err
+	}
+	peers = nil
+	for peer, other := range reports {
+		if instance := other.Identity.Instance; instance == 0 || instance == probed.identity.Instance {
+			peers = append(peers, peer)
+			delete(reports, peer)
+		}
+	}
+	hasOtherInstance := len(reports) > 0
+	maps.Copy(reports, n.collectReports(ctx, peers, false))
+	decision, err := n.decideFromReports(reports)
+	if err == nil && hasOtherInstance && decision.identity.Instance != probed.identity.Instance {
+		return joinDecision{}, fmt.Errorf("%w: the peers' instance has changed during the poll", errTooFewReports)
+	}
+	return decision, err
+}
+
+// collectReports waits for every peer's answer or timeout, not only for the required
+// number, so that several old disks cannot outvote a reachable current one.
+func (n *Node) collectReports(ctx context.Context, peers []nodeID, isProbe bool) map[nodeID]report {
 	var (
 		group   sync.WaitGroup
 		mutex   sync.Mutex
-		reports []report
+		reports = map[nodeID]report{}
 	)
-	for _, peer := range listOthers(n.members.self, len(n.members.peers)) {
+	for _, peer := range peers {
 		group.Go(func() {
-			connection, answer, err := n.transport.connect(ctx, peer, hello{Purpose: purposePoll})
+			connection, answer, err := n.transport.connect(ctx, peer, hello{Purpose: purposePoll, IsProbe: isProbe})
 			if err != nil {
 				return
 			}
 			connection.close()
 			mutex.Lock()
 			defer mutex.Unlock()
-			reports = append(reports, answer.Report)
+			reports[peer] = answer.Report
 		})
 	}
 	group.Wait()
-	decision, err := decideJoin(n.members.self, len(n.members.peers), n.reporter.getReport(), reports)
+	return reports
+}
+
+func (n *Node) decideFromReports(reports map[nodeID]report) (joinDecision, error) {
+	var ordered []report
+	for _, peer := range slices.Sorted(maps.Keys(reports)) {
+		ordered = append(ordered, reports[peer])
+	}
+	decision, err := decideJoin(n.members.self, len(n.members.peers), n.reporter.getReport(), ordered)
 	decision.isUnproven = decision.isUnproven && n.newRestartCommand != nil
 	return decision, err
 }

@@ -298,6 +298,7 @@ func (l *loop) tick(now time.Time) {
 	l.node.lateCheckCount.Store(0)
 	l.node.isDiskStalled.Store(l.stall.isOutpaced)
 	l.throttle.tick(lastIndex, l.node.commitIndex.Load())
+	l.appender.tick(l.node.getHighestCommitIndex())
 	l.isRefusing = false
 	for peer := range l.sent {
 		l.sent[peer].acknowledgement = acknowledgementPosition{}

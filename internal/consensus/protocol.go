@@ -40,6 +40,8 @@ type hello struct {
 	Incarnations []incarnation `field:"10"`
 	// NeedsBarrier makes the acceptor of purposeCheckpoint pass a read barrier first.
 	NeedsBarrier bool `field:"11"`
+	// IsProbe asks the acceptor of purposePoll for its report without any effect. One of feature version 2 ignores it.
+	IsProbe bool `field:"12"`
 }
 
 // welcome is the acceptor's first frame.
@@ -55,6 +57,8 @@ type welcome struct {
 	Incarnations []incarnation `field:"5"`
 	// Instance is the acceptor's, or 0 if it has none or is of feature version 2.
 	Instance instanceID `field:"6"`
+	// IsProbe means that the acceptor has honoured hello.IsProbe.
+	IsProbe bool `field:"7"`
 }
 
 // envelope is a frame of a control or data connection.

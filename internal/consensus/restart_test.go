@@ -203,6 +203,28 @@ func TestNodeThatMissedARestoreNeverMixesHistories(t *testing.T) {
 	}
 }
 
+// loadCommitIndex returns the commit index that a crash of a node would leave on its disk, or 0 if the copy is corrupt.
+func (c *testCluster) loadCommitIndex(index int) uint64 {
+	store, err := OpenDisk(c.t.Context(), c.format, c.copyDirectory(index), slog.New(slog.DiscardHandler))
+	testsupport.RequireNoError(c.t, err)
+	defer store.Close()
+	stored, err := loadStoredState(store)
+	testsupport.RequireNoError(c.t, err)
+	return stored.commitIndex
+}
+
+// No later entry carries the commit index of the last one, and checkHistory needs it after a restart.
+func TestIdleNodeStoresItsCommitIndex(t *testing.T) {
+	c := newRecordingCluster(t, 3)
+	c.startAll()
+	for index := range c.nodes {
+		c.write(index, 1)
+		commitIndex := c.getProcess(index).GetState().CommitIndex
+		testsupport.WaitUntil(t, testTimeout, "the disk has the commit index", func() bool { return c.loadCommitIndex(index) >= commitIndex })
+	}
+	c.verify()
+}
+
 // saveUnversionedIdentity rewrites a stopped node's identity as release v0.1.0 stored it.
 func (c *testCluster) saveUnversionedIdentity(index int) {
 	store, err := OpenDisk(c.t.Context(), c.format, c.nodes[index].directory, slog.New(slog.DiscardHandler))

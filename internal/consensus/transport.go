@@ -101,7 +101,7 @@ func (t *transport) connect(ctx context.Context, peer nodeID, greeting hello) (*
 	c := newConnection(ctx, socket, t.node.format)
 	greeting.Version, greeting.Incarnations = version.Current, t.node.incarnations.list()
 	answer, err := sendHello(c, greeting, deadline)
-	isAdmitted := t.node.incarnations.admitHandshake(peer, answer.Incarnations, greeting.Instance, cmp.Or(answer.Instance, answer.Report.Identity.Instance))
+	isAdmitted := answer.IsProbe || t.node.incarnations.admitHandshake(peer, answer.Incarnations, greeting.Instance, cmp.Or(answer.Instance, answer.Report.Identity.Instance))
 	if err == nil {
 		if err = t.node.checkPeerVersion(peer, answer.Version); err != nil {
 			err = fmt.Errorf("%w: %w", errRefused, err)
@@ -233,6 +233,9 @@ func (t *transport) decideWelcome(greeting hello) welcome {
 	}
 	if err := t.node.checkPeerVersion(greeting.From, greeting.Version); err != nil {
 		return refuse("%v", err)
+	}
+	if greeting.Purpose == purposePoll && greeting.IsProbe {
+		return welcome{Report: t.node.reporter.getReport(), IsProbe: true}
 	}
 	instance := t.node.reporter.getReport().Identity.Instance
 	// This precedes answerPoll, so a stamp with the new PollCount travels with the new incarnation.
