@@ -11,4 +11,12 @@ A `Lock` still needs its `Unlock`: the library cannot tell its former holder fro
 
 **Cost.** If goroutines share an `Election`, and one campaigns between another's failed `Proclaim` and its `Resign`, that `Resign` ends the new leadership.
 
-**Test.** `TestCampaignAfterAFailedProclaimWinsAgain`.
+It gets `Lost` before its key is deleted, so there are never two leaders. An `Election` for each goroutine, even on one lease, is not affected.
+
+**Failed attempt.** We let such a `Campaign` record that a `Resign` is owed, and made the next `Resign` return `ErrNotHeld` without effect.
+The shared case passed. But a single goroutine then could not resign, and kept the leadership until its lease ended.
+
+Both programs make the same calls on the same value: a failed `Proclaim`, a `Campaign` that wins, a `Resign`. One needs the key deleted and the other
+needs it kept. Only a `Campaign` that waits or fails separates them, which is this bug again: a program for `f45320d` would never lead again.
+
+**Tests.** `TestCampaignAfterAFailedProclaimWinsAgain`. `TestFormerLeadersResignSparesASharedElection` is expected to fail.

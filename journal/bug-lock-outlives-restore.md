@@ -19,4 +19,10 @@ own lock code.
 **Test.** `TestHoldEndsWithItsKey` in `client/concurrency`, and the audit's default case `standalone source is restored while locks
 are held`.
 
+**Why the rest stays.** A stock holder learns of a loss only when its keepalive fails, so the store would have to end the lease, and grant no lock
+until the holder has noticed. Take two runs with the same backup of every disk. In one the cluster stops at that moment and restarts. In the other it runs on, grants the
+lock, and is restored. The disks are equal, and so are the holder's keepalives, which carry only the lease's id. The first run must keep the lease, and the
+second must end it. Holding back leased puts for one TTL does not help either, because the lease is still renewed afterwards.
+Only an operator who knows of the restore can revoke the leases. This is an argument; no code was tried.
+
 The script `restore-loses-lock-key.sh` shows what remains, and is expected to fail.

@@ -34,6 +34,9 @@ Two complete fixes exist outside the restart. Neither was built:
 | Jump at every election | Case 3 uses other numbers. | Each election makes a gap and a branch, and clients that compact by distance lose all history. |
 | Release only once a quorum has synced the commit index | Case 2 leaves a record on two disks, so any entry without one can be dropped. | A second round of syncs before every reply, read and event. |
 
+A restore from copies of one directory can be recognized by their common owner, and might drop the entries after the stored commit index. That index lags,
+so a backup that was taken under load would lose acknowledged writes that it holds. We rejected that on paper.
+
 ## Cost
 
 A stock client's lock acquisition that is in flight during a restart of a quorum can fail.

@@ -210,4 +210,31 @@ func TestCampaignAfterAFailedProclaimWinsAgain(t *testing.T) {
 		t.Errorf("the second Campaign has token %d and key %q, expected a token above %d and %q", next, election.GetKey(), token, key)
 	}
 	f.requireRevision(election.Proclaim(f.ctx, nil))
+	f.requireRevision(election.Resign(f.ctx))
+	if _, _, err := concurrency.GetLeader(f.ctx, f.grantLease(time.Hour).GetClient(), "name"); !errors.Is(err, concurrency.ErrNoLeader) {
+		t.Errorf("GetLeader returned %v after the Resign, expected ErrNoLeader", err)
+	}
+}
+
+// This test is expected to fail, and then skips; see journal/bug-campaign-after-loss-blocks.md.
+func TestFormerLeadersResignSparesASharedElection(t *testing.T) {
+	f := newFixture(t)
+	election := concurrency.NewElection(f.grantLease(time.Hour), "name")
+	f.requireRevision(election.Campaign(f.ctx, nil))
+	f.site.Execute(&kv.Request{Op: kv.Op{Delete: &kv.DeleteRequest{Keys: kv.SingleKey(election.GetKey())}}})
+	if _, err := election.Proclaim(f.ctx, nil); !errors.Is(err, concurrency.ErrNotHeld) {
+		t.Fatalf("Proclaim returned %v, expected ErrNotHeld", err)
+	}
+	result := make(chan error, 1)
+	go func() {
+		_, err := election.Campaign(f.ctx, nil)
+		result <- err
+	}()
+	if err := f.receiveError(result); err != nil {
+		t.Fatalf("the other goroutine's Campaign returned %v", err)
+	}
+	if _, err := election.Resign(f.ctx); err == nil && election.Err() != nil {
+		t.Skip("expected failure: the former leader's Resign has ended the other goroutine's leadership")
+	}
+	t.Error("the new leadership is intact; remove the known issue")
 }

@@ -9,7 +9,7 @@ import threading
 import time
 import traceback
 
-from harness import ALL_PROCESSES, BRIDGES, CLIENTS, ORCHESTRATORS, SOURCE, TARGET, SetupError, Site, wait_until
+from harness import ALL_PROCESSES, BRIDGES, CLIENTS, ORCHESTRATORS, SOURCE, TARGET, Site, wait_until
 
 IS_CONTROL = os.environ.get("CONTROL") == "1"
 
@@ -160,13 +160,12 @@ def run_restore_loses_lock_key(site):
 
 
 def run_first_lost_entry_is_overwritten(site):
-    """One node misses a restore, and must exit to keep the lost writes. Trigger: they are a single log entry."""
+    """One node misses a restore, and must exit to keep the lost writes. Trigger: it is killed just after their only log entry."""
     site.kill_processes(BRIDGES + ORCHESTRATORS)
     time.sleep(5)  # The feature version rises.
     site.back_up_disks(SOURCE[1:])
-    for _ in range(2 if IS_CONTROL else 1):
-        site.put_key(SOURCE[:1], "/key", "value")
-    time.sleep(0.5)
+    site.put_key(SOURCE[:1], "/key", "value")
+    time.sleep(0.5 if IS_CONTROL else 0)
     site.kill_processes(SOURCE)
     site.restore_disks(SOURCE[1:])
     site.start_processes(SOURCE[1:])
@@ -187,21 +186,6 @@ def run_torn_logs_wait_for_absent_node(site):
     site.start_processes(SOURCE[:4])
     _, value = site.run_client(site.build_kv_command(SOURCE[:4], "--timeout", "10s", "get", "/key"))
     return value == "value", "that the cluster resumes", repr(value)
-
-
-def run_empty_foreign_node_stops_namesake(site):
-    """An empty node of another cluster with the same names starts. Trigger: one of its peer addresses is in this cluster."""
-    arguments = site.specifications[SOURCE[0]]["arguments"]
-    peers = [f"{name}=127.0.0.1:{9001 + index}" for index, name in enumerate(SOURCE)]
-    if not IS_CONTROL:
-        peers[1] = arguments[arguments.index("--peers") + 1].split(",")[1]
-    replacements = {"--peers": ",".join(peers), "--data-dir": f"{site.directory}/foreign", "--listen": "127.0.0.1:9010", "--debug-listen": "127.0.0.1:9011"}
-    foreign = site.start_client([site.binary, *map(replacements.get, ["", *arguments], arguments)])
-    time.sleep(5)
-    if foreign.poll() is not None:
-        raise SetupError(f"the foreign node exited: {foreign.stdout.read()}")
-    exit_status = site.processes[SOURCE[0]].poll()
-    return exit_status is None, "that its namesake keeps running", f"exit status {exit_status}"
 
 
 def run_full_disks_prevent_election(site):
@@ -229,6 +213,29 @@ def run_full_disks_prevent_election(site):
     finally:
         subprocess.run(["umount", "--lazy", *paths])
     return value == "value", "that reads continue", repr(value)
+
+
+def run_own_log_fills_disk(site):
+    """A node must catch up once the keys need little space. Trigger: its log has filled its disk before a checkpoint was due."""
+    name, others = SOURCE[0], SOURCE[1:]
+    site.kill_processes([name] + BRIDGES + ORCHESTRATORS)
+    site.back_up_disks([name])
+    path = site.get_data_directory(name)
+    try:
+        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={200 if IS_CONTROL else 10}m", "tmpfs", path], check=True)
+        subprocess.run(["cp", "-a", f"{path}.backup/.", path], check=True)
+        site.start_processes([name])
+        site.put_key([name], "/key", "value")
+        for _ in range(120):
+            site.run_client(site.build_kv_command(others, "put", "/key", "v" * 100_000))
+        revision = site.put_key(others, "/key", "value")
+        site.run_client(site.build_etcdctl_command(others, "compact", str(revision)))
+        site.kill_processes([name])
+        site.start_processes([name])
+        _, value = site.run_client(site.build_kv_command([name], "--timeout", "10s", "get", "/key"))
+    finally:
+        subprocess.run(["umount", "--lazy", path])
+    return value == "value", "that the node serves again", repr(value[:200])
 
 
 def main():

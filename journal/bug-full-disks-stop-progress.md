@@ -1,0 +1,22 @@
+# Full disks prevent an election, and a node's own log can keep its disk full (open)
+
+**Found by** a model tester of consensus, and a model reviewer.
+
+**Symptom.** With every disk full, the leader was restarted, and reads stopped until there was space. Separately, a node with a disk of 10 MiB
+filled it with 12 MB of overwrites of one key. After a compaction the keys needed a few bytes, and the node still waited for space.
+
+**Cause.** A vote and a new leader's first entry are log writes, and they queue behind the entry that did not fit. The log shrinks only after a checkpoint, which needs space first.
+
+**Fix.** None. These designs were rejected on paper, and none was built:
+
+| Design | Why not |
+|---|---|
+| A reserve file that is deleted at `ENOSPC` | Client writes use it up, and the disk is full again before the election. |
+| A reserve for votes only | The new leader must commit its whole log before it serves a read, so the followers must store that too: up to 128 MiB of uncommitted entries. |
+| A reserve of that size, and a leader that holds commands once a quorum has used it | It could work. It takes that space on every node and a new protocol field, and on a shared file system another program takes the freed blocks. |
+| A vote that is not synced | A node that restarts could vote twice in one term. |
+| A full node erases itself and fetches a checkpoint | The disks of a cluster fill together, so a majority could erase the only copies. |
+
+No data is lost in either case, and both end when space is added.
+
+**Tests.** The scripts `full-disks-prevent-election.sh` and `own-log-fills-disk.sh` are expected to fail.
