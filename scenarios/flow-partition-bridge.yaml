@@ -54,4 +54,4 @@ limits:
   max_write_latency_ms: 2000
   max_read_latency_ms: 2000
   max_fault_latency_ms: 2000
-  max_lease_expiry_delay_ms: 32000
+  max_lease_expiry_delay_ms: 6000

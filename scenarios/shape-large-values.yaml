@@ -49,5 +49,5 @@ limits:
   max_read_latency_ms: 100
   max_staleness_ms: 500
   max_fault_latency_ms: 1000
-  max_lease_expiry_delay_ms: 32000
+  max_lease_expiry_delay_ms: 3000
   max_compacted_watch_count: 0

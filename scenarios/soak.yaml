@@ -39,5 +39,5 @@ steps:
   - {action: wait, duration_s: 1800}
 limits:
   max_write_latency_ms: 2000
-  max_lease_expiry_delay_ms: 32000
+  max_lease_expiry_delay_ms: 3000
   max_compacted_watch_count: 0

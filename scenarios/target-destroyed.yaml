@@ -47,5 +47,5 @@ limits:
   max_read_latency_ms: 2000
   max_staleness_ms: 2000
   max_fault_latency_ms: 2000
-  max_lease_expiry_delay_ms: 32000
+  max_lease_expiry_delay_ms: 6000
   max_compacted_watch_count: 0

@@ -21,6 +21,8 @@ const (
 	// recoverySeconds follows each faulty step. It covers the fault and its window, so no two faults overlap.
 	recoverySeconds = faultSeconds + 5
 	maxWaitMS       = 2000
+	// maxExpiryDelayMS allows for the stall of one fault, and the deferral that its late renewals cause.
+	maxExpiryDelayMS = 6000
 )
 
 // committedNames lists the scenario files that inject faults. The others measure speed.
@@ -159,7 +161,7 @@ func (b *caseBuilder) encodeScenario(load []byte) ([]byte, error) {
 	file.CompactionInterval, file.Steps = 30, b.steps
 	file.Limits = fields{
 		"max_write_latency_ms": maxWaitMS, "max_read_latency_ms": maxWaitMS, "max_staleness_ms": maxWaitMS, "max_fault_latency_ms": maxWaitMS,
-		"max_lease_expiry_delay_ms": 32_000, "max_compacted_watch_count": 0,
+		"max_lease_expiry_delay_ms": maxExpiryDelayMS, "max_compacted_watch_count": 0,
 	}
 	return yaml.Marshal(&file)
 }

@@ -3,15 +3,18 @@
 package matrix_test
 
 import (
+	"encoding/json"
 	"flag"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/zorvanne/cutover/internal/bench"
 	"github.com/zorvanne/cutover/internal/history"
+	"github.com/zorvanne/cutover/internal/lease"
 	"github.com/zorvanne/cutover/internal/matrix"
 	"github.com/zorvanne/cutover/internal/testsupport"
 )
@@ -24,6 +27,22 @@ var speedRules = []history.Rule{
 }
 
 const faultDurationMS = 4000
+
+// isExpiryDelayedByStalls reports whether violation is of the expiry delay, and that is within its limit without the machine's stalls.
+func isExpiryDelayedByStalls(t *testing.T, report *bench.Report, violation history.Violation, stalls *testsupport.StallMeter) bool {
+	if violation.Rule != history.RuleLeaseExpiry {
+		return false
+	}
+	data, err := os.ReadFile(filepath.Join(report.Directory, bench.HistoryDirectory, "manifest.json"))
+	testsupport.RequireNoError(t, err)
+	var manifest history.Manifest
+	testsupport.RequireNoError(t, json.Unmarshal(data, &manifest))
+	// An earlier stall can have caused a deferral.
+	start := manifest.LoadStart.Add(time.Duration(violation.OffsetS*float64(time.Second)) - lease.MaxExpiryDelay)
+	stalled := stalls.SumStalls(start, manifest.LoadEnd)
+	t.Logf("%s, with %v of stalls", violation.Message, stalled)
+	return report.MaxLeaseExpiryDelayMS-float64(stalled.Milliseconds()) <= *manifest.Limits.MaxLeaseExpiryDelayMS
+}
 
 func TestSeededPartOfTheMatrix(t *testing.T) {
 	const scale, coresPerCase = 0.01, 5
@@ -40,6 +59,7 @@ func TestSeededPartOfTheMatrix(t *testing.T) {
 	directory, err := bench.CreateDirectory("")
 	testsupport.RequireNoError(t, err)
 	t.Logf("a failure keeps its files in %s", directory)
+	stalls := testsupport.StartStallMeter(t)
 	results, err := matrix.Run(t.Context(), cases, matrix.Options{
 		Binary: os.Args[0], Directory: directory, Scale: scale, Parallelism: max(1, runtime.GOMAXPROCS(0)/coresPerCase), Progress: t.Output(),
 	})
@@ -50,8 +70,9 @@ func TestSeededPartOfTheMatrix(t *testing.T) {
 		if !report.InvariantsPassed {
 			t.Errorf("%s: %s", result.Name, result.Failure)
 		}
+		t.Logf("%s: %d leases expired, at most %v ms late", result.Name, report.ExpiredLeaseCount, report.MaxLeaseExpiryDelayMS)
 		for _, violation := range report.Violations {
-			if !slices.Contains(speedRules, violation.Rule) {
+			if !slices.Contains(speedRules, violation.Rule) && !isExpiryDelayedByStalls(t, report, violation, stalls) {
 				t.Errorf("%s: %s: %s", result.Name, violation.Rule, violation.Message)
 			}
 		}
