@@ -15,7 +15,7 @@ import (
 
 func TestLockCommandEndsWithItsDescendants(t *testing.T) {
 	// The worker is an orphan, has a session of its own, and ignores SIGTERM.
-	const script = `(setsid sh -c 'trap "" TERM; echo $$ $0; exec sleep 100' $PPID &); sleep 100; true`
+	const script = `trap 'exit 1' USR1; (setsid sh -c 'trap "" TERM; echo $$ $0 $1; exec sleep 100' $PPID $$ &); sleep 100 & wait`
 	for name, trigger := range map[string]struct {
 		signal    syscall.Signal
 		recipient string
@@ -27,6 +27,7 @@ func TestLockCommandEndsWithItsDescendants(t *testing.T) {
 		"group killed":      {syscall.SIGKILL, "group", "1h"},
 		"group stopped":     {syscall.SIGSTOP, "group", "4s"},
 		"supervisor killed": {syscall.SIGKILL, "supervisor", "1h"},
+		"command failed":    {syscall.SIGUSR1, "command", "1h"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startKVFixture(t, "v2")
@@ -39,8 +40,8 @@ func TestLockCommandEndsWithItsDescendants(t *testing.T) {
 			holder.Stdout, holder.SysProcAttr = writer, &syscall.SysProcAttr{Setpgid: true}
 			testsupport.RequireNoError(t, holder.Start())
 			writer.Close()
-			var workerID, supervisorID int
-			_, err = fmt.Fscan(reader, &workerID, &supervisorID)
+			var workerID, supervisorID, commandID int
+			_, err = fmt.Fscan(reader, &workerID, &supervisorID, &commandID)
 			testsupport.RequireNoError(t, err)
 			testsupport.WaitUntil(t, 20*time.Second, "the supervisor has left the job's group", func() bool {
 				groupID, err := syscall.Getpgid(supervisorID)
@@ -52,6 +53,8 @@ func TestLockCommandEndsWithItsDescendants(t *testing.T) {
 				f.requireOutput("1 deleted at revision 3\n", "del", "/lock/", "--prefix")
 			case "supervisor":
 				testsupport.RequireNoError(t, syscall.Kill(supervisorID, trigger.signal))
+			case "command":
+				testsupport.RequireNoError(t, syscall.Kill(commandID, trigger.signal))
 			case "group":
 				testsupport.RequireNoError(t, syscall.Kill(-holder.Process.Pid, trigger.signal))
 			default:

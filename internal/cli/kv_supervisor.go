@@ -125,7 +125,7 @@ func becomeSubreaper() error {
 	return nil
 }
 
-// superviseCommand leaves the command's descendants running only if it exits by itself, as after starting a daemon.
+// superviseCommand leaves the command's descendants running only if it succeeds, as after starting a daemon.
 func superviseCommand(ctx context.Context, arguments []string) (exitCode int, _ error) {
 	if err := becomeSubreaper(); err != nil {
 		return 0, err
@@ -147,8 +147,8 @@ func superviseCommand(ctx context.Context, arguments []string) (exitCode int, _ 
 	var status syscall.WaitStatus
 	select {
 	case status = <-statuses:
-		// A terminal's signal can end the command before it ends ctx.
-		if getExitCode(status) > signalExitBase || ctx.Err() != nil {
+		// A terminal's signal can end the command, or its trap, before it ends ctx.
+		if getExitCode(status) != 0 || ctx.Err() != nil {
 			terminateDescendants(reaped)
 		}
 	case <-ctx.Done():

@@ -1,0 +1,11 @@
+# After Ctrl-C, the children of a script with a trap ran on under the next holder
+
+**Found by** a model tester of the clients, in 12 of 40 attempts with `trap 'exit 1' INT`.
+
+**Cause.** The supervisor learns of an interrupt through `kv lock`. If the script exited first, with a status of up to 128, that counted as its own decision.
+
+**Fix.** Only a command that succeeds may leave processes running. Asking `kv lock` whether it was interrupted was rejected: that is the same race.
+
+**Cost.** A daemon that a failing command started is terminated. A trap that exits with 0 must still end its own children.
+
+**Test.** The case "command failed" of `cli` TestLockCommandEndsWithItsDescendants.
