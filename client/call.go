@@ -188,6 +188,7 @@ func (k *call) sendAttempt(ctx context.Context, s *session, now time.Time) (_ *k
 		c.router.HandleReply(endedAt, s.id, now)
 		c.floor = max(c.floor, response.Revision)
 	} else if needsPing {
+		c.router.HandleRenewalTimeout(s.id, now)
 		c.router.HandlePing(endedAt, s.id)
 		c.stepRouter(time.Now())
 	}

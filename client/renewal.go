@@ -158,4 +158,7 @@ func (c *Client) renewLeases() {
 		}
 		c.scheduleRenewal(l.renewAt)
 	}
+	if c.renewalStall == nil {
+		c.router.ClearRenewalTimeouts()
+	}
 }

@@ -40,6 +40,7 @@ func (c *Client) removeStalledLease(l *Lease) {
 }
 
 func (c *Client) endRenewalStall() {
+	c.router.ClearRenewalTimeouts()
 	if c.renewalStall != nil {
 		close(c.renewalStall.ended)
 		c.renewalStall = nil

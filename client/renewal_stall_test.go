@@ -150,3 +150,22 @@ func TestRenewalsLeaveASessionThatOnlyReceives(t *testing.T) {
 	blockedAt := time.Now()
 	clienttest.WaitUntil(t, "a later renewal is confirmed", func() bool { return confirmedSentAt.Load().After(blockedAt) })
 }
+
+func TestRenewalsLeaveAServingNodeThatAnswersNone(t *testing.T) {
+	ctx, site, c := startSiteAndClient(t)
+	var stuckNode atomic.Pointer[clienttest.Node]
+	var isRenewed atomic.Bool
+	site.SetInterceptor(func(ctx context.Context, node *clienttest.Node, request *kv.Request, execute executeFunc) (*kv.Response, error) {
+		if request.Renew != nil {
+			if stuckNode.CompareAndSwap(nil, node); stuckNode.Load() == node {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			isRenewed.Store(true)
+		}
+		return execute()
+	})
+	_, err := c.Grant(ctx, time.Second)
+	testsupport.RequireNoError(t, err)
+	clienttest.WaitUntil(t, "a renewal reaches another node", isRenewed.Load)
+}

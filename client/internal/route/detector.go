@@ -98,7 +98,7 @@ func (r *Router) HandleArrivals(id SessionID, dataAt, replyFragmentAt time.Time,
 }
 
 // HandlePing records that the driver has pinged a session, no earlier than at. Heartbeats show only that one direction of a
-// connection works, and a renewal ends before the stall timeout, so nothing else would move renewals that do not reach the node.
+// connection works, and after a stall the requests would return to a session that delivers none.
 func (r *Router) HandlePing(at time.Time, id SessionID) {
 	if s := r.findSession(id); s != nil && s.pingedAt.IsZero() {
 		s.pingedAt = at
@@ -137,8 +137,16 @@ func (r *Router) isStalled(s *Session) bool {
 	if len(s.sendTimes) == 0 {
 		return false
 	}
-	progressAt := getLater(getLater(s.sendTimes[0], s.oldestAnsweredAt), s.replyFragmentAt)
+	progressAt := getLater(getLater(s.getOldestSendTime(), s.oldestAnsweredAt), s.replyFragmentAt)
 	return r.hasPassed(progressAt.Add(r.stallTimeout<<r.stallDoublings + 2*r.getMargin(s)))
+}
+
+// getOldestSendTime counts successive renewals as one request, because each may end before the stall timeout. s must hold a request.
+func (s *Session) getOldestSendTime() time.Time {
+	if !s.timedOutSentAt.IsZero() && s.timedOutSentAt.Before(s.sendTimes[0]) {
+		return s.timedOutSentAt
+	}
+	return s.sendTimes[0]
 }
 
 // detectFailures probes the quiet sessions that hold a request, and marks the silent ones.

@@ -43,7 +43,7 @@ func (r *Router) HandleReply(now time.Time, id SessionID, sentAt time.Time) {
 			s.delay.Halve()
 		}
 		// Requests that start together may arrive in any order.
-		if len(s.sendTimes) == 0 || sentAt.Sub(s.sendTimes[0]) < normalDelay {
+		if len(s.sendTimes) == 0 || sentAt.Sub(s.getOldestSendTime()) < normalDelay {
 			if s.oldestAnsweredAt = now; now.Sub(sentAt) < minStallTimeout/2 {
 				r.stallDoublings = 0
 			}
@@ -52,6 +52,20 @@ func (r *Router) HandleReply(now time.Time, id SessionID, sentAt time.Time) {
 		s.stalledUntil = time.Time{}
 		// The node takes a request as it does a periodic report.
 		s.reportedAt = getLater(s.reportedAt, sentAt)
+	}
+}
+
+// HandleRenewalTimeout records that a renewal that was sent at sentAt has timed out. Its wait counts toward the stall timeout until ClearRenewalTimeouts.
+func (r *Router) HandleRenewalTimeout(id SessionID, sentAt time.Time) {
+	if s := r.findSession(id); s != nil && s.timedOutSentAt.IsZero() {
+		s.timedOutSentAt = sentAt
+	}
+}
+
+// ClearRenewalTimeouts records that no renewal is being repeated.
+func (r *Router) ClearRenewalTimeouts() {
+	for _, s := range r.sessions {
+		s.timedOutSentAt = time.Time{}
 	}
 }
 
@@ -121,7 +135,7 @@ func (r *Router) rerouteRequests() {
 			if r.isStalled(s) {
 				s.stalledUntil, r.stallDoublings = r.now.Add(r.stallTimeout), min(r.stallDoublings+1, maxStallDoublings)
 			}
-			s.sendTimes = s.sendTimes[:0]
+			s.sendTimes, s.timedOutSentAt = s.sendTimes[:0], time.Time{}
 			r.emitAction(Reroute, s)
 		default:
 			r.probeAlternatives()

@@ -55,6 +55,8 @@ type Session struct {
 	// dataAt, replyFragmentAt and transferDuration are those of HandleArrivals.
 	dataAt, replyFragmentAt time.Time
 	transferDuration        time.Duration
+	// timedOutSentAt is the start of the first renewal that has timed out since the last one was answered, or zero.
+	timedOutSentAt time.Time
 	// pingedAt is the time of the oldest ping without an answer, or zero.
 	pingedAt time.Time
 	// oldestAnsweredAt is the time of the last reply to a request that had been the oldest in progress.
