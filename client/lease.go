@@ -42,7 +42,8 @@ type Lease struct {
 }
 
 // Grant creates a lease and renews it until it is revoked or abandoned.
-// ttl is rounded up to whole seconds.
+// ttl is rounded up to whole seconds. If the reply arrives after the lease has lapsed,
+// Grant also waits for the first renewal, and grants another lease if that one has expired.
 func (c *Client) Grant(ctx context.Context, ttl time.Duration) (*Lease, error) {
 	return c.GrantWithID(ctx, 0, ttl)
 }
@@ -52,6 +53,29 @@ func (c *Client) GrantWithID(ctx context.Context, id kv.LeaseID, ttl time.Durati
 	if ttl <= 0 {
 		return nil, kv.NewError(kv.CodeInvalidRequest, "lease TTL is %v; it must be positive", ttl)
 	}
+	for {
+		l, err := c.grantOnce(ctx, id, ttl)
+		// A chosen id may be known to others, for whom a second grant would be a second effect.
+		if err != nil || id != 0 || !l.hasExpiredUnused(ctx) {
+			return l, err
+		}
+	}
+}
+
+// hasExpiredUnused reports whether a lease that has just been granted is gone. A grant
+// has no priority in an overload, and its holder cannot renew it before the reply.
+func (l *Lease) hasExpiredUnused(ctx context.Context) bool {
+	l.client.mutex.Lock()
+	defer l.client.mutex.Unlock()
+	if deadline := l.deadline; l.checkValidity(time.Now()) != nil {
+		for l.err == nil && l.deadline.Equal(deadline) && ctx.Err() == nil {
+			_ = l.changed.wait(ctx, &l.client.mutex)
+		}
+	}
+	return errors.Is(l.err, kv.ErrLeaseNotFound)
+}
+
+func (c *Client) grantOnce(ctx context.Context, id kv.LeaseID, ttl time.Duration) (*Lease, error) {
 	sentAt := time.Now()
 	response, err := c.Do(ctx, &kv.Request{Grant: &kv.GrantRequest{ID: id, TTLSeconds: int64((ttl-1)/time.Second) + 1}})
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -195,5 +196,23 @@ func TestRevokeOfAnEndedLeaseNamesItsGrant(t *testing.T) {
 	lease.Abandon()
 	if _, err := lease.Revoke(ctx); !errors.Is(err, kv.ErrLeaseNotFound) {
 		t.Errorf("Revoke returned %v, expected the store's ErrLeaseNotFound", err)
+	}
+}
+
+func TestGrantReplacesALeaseThatExpiredBeforeItsReply(t *testing.T) {
+	ctx, site, c := startSiteAndClient(t)
+	var expiredID atomic.Int64
+	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute executeFunc) (*kv.Response, error) {
+		response, err := execute()
+		if request.Grant != nil && expiredID.CompareAndSwap(0, int64(response.Leases[0].ID)) {
+			time.Sleep(time.Second)
+			site.Execute(&kv.Request{Revoke: &kv.RevokeRequest{ID: response.Leases[0].ID}})
+		}
+		return response, err
+	})
+	lease, err := c.Grant(ctx, time.Second)
+	testsupport.RequireNoError(t, err)
+	if int64(lease.GetID()) == expiredID.Load() {
+		t.Errorf("Grant returned the expired lease %d", lease.GetID())
 	}
 }
