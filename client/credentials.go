@@ -8,10 +8,8 @@ import (
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/internal/security"
+	"github.com/zorvanne/cutover/internal/wire/mux"
 )
-
-// maxUnsentBytes bounds the part of an upload that the kernel queues ahead of a renewal.
-const maxUnsentBytes = 64 << 10
 
 // Credentials holds a client certificate for one site. Any number of clients may share one.
 type Credentials struct{ loaded *security.Credentials }
@@ -51,7 +49,7 @@ func (c *Config) newDialer(cluster Cluster, onConnect func()) network.DialFunc {
 			socket.UseLinearTimeouts(conn) // Config.Dial may not be network.DialTCP.
 			// Linux would acknowledge each of the first segments in a packet of its own, although an answer follows at once.
 			socket.DelayAcks(conn)
-			socket.LimitUnsentBytes(conn, maxUnsentBytes)
+			socket.LimitUnsentBytes(conn, mux.MaxUnsentBytes)
 			onConnect()
 		}
 		return conn, err

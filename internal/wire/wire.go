@@ -161,7 +161,7 @@ func dialTransport(ctx context.Context, format codec.Format, address string, isS
 		socket.MarkClient(conn)
 		socket.DisableKeepAlive(conn)
 	} else {
-		socket.MarkPeer(conn)
+		mux.MarkReplicationConnection(conn)
 	}
 	if format == codec.V1 {
 		return wirev1.NewClientTransport(conn), nil

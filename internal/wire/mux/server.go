@@ -248,7 +248,7 @@ func (c *serverConnection) openConnection(body payload) error {
 		if err := cmp.Or(c.peer.checkReplicationPermission(), checkVersion("the caller", request.Version, version.Oldest)); err != nil {
 			return err
 		}
-		socket.MarkPeer(c.peer.Conn)
+		MarkReplicationConnection(c.peer.Conn)
 	} else {
 		shared = c.server.budgets.Clients
 	}
