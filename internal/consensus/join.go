@@ -124,7 +124,7 @@ func (n *Node) updateIdentity(value identity) error {
 	if value == n.savedIdentity {
 		return nil
 	}
-	if err := saveIdentity(n.disk, value); err != nil {
+	if err := saveIdentity(n.disk, value, n.group); err != nil {
 		return err
 	}
 	n.savedIdentity = value

@@ -20,6 +20,7 @@ import (
 type Node struct {
 	format  codec.Format
 	members membership
+	group   raftGroup
 	tuning  tuning
 	logger  *slog.Logger
 	disk    *disk.Store
@@ -35,7 +36,7 @@ type Node struct {
 	// hasObsoleteLog, lacksLog and storedCommitIndex are those of storedState.
 	hasObsoleteLog, lacksLog bool
 	storedCommitIndex        uint64
-	// savedIdentity is the identity on disk, or zero if that is unknown.
+	// savedIdentity is the identity on disk, or zero if that is unknown or its record lacks group.
 	savedIdentity identity
 
 	storage      *logStorage
@@ -84,6 +85,7 @@ func Open(config Config) (*Node, error) {
 	n := &Node{
 		format:  config.Disk.Format(),
 		members: members,
+		group:   raftGroup{Cluster: config.Cluster, MemberCount: uint32(len(members.peers))},
 		tuning:  defaultTuning,
 		logger:  config.Logger,
 		disk:    config.Disk,
@@ -103,11 +105,16 @@ func Open(config Config) (*Node, error) {
 		n.logger = slog.Default()
 	}
 	stored, err := loadStoredState(n.disk)
-	n.savedIdentity = stored.identity
 	if errors.Is(err, disk.ErrCorrupt) {
 		n.corruption, stored = err, storedState{identity: identity{IsDamaged: true}}
 	} else if err != nil {
 		return nil, fmt.Errorf("load the state of node %s: %w", config.Node, err)
+	}
+	if err := stored.group.checkConfigured(n.group); err != nil {
+		return nil, fmt.Errorf("open node %s: %w", config.Node, err)
+	}
+	if stored.group == n.group {
+		n.savedIdentity = stored.identity
 	}
 	if stored.lacksInitialCommand {
 		stored.identity.InitialCommand = string(config.InitialCommand)

@@ -236,6 +236,41 @@ func (c *testCluster) saveUnversionedIdentity(index int) {
 	testsupport.RequireNoError(c.t, store.SaveRoot(identityRootName, disk.Root{Data: data}))
 }
 
+func TestDirectoryIsRefusedUnderAnotherClusterNameOrSize(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, codec.V2, 3)
+	c.startAll()
+	c.write(0, 1)
+	openNode := func(cluster string, peers []Peer) error {
+		logger := slog.New(slog.DiscardHandler)
+		store, err := OpenDisk(t.Context(), c.format, c.nodes[0].directory, logger)
+		testsupport.RequireNoError(t, err)
+		defer store.Close()
+		_, err = Open(Config{
+			Cluster: cluster, Node: peers[0].Name, Peers: peers, Listener: c.nodes[0].listener,
+			Dial: c.newDialer(c.nodes[0]), Disk: store, Machine: &listMachine{}, Logger: logger,
+		})
+		return err
+	}
+	for _, origin := range []string{"this build", "an earlier release"} {
+		if c.stop(0); origin == "an earlier release" {
+			c.saveUnversionedIdentity(0)
+			c.start(0)
+			c.waitForRecovery(0)
+			c.stop(0)
+		}
+		for _, err := range []error{openNode(c.name, c.peers[:1]), openNode("other", c.peers)} {
+			if !errors.Is(err, errOtherGroup) || !NeedsOperator(err) {
+				t.Errorf("Open of a directory of %s returned %v, expected errOtherGroup", origin, err)
+			}
+		}
+		testsupport.RequireNoError(t, openNode(c.name, []Peer{{Name: "a", Address: "a:1"}, {Name: "b", Address: "b:1"}, {Name: "c", Address: "c:1"}}))
+		c.start(0)
+		c.waitForRecovery(0)
+	}
+	c.verify()
+}
+
 func TestInitialCommandReachesReplacedNodes(t *testing.T) {
 	t.Parallel()
 	const initialID = 1 << 40

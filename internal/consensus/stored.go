@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -15,11 +16,31 @@ const (
 	recordVersion = 1
 )
 
+var errOtherGroup = errors.New("the data directory belongs to another cluster or membership, and was not modified; correct --cluster, --peers or --data-dir")
+
+// raftGroup is the part of Config that gives a log its meaning: commands apply under the cluster's name, and quorums depend on the size.
+// Peers compare their names in the handshake, so those need no record. The zero value means unknown.
+type raftGroup struct {
+	Cluster     string `field:"1"`
+	MemberCount uint32 `field:"2"`
+}
+
+// checkConfigured returns errOtherGroup unless the stored group g is unknown or equals configured.
+func (g raftGroup) checkConfigured(configured raftGroup) error {
+	if g == (raftGroup{}) || g == configured {
+		return nil
+	}
+	return fmt.Errorf("%w: it is of cluster %q with %d members, but the configuration has cluster %q with %d",
+		errOtherGroup, g.Cluster, g.MemberCount, configured.Cluster, configured.MemberCount)
+}
+
 type identityRecord struct {
 	Version  uint32   `field:"1"`
 	Identity identity `field:"2"`
 	// HasInitialCommandField is false in a record of release v0.1.0.
 	HasInitialCommandField bool `field:"3"`
+	// Group is zero in a record of feature version 2, and until a replaced directory has joined.
+	Group raftGroup `field:"4"`
 }
 
 type checkpointRecord struct {
@@ -33,6 +54,7 @@ type checkpointRecord struct {
 // storedState is what a node finds on its disk.
 type storedState struct {
 	identity identity
+	group    raftGroup
 	// lacksInitialCommand means that release v0.1.0 wrote identity.
 	lacksInitialCommand bool
 	checkpoint          checkpoint
@@ -68,6 +90,7 @@ func loadStoredState(store *disk.Store) (storedState, error) {
 	base := checkpointData.ID
 	stored := storedState{
 		identity:   identityData.Identity,
+		group:      identityData.Group,
 		checkpoint: checkpoint{id: base, root: disk.Root{Data: checkpointData.Data, Chunks: chunks}, freshStarts: checkpointData.FreshStarts},
 		term:       log.HardState.GetTerm(),
 		vote:       log.HardState.GetVote(),
@@ -118,8 +141,8 @@ func loadRecord(store *disk.Store, name string, record any, version *uint32) ([]
 	return root.Chunks, nil
 }
 
-func saveIdentity(store *disk.Store, value identity) error {
-	data := store.Format().Append(nil, &identityRecord{Version: recordVersion, Identity: value, HasInitialCommandField: true})
+func saveIdentity(store *disk.Store, value identity, group raftGroup) error {
+	data := store.Format().Append(nil, &identityRecord{Version: recordVersion, Identity: value, HasInitialCommandField: true, Group: group})
 	if err := store.SaveRoot(identityRootName, disk.Root{Data: data}); err != nil {
 		return fmt.Errorf("save root %q: %w", identityRootName, err)
 	}
