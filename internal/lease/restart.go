@@ -18,10 +18,11 @@ type Restart struct {
 }
 
 // IsInGrace reports whether the node must not tick yet: it recovered with leases, less than RestartGrace
-// before now, and no other node has ticked since. The first call follows the recovery.
-func (r *Restart) IsInGrace(clock replication.LeaseTime, leaseCount int, now time.Time) bool {
+// before now, and no other node has ticked since. The first call follows the recovery. hasJumped means that
+// the revision has jumped since the node's own checkpoint, as it does when a primary's quorum restarts.
+func (r *Restart) IsInGrace(clock replication.LeaseTime, leaseCount int, hasJumped bool, now time.Time) bool {
 	if r.recoveredAt.IsZero() {
 		*r = Restart{recoveredAt: now, clock: clock, hadLeases: leaseCount > 0}
 	}
-	return r.hadLeases && clock == r.clock && now.Sub(r.recoveredAt) < RestartGrace
+	return hasJumped && r.hadLeases && clock == r.clock && now.Sub(r.recoveredAt) < RestartGrace
 }

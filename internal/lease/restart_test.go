@@ -14,17 +14,19 @@ func TestOnlyAClusterRestartWithLeasesHasAGrace(t *testing.T) {
 		name              string
 		initialLeaseCount int
 		laterClock        replication.LeaseTime
+		hasJumped         bool
 		elapsed           time.Duration
 		expected          bool
 	}{
-		{"no node ticks", 1, clock, RestartGrace - 1, true},
-		{"the grace has ended", 1, clock, RestartGrace, false},
-		{"another node has ticked", 1, clock + 1, time.Second, false},
-		{"the cluster is new", 0, clock, time.Second, false},
+		{"no node ticks", 1, clock, true, RestartGrace - 1, true},
+		{"the grace has ended", 1, clock, true, RestartGrace, false},
+		{"another node has ticked", 1, clock + 1, true, time.Second, false},
+		{"only this node has restarted", 1, clock, false, time.Second, false},
+		{"the cluster is new", 0, clock, true, time.Second, false},
 	} {
 		var restart Restart
-		restart.IsInGrace(clock, test.initialLeaseCount, recoveredAt)
-		if actual := restart.IsInGrace(test.laterClock, 1, recoveredAt.Add(test.elapsed)); actual != test.expected {
+		restart.IsInGrace(clock, test.initialLeaseCount, test.hasJumped, recoveredAt)
+		if actual := restart.IsInGrace(test.laterClock, 1, test.hasJumped, recoveredAt.Add(test.elapsed)); actual != test.expected {
 			t.Errorf("%s: IsInGrace is %t, expected %t", test.name, actual, test.expected)
 		}
 	}

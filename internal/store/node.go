@@ -95,6 +95,8 @@ type Node struct {
 	// checkpointRevision holds back trimming, so that the next checkpoint can be incremental.
 	checkpointRevision atomic.Int64
 	failedRequestCount atomic.Int64
+	// initialBranch is the replication.BranchID of the checkpoint that the node started with, or 0.
+	initialBranch atomic.Uint64
 	// OlderGatewayCount is that of wire.Backend.
 	OlderGatewayCount atomic.Int64
 	// versionHeldAt is when this node last applied an Upgrade that raised nothing.
