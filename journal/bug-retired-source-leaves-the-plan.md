@@ -15,4 +15,4 @@ The clusters of a step that may still be refused are not recorded, or mistyped p
 **Cost.** The leader polls up to 16 former clusters of each site every 200 ms, for good. An orchestrator with empty disks, or a plan change under log format 2, keeps none.
 
 **Test.** `core` TestRetiredSourceIsFencedUnderTheNextPlan, TestReplacedSourceIsFencedDuringAMigration and TestFormerClusterIsFencedOnlyWithProof;
-`orchestrator` TestRestoredSourceIsFencedUnderTheNextPlan.
+`orchestrator` TestFinishedTargetMigratesToNewNodes.

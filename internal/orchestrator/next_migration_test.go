@@ -21,12 +21,21 @@ import (
 
 func TestFinishedTargetMigratesToNewNodes(t *testing.T) {
 	p := startTopology(t)
+	source, firstSite := p.Select(0, testbed.RoleSource), p.Plan.Sites[0]
+	restoreDisks, err := source.CopyDisks()
+	testsupport.RequireNoError(t, err)
 	p.runSteps("run", "retire")
-	p.Select(0, testbed.RoleSource, testbed.RoleBridge).Terminate()
+	p.Select(0, testbed.RoleBridge).Terminate()
+	restartSource := source.Kill()
 
 	p.startNextMigration()
 	p.replaceWriters()
-	p.runSteps("seed", "move billing", "cancel", "run")
+	p.runSteps("seed")
+	testsupport.RequireNoError(t, restoreDisks())
+	restartSource()
+	p.waitUntilSourceIsFenced(firstSite)
+	source.Terminate()
+	p.runSteps("move billing", "cancel", "run")
 	p.checkWrites()
 	p.runSteps("rollback all")
 	p.waitForStatus("the earlier target as primary", func(status core.SiteStatus) bool { return status.Primary == "target" })
@@ -36,22 +45,10 @@ func TestFinishedTargetMigratesToNewNodes(t *testing.T) {
 	p.expectCommand("status", 0, "newer, epoch", "standalone")
 }
 
-func TestRestoredSourceIsFencedUnderTheNextPlan(t *testing.T) {
-	p := startTopology(t)
-	source, firstSite := p.Select(0, testbed.RoleSource), p.Plan.Sites[0]
-	restoreDisks, err := source.CopyDisks()
-	testsupport.RequireNoError(t, err)
-	p.runSteps("run", "retire")
-	p.Select(0, testbed.RoleBridge).Terminate()
-	restart := source.Kill()
-	p.startNextMigration()
-	p.replaceWriters()
-	p.runSteps("resume")
-	testsupport.RequireNoError(t, restoreDisks())
-	restart()
-
-	observer := orchestrator.NewObserver(firstSite, nil)
-	ctx, cancel := context.WithCancel(t.Context())
+// waitUntilSourceIsFenced waits for a source of site that was restored from before its migration.
+func (p *topology) waitUntilSourceIsFenced(site plan.Site) {
+	observer := orchestrator.NewObserver(site, nil)
+	ctx, cancel := context.WithCancel(p.t.Context())
 	var group sync.WaitGroup
 	defer group.Wait()
 	defer cancel()
@@ -63,7 +60,6 @@ func TestRestoredSourceIsFencedUnderTheNextPlan(t *testing.T) {
 		}
 		return nil
 	})
-	p.checkWrites()
 }
 
 // startNextMigration starts a v2 cluster of three nodes and a bridge, and makes the plan lead from the target to them.

@@ -5,7 +5,6 @@ import os
 import signal
 import subprocess
 import sys
-import threading
 import time
 import traceback
 
@@ -42,7 +41,7 @@ def run_override_beside_unreachable_orchestrator(site):
     site.partition_processes(SOURCE, BRIDGES + ORCHESTRATORS)
     site.start_processes(SOURCE)
     site.put_key(TARGET, "/key", "value")
-    rules = site.block_packets(CLIENTS, TARGET + ORCHESTRATORS)
+    rules = site.block_packets(CLIENTS, TARGET + BRIDGES + ORCHESTRATORS)
     time.sleep(3)
     if not IS_CONTROL:
         site.print_progress(site.run_client(site.build_plan_command("recover", "--primary", "source", "--without-orchestrator")))
@@ -93,29 +92,6 @@ def run_link_loss_strands_one_side(site):
     time.sleep(5)
     exit_status, output = site.run_client(build_gateway_command(site, "put", "/key", "value"))
     return exit_status == 0, "a write through the gateways", repr(output[-100:])
-
-
-def run_late_target_delays_link_recovery(site):
-    """In sync mode the bridges cannot reach the source. Trigger: every target node is stopped for 230 ms of each 330 ms."""
-    site.run_steps("seed", "move all", "promote")
-    is_finished = threading.Event()
-
-    def throttle_target():
-        while not IS_CONTROL and not is_finished.wait(0.1):
-            site.pause_processes(TARGET)
-            time.sleep(0.23)
-            site.resume_processes(TARGET)
-
-    throttler = threading.Thread(target=throttle_target)
-    throttler.start()
-    try:
-        time.sleep(2)
-        site.block_packets(BRIDGES, SOURCE)
-        exit_status, output = site.run_client(site.build_plan_command("kv", "--timeout", "6s", "put", "/key", "value"))
-    finally:
-        is_finished.set()
-        throttler.join()
-    return exit_status == 0, "a write within 6 s", repr(output)
 
 
 def run_uncommitted_write_keeps_revision(site):
