@@ -1,17 +1,48 @@
-# An overload loses a live lease and starves reads (open)
+# An overload lost a live lease (partly fixed)
 
-**Found by** [the flow control scenarios](flow-control-results.md). These runs had 8 cores of a shared machine, and most ran beside builds and tests of a lower priority.
+**Found by** [the flow control scenarios](flow-control-results.md): one lease in one run of three, both in `flow-saturated-network` and in `flow-half-cpu`.
 
-| Scenario | Seed | Lost leases | Longest read outside fault windows | Stolen CPU time |
+## Causes and fixes
+
+**Wrong guess:** that [the deferral](lease-deferral.md) had lapsed. A build that logged every tick, expiry and late renewal lost a lease on the saturated network at the bound of 25 s, with the deferral unbroken.
+Its client had sent thirteen renewals in vain, and dialed about as many sessions. The other traced clients showed why.
+
+| Cause | Fix |
+|---|---|
+| On each new session, a retried request could precede the renewal, and the watches' backlog its reply. One large segment that the network drops blocks all behind it. | After a renewal's timeout, a new session carries only renewals until one is answered, for at most 1 s. |
+| A session delivered heartbeats but no renewal, and was used for 30 s. | After a renewal's timeout the client pings the node's read loop. Without an answer in 1 s, the session counts as silent. |
+| A renewal times out before the stall timeout, so a client without other requests never left a node that answered none. Found by reading. | Successive renewals count as one request. |
+| With too little CPU, a grant's reply came after the lease had expired. The holder cannot renew before it. | If the lease has lapsed by then, `Grant` waits for the first renewal, and grants another if it is gone. |
+
+## `flow-saturated-network` at scale 0.04
+
+Every run, on 4 cores of a busy machine, with at most 1.7 s of CPU time stolen. Each row adds to the previous one. A lease expires 25 s past its deadline.
+
+| Build | Seeds | Lost | Latest renewal past its deadline, s | Renewals that ended over 15 s into a lapse |
 |---|---|---|---|---|
-| `flow-saturated-network`, scale 0.04 | 1, 2, 3 | 1, 0, 0 | no limit | 5.2, 2.6, 1.9 s |
-| `flow-half-cpu`, scale 0.16 | 20270108, 1 | 0, 0 | 11.5, 14.0 s | 66.5, 7.3 s |
+| Before | 1, 2, 3, 3, 3 | 0, 0, **1**, 0, 0 | not logged, not logged, over 25, not logged, 24 to 25 | 582, 385, 579, 478, 559 |
+| Requests wait 1 s | 3, 1, 3 | 0, 0, 0 | not logged, not logged, 15 to 18 | 525, 512, 570 |
+| Watches too | 3, 1 | 0, 0 | 21, 18 to 21 | 19, 2 |
+| Ping | 3, 1, 2 | 0, 0, 0 | 9 to 12, 3 to 6, 6 to 9 | 0, 1, 2 |
+| All | 1, 2, 3 | 0, 0, 0 | 9 to 12, 15 to 18, 9 to 12 | 6, 1,128, 1 |
 
-**Cause.** The lost lease had a TTL of 10 s, and ended 12.2 s after its last acknowledged renewal was sent. So the 25 s bound of [the deferral](lease-deferral.md) did not end it, and raising that would not help:
-its group was not deferred at that tick. Why its next renewal did not arrive was not traced.
+Builds and tests shared the cores, and in the last row two other clusters under load did.
 
-From reading, reads starve because a group's classes get equal turns, although reads are five times as many.
+## `flow-half-cpu`
 
-**No fix has been tried.** The candidates are to keep deferring a lease whose deadline passed during a deferral, which changes the replicated tick, and to start a group's oldest request first, which delays writes.
+Scale 0.1 on 4 cores lost none. Scale 0.2 reached the memory limit of 15 GB, its generator stalled for seconds, and it was stopped after 27 losses. The three that were traced were leases whose grant took about 30 s.
+That run preceded the fix of `Grant`, and was not repeated. The original loss, on 10 cores, was never traced.
 
-**Test.** `internal/knownissues/testdata/load/overload-starves-requests.sh` shows the waits. No short script shows the loss reliably.
+## Still open
+
+The store cannot tell a delayed renewal from a crash. A lease expires if none arrives for 25 s past its deadline, or if the group's other renewals are punctual again first.
+Keeping every lease whose deadline passed during a deferral was not built: one second of lateness, as in a failover, would then add 25 s to a dead holder's lock.
+
+## Cost
+
+Only after a renewal has timed out: one ping, a wait of up to 1 s for requests and watches on a new session, and possibly a dial. A `Grant` that takes longer than its TTL returns one renewal later.
+
+## Tests
+
+`client` TestStalledRenewalIsAloneOnANewSession, TestRenewalsLeaveASessionThatOnlyReceives, TestRenewalsLeaveAServingNodeThatAnswersNone and TestGrantReplacesALeaseThatExpiredBeforeItsReply.
+`knownissues` TestLastDelayedRenewalOfAGroupFindsItsLease shows the rest.

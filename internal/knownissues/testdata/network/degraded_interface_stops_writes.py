@@ -2,8 +2,8 @@ from scenario import *
 
 # The role of the node, and the token bucket on its interface. A burst of 1400 bytes drops every larger packet, as an MTU mismatch does.
 FAULTS = {
-    "": ("leader", "rate 1gbit burst 1400 latency 50ms"),
-    "follower": ("follower", "rate 1gbit burst 1400 latency 50ms"),
+    "leader": ("leader", "rate 1gbit burst 1400 latency 50ms"),
+    "": ("follower", "rate 1gbit burst 1400 latency 50ms"),
     "leader_rate": ("leader", "rate 2mbit burst 32k latency 50ms"),
 }
 
@@ -24,7 +24,7 @@ def run_fault(site):
     send_line(process)
     result = read_result(site, process)
     lapsed_count = sum(count for state, count in result["clients"].items() if "has_lease=false" in state)
-    return result["max_wait"] < 5 and lapsed_count == 0, (
+    return result["max_wait"] < 2 and lapsed_count == 0, (
         f"expected puts to complete 15 to 30 s after one {role}'s interface degraded, got a wait of {result['max_wait']:.1f} s (timeout 10 s), "
         f"{lapsed_count} of 10 leases invalid, and {sum(map(site.is_ready, SOURCE))} nodes ready")
 

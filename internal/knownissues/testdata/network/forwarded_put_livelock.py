@@ -1,4 +1,4 @@
-"""One put of 1 MB through the standby is sent about ten times if the bridges receive 10 Mbit/s, at which it takes 0.8 s.
+"""One put of 1 MB through the standby reaches the bridges 5 to 8 times if they receive 10 Mbit/s. It needs one copy for the relay, and one for each mirror.
 
 CONTROL=1 kills one bridge, so that no idle relay can win a Confirm. RATE replaces the rate, and CLIENT_COUNT the number of concurrent puts.
 """
@@ -28,8 +28,8 @@ def check_put_returns(site):
     with ThreadPoolExecutor(CLIENT_COUNT) as executor:
         success_count = sum(executor.map(put_value, range(CLIENT_COUNT)))
     elapsed, sent_bytes, status = time.time() - start_time, count_bridge_bytes() - start_bytes, site.get_status()
-    return (success_count == CLIENT_COUNT and sent_bytes < 10e6 * CLIENT_COUNT,
-            f"expected: every put returns after a few copies; got: {success_count} of {CLIENT_COUNT} after {elapsed:.1f} s, with {sent_bytes / 1e6:.0f} MB sent to the bridges; {status['mode']} at epoch {status['epoch']}")
+    return (success_count == CLIENT_COUNT and sent_bytes < 4e6 * CLIENT_COUNT,
+            f"expected: every put returns after three copies; got: {success_count} of {CLIENT_COUNT} after {elapsed:.1f} s, with {sent_bytes / 1e6:.0f} MB sent to the bridges; {status['mode']} at epoch {status['epoch']}")
 
 
 run_scenario(check_put_returns)
