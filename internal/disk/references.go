@@ -2,9 +2,13 @@ package disk
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 )
+
+// maxSkippedBatchCount bounds the random gap in the IDs at each Open. They then last for over 100 million restarts.
+const maxSkippedBatchCount = 1 << 36
 
 // chunkCounts separates the two kinds of owner, so that an extra Release cannot damage a root.
 type chunkCounts struct {
@@ -43,6 +47,8 @@ func (t *referenceTable) load(roots map[string]Root, stored []ChunkID) {
 			t.garbage = append(t.garbage, id)
 		}
 	}
+	// The ID salts a chunk's checksum, so a directory that was emptied or restored must not use the IDs of its lost contents again.
+	t.lastID += deletionBatchSize * rand.N[ChunkID](maxSkippedBatchCount)
 }
 
 // allocateChunk returns a new ID with one reference.

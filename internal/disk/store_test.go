@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/zorvanne/cutover/internal/disk"
+	"github.com/zorvanne/cutover/internal/disk/diskv2"
 	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
@@ -306,4 +308,25 @@ func limitFileSize(t *testing.T, limitBytes uint64) (restoreLimit func()) {
 	testsupport.RequireNoError(t, unix.Getrlimit(unix.RLIMIT_FSIZE, &original))
 	testsupport.RequireNoError(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: limitBytes, Max: original.Max}))
 	return func() { testsupport.RequireNoError(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &original)) }
+}
+
+// A directory that was emptied or restored must not take a chunk of its earlier contents for its own.
+func TestChunkOfAnotherHistoryIsCorrupt(t *testing.T) {
+	backend := diskv2.NewBackend()
+	saveChunk := func(directory, contents string) (path string) {
+		store := openStore(t, backend, directory)
+		defer closeStore(t, store)
+		id, err := store.WriteChunk(t.Context(), []byte(contents))
+		testsupport.RequireNoError(t, err)
+		testsupport.RequireNoError(t, store.SaveRoot("root", disk.Root{Chunks: []disk.ChunkID{id}}))
+		return filepath.Join(directory, "chunks", fmt.Sprintf("%016x.chunk", id))
+	}
+	backup := t.TempDir()
+	for range 2 { // The backup is empty at first.
+		lost, restored := copyDirectory(t, backup), copyDirectory(t, backup)
+		writeFile(t, saveChunk(restored, "restored"), readFile(t, saveChunk(lost, "lost")))
+		_, err := recoverLog(backend, restored)
+		requireError(t, err, disk.ErrCorrupt)
+		saveChunk(backup, "backup")
+	}
 }
