@@ -33,7 +33,7 @@ type State struct {
 
 // SiteState is the durable state of one site.
 type SiteState struct {
-	// Version counts the entries that changed this site.
+	// Version counts the entries that changed more than this site's History and Audit.
 	Version  uint64        `json:"version"`
 	Site     plan.Site     `json:"site"`
 	Settings plan.Settings `json:"settings"`
@@ -241,9 +241,14 @@ func (r Record) checkSuccessor(decision Decision) error {
 }
 
 func (s State) replaceSite(site SiteState) State {
+	site.Version++
+	return s.storeSite(site)
+}
+
+// storeSite keeps site.Version, so the decisions, commands and probes in flight stay valid.
+func (s State) storeSite(site SiteState) State {
 	sites := make(map[string]SiteState, len(s.Sites)+1)
 	maps.Copy(sites, s.Sites)
-	site.Version++
 	if !s.HasEarlierRules {
 		site.FormerClusters = s.Sites[site.Site.Name].listFormerClusters(site)
 	}

@@ -136,11 +136,16 @@ func (s State) applySubmission(entry Entry) (State, error) {
 			s, site = s.submit(submission, index, cmp.Or(conflict, entry.Refusals[name]))
 		}
 		progress, _ := site.FindProgress(submission.ID) // Both branches record it.
-		if progress.Outcome == OutcomeRefused && !s.HasEarlierRules && submission.Step.Action != ActionPause {
+		changesOnlyHistory := progress.Outcome == OutcomeRefused && !s.HasEarlierRules
+		if changesOnlyHistory && submission.Step.Action != ActionPause {
 			conflict = cmp.Or(conflict, describeHaltedSequence(name))
 		}
 		site.appendAudit(entry.Origin, submission.Step.String(), progress.Outcome, progress.Message)
-		s = s.replaceSite(site)
+		if changesOnlyHistory {
+			s = s.storeSite(site) // A script that repeats a refused step must not hold up a recovery.
+		} else {
+			s = s.replaceSite(site)
+		}
 	}
 	return s, nil
 }
