@@ -22,6 +22,7 @@ import (
 	"github.com/zorvanne/cutover/internal/security"
 	"github.com/zorvanne/cutover/internal/security/certs"
 	"github.com/zorvanne/cutover/internal/testbed"
+	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -57,6 +58,7 @@ type auditRun struct {
 	monitor        *testbed.Monitor
 	recorder       *recorder
 	actors         []*actor
+	stalls         *testsupport.StallMeter
 	// faultMutex is held for reading during each fault.
 	faultMutex sync.RWMutex
 }
@@ -82,6 +84,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			r.recordMigration(bridgeRestarts)
 			t.Log(summarizeRecord(&r.recorder.record))
 			r.reportViolations(checkRecord(&r.recorder.record))
+			r.reportViolations(checkWaits(&r.recorder.record, r.sumStalls))
 		})
 	}
 }
@@ -112,6 +115,7 @@ func (r *auditRun) logEvent(format string, arguments ...any) {
 }
 
 func (r *auditRun) startTopology() {
+	r.stalls = testsupport.StartStallMeter(r.t)
 	directory, err := os.MkdirTemp("", fmt.Sprint("audit-", r.seed, "-"))
 	r.requireSuccess(err)
 	r.t.Cleanup(func() {

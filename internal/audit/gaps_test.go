@@ -37,14 +37,17 @@ func (c *checker) mayBeSkipped(revision int64) bool {
 	return slices.ContainsFunc(c.gaps, func(g gap) bool { return g.from < revision && revision < g.to })
 }
 
-// mayBeUncertain reports whether revision precedes a jump, and neither it nor a later one reached a client before the time of that jump.
-// Its write was then in flight during a restart; see journal/bug-uncertain-revision-keeps-its-number.md.
+// mayBeUncertain reports whether revision precedes a jump, and neither it nor a later one reached a client before the time of that jump,
+// or of the restored backup. Its write was then in flight during a restart or that backup; see journal/bug-uncertain-revision-keeps-its-number.md.
 func (c *checker) mayBeUncertain(revision int64) bool {
 	index := slices.IndexFunc(c.gaps, func(g gap) bool { return revision <= g.from })
 	if index < 0 || c.StartedAt == 0 {
 		return false
 	}
 	jumpedAt := time.Duration(c.gaps[index].to-c.StartedAt) * time.Microsecond
+	if revision <= c.LastBackupWrite {
+		jumpedAt = min(jumpedAt, c.BackupAt)
+	}
 	for seenRevision, seenAt := range c.firstSeenAt {
 		if seenRevision > revision && seenAt <= jumpedAt {
 			return false
@@ -115,6 +118,15 @@ func TestCheckerJudgesCompactionBeforeJump(t *testing.T) {
 	}{
 		{"valid", "", func(*record) {}},
 		{"watch starts just after an uncertain revision", "", func(r *record) { r.Watches = append(r.Watches, lateWatch) }},
+		{"revision that was in flight during the backup", "", func(r *record) {
+			r.StartedAt, r.LastBackupWrite, r.Watches = jumpEnd-1, 9, append(r.Watches, lateWatch)
+		}},
+		{"revision that was written after the backup", "P3 explicit end", func(r *record) {
+			r.StartedAt, r.LastBackupWrite, r.Watches = jumpEnd-1, 7, append(r.Watches, lateWatch)
+		}},
+		{"revision that was seen before the backup", "P3 explicit end", func(r *record) {
+			r.StartedAt, r.LastBackupWrite, r.BackupAt, r.Watches = jumpEnd-1, 9, 190, append(r.Watches, lateWatch)
+		}},
 		{"earlier watch ends at the gap after receiving the uncertain events", "P3 explicit end", func(r *record) {
 			r.Watches = append(r.Watches, watchRecord{Client: "early", Prefix: rootPrefix, StartRevision: 2, IsCompacted: true, Batches: r.Watches[0].Batches[:1]})
 		}},

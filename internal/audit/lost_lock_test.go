@@ -11,7 +11,7 @@ import (
 )
 
 // restoreWithHeldLocks restores a backup that has the leases of two locks, but only the key of one. The other
-// must be lost within its TTL although its renewals succeed. checkRestartRecord exempts holds with lost tokens.
+// must be lost within maxWait of its holder's reconnection, although its renewals succeed.
 func restoreWithHeldLocks(r *auditRun) {
 	ctx := r.t.Context()
 	a := r.actors[slices.IndexFunc(r.actors, func(a *actor) bool {
@@ -35,11 +35,17 @@ func restoreWithHeldLocks(r *auditRun) {
 	restore()
 	start()
 	r.waitForWrites()
+	reconnectedAt := r.recorder.getTime()
 	r.requireSuccess(testbed.WaitUntil(ctx, progressTimeout, func(context.Context) error {
-		if !lost.getDeadline().IsZero() {
-			return fmt.Errorf("%s still holds %s, which the restore has lost", a.name, lost.getKey())
+		now := r.recorder.getTime()
+		if lost.getDeadline().IsZero() {
+			return nil
 		}
-		return nil
+		err := fmt.Errorf("%s still holds %s, which the restore has lost, %v after it has reconnected", a.name, lost.getKey(), now-reconnectedAt)
+		if now-reconnectedAt-r.sumStalls(reconnectedAt, now) > maxWait {
+			r.t.Fatal(err)
+		}
+		return err
 	}))
 	if kept.getDeadline().IsZero() {
 		r.t.Errorf("%s no longer holds %s, which the backup has", a.name, kept.getKey())

@@ -190,6 +190,8 @@ type record struct {
 	BackupAt time.Duration
 	// BackupEndedAt is when that backup was complete, or 0.
 	BackupEndedAt time.Duration
+	// LastBackupWrite is the highest surviving revision of a write that was in flight during the backup of a lossy restore, or 0.
+	LastBackupWrite int64
 	// FinalRevision and FinalEntries are read from the target after the source is gone.
 	FinalRevision int64
 	FinalEntries  []entry

@@ -144,6 +144,23 @@ func restartDuringSteps(r *auditRun) {
 	}
 }
 
+// restoreDuringRun restores both clusters from before the moves of a run that the orchestrator continues.
+func restoreDuringRun(r *auditRun) {
+	restore := r.takeBackup(source, target)
+	outputs := make(chan string, 1)
+	go func() {
+		output, _ := r.runCommand(r.t.Context(), "run")
+		outputs <- output
+	}()
+	r.waitForStatus(`observing the move of group "group_1"`)
+	start := r.killRoles(source, target)
+	restore()
+	start()
+	if output := <-outputs; !strings.Contains(output, "interrupted") {
+		r.t.Errorf("cutover run was not interrupted, although the move of group_1 is lost:\n%s", output)
+	}
+}
+
 // quarantineTarget restores an async source while the target, which holds later writes, is down.
 func quarantineTarget(r *auditRun) {
 	restore := r.takeBackup(source)
@@ -338,6 +355,7 @@ var restartCases = []restartCase{
 		r.completeCommands("cancel")
 	}},
 	{name: "standalone source is restored while locks are held", state: standalone, isLossy: true, isDefault: true, inject: restoreWithHeldLocks},
+	{name: "clusters forget the moves of a run", state: async, isLossy: true, inject: restoreDuringRun},
 }
 
 // killWithRestart kills the processes of all the roles at once, and starts those of restarted again.
@@ -483,10 +501,13 @@ func checkRestartRecord(r record, c restartCase) []violation {
 			watch.Cursor = max(watch.Cursor, lossCursor)
 		}
 	}
-	tokens := map[string]int64{}
+	previousHolds := map[string]lockHold{}
 	for _, hold := range slices.SortedFunc(slices.Values(r.Holds), func(a, b lockHold) int { return cmp.Compare(a.Start, b.Start) }) {
-		all.require(hold.Token > tokens[hold.Name], "P4 token order", "%+v follows token %d", hold, tokens[hold.Name])
-		tokens[hold.Name] = hold.Token
+		previous := previousHolds[hold.Name]
+		all.require(hold.Token > previous.Token, "P4 token order", "%+v follows token %d", hold, previous.Token)
+		// Only a jump can separate a lost hold from one that overlaps it. restoreWithHeldLocks bounds that overlap.
+		all.require(hold.Start >= previous.End || hold.Token-previous.Token >= minJumpLength, "P4 one holder", "%+v overlaps %+v", hold, previous)
+		previousHolds[hold.Name] = hold
 	}
 	all.checkOrder()
 	r.Leases = slices.Clone(r.Leases)
@@ -496,9 +517,13 @@ func checkRestartRecord(r record, c restartCase) []violation {
 	r.Holds = slices.DeleteFunc(slices.Clone(r.Holds), func(hold lockHold) bool { return isLost(hold.Token) })
 	r.Operations = slices.Clone(r.Operations)
 	for index := range r.Operations {
-		// The backup may hold an unreleased attempt of a write whose retry was acknowledged in the lost history.
-		if o := &r.Operations[index]; isLost(o.Revision) && o.Start < r.BackupEndedAt && o.End > r.BackupAt && !o.isRead() {
+		switch o := &r.Operations[index]; {
+		case o.Start >= r.BackupEndedAt || o.End <= r.BackupAt || o.isRead():
+		case isLost(o.Revision):
+			// The backup may hold an unreleased attempt of a write whose retry was acknowledged in the lost history.
 			o.Outcome, o.Revision, o.HadEffect, o.MustSucceed = outcomeUnknown, 0, false, false
+		default:
+			r.LastBackupWrite = max(r.LastBackupWrite, o.Revision)
 		}
 	}
 	r.Operations = slices.DeleteFunc(r.Operations, func(o operation) bool { return isLost(o.Revision) })
@@ -519,6 +544,7 @@ func TestCheckerJudgesRecordsWithLostRevisions(t *testing.T) {
 		{name: "loss that is not permitted", rule: "P3 exactly once", batches: []eventBatch{lostBatch}},
 		{name: "watch continues after a lost event", rule: "P3 lost cursor", isLossy: true, batches: []eventBatch{lostBatch, laterBatch}},
 		{name: "lost token is assigned again", rule: "P4 token order", isLossy: true, holds: []lockHold{{Token: nextRevision, Start: 190}, {Token: nextRevision, Start: 200}}},
+		{name: "lost holds overlap", rule: "P4 one holder", isLossy: true, holds: []lockHold{{Token: nextRevision, Start: 190, End: 210}, {Token: nextRevision + 1, Start: 200}}},
 	} {
 		r := createValidRecord()
 		r.FaultsSince = jumpEnd - 1

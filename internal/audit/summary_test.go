@@ -7,23 +7,16 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 )
-
-// isCoveredByP5 reports whether o met no fault, or one covered fault. A fault counts until its process has had time to recover.
-func isCoveredByP5(r *record, o *operation) bool {
-	const recoveryTime = 2 * time.Second
-	faults := slices.DeleteFunc(slices.Clone(r.Faults), func(f faultRecord) bool { return f.Start > o.End || f.End+recoveryTime < o.Start })
-	return len(faults) == 0 || len(faults) == 1 && faults[0].IsCovered
-}
 
 // summarizeRecord returns the size of r and the longest wait of each kind of client and request.
 func summarizeRecord(r *record) string {
 	longest, outcomeCounts := map[string]operation{}, map[outcome]int{}
+	outages := listOutages(r)
 	for _, o := range r.Operations {
 		outcomeCounts[o.Outcome]++
-		if o.isAcquisition() || o.Kind == kindPagedRead || o.IsUnauthorized {
-			continue // Their duration is not that of one request.
+		if !o.isSingleRequest() {
+			continue
 		}
 		name, _, _ := strings.Cut(o.Client, "-")
 		if o.isRead() {
@@ -32,7 +25,7 @@ func summarizeRecord(r *record) string {
 			name += " write"
 		}
 		names := []string{name}
-		if strings.HasPrefix(name, "library") && isCoveredByP5(r, &o) {
+		if isCoveredByP5(outages, &o) {
 			names = append(names, "with at most one fault, library")
 		}
 		for _, name := range names {
