@@ -14,7 +14,8 @@ granted at least 5 s. With 50 sessions that ask for 2 s, a promote and a pause o
 npm `etcd3` keeps 2 s: it renews on time and gives up only after two TTLs.
 
 **Cost.** A dead clientv3 lease of 2 to 4 s lasts 5 s. `bench` asks for 5 s through stock clients. The audit's stock clients get their leases of 2 s from
-a library client, because its stalls, of up to 4 s, must still expire a stock lock; it thus no longer sends stock grants during faults.
+a library client, because its stalls, of up to 4 s, must still expire a stock lock; that first left it without stock grants during faults, as a model reviewer noted.
+Each stock client now also sends about four grants a second, and the audit holds those leases to the TTL in the reply.
 
 **Test.** `TestShortestClientv3LeaseOutlastsAStallOfTwoSeconds`.
 

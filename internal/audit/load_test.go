@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -181,27 +182,59 @@ func (a *actor) runShortWatches(ctx context.Context, random *rand.Rand) {
 	}
 }
 
-// runShortLeases renews each lease a few times, some of them after the TTL, and abandons or revokes it.
+// runShortLeases uses one lease of shortTTL at a time. A stock client also sends grants of its own, whose TTL the server raises.
 func (a *actor) runShortLeases(ctx context.Context, random *rand.Rand) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	if stock, isStock := a.driver.(stockDriver); isStock {
+		seed := random.Uint64()
+		group.Go(func() { a.runStockGrants(ctx, stock, seed) })
+	}
 	for index := 0; ctx.Err() == nil; index++ {
-		leaseCtx, cancel := context.WithTimeout(ctx, 2*stockTimeout)
-		lease := leaseRecord{Client: a.name, Key: fmt.Sprint(leasePrefix, a.name, "/", index), ValidUntil: a.recorder.getTime() + shortTTL, IsAbandoned: true}
-		if id, err := a.driver.grantLease(leaseCtx, shortTTL); err == nil {
-			a.recordOperation(operation{Kind: kindPut, Key: lease.Key, Value: a.createValue(0), Lease: id}, 0)
-			for range random.IntN(3) {
-				sleepFor(leaseCtx, drawDuration(random, shortTTL*3/2))
-				if sentAt := a.recorder.getTime(); a.driver.renewLease(leaseCtx, id) == nil {
-					lease.ValidUntil = sentAt + shortTTL
-				}
-			}
-			if random.IntN(4) == 0 {
-				lease.ValidUntil = min(lease.ValidUntil, a.recordOperation(operation{Kind: kindRevoke, Key: lease.Key, Lease: id}, 0).Start)
-			}
-			a.recorder.updateRecord(func(r *record) { r.Leases = append(r.Leases, lease) })
-		}
-		cancel()
+		a.recordShortLease(ctx, random, fmt.Sprint(index), func(ctx context.Context) (int64, time.Duration, error) {
+			id, err := a.driver.grantLease(ctx, shortTTL)
+			return id, shortTTL, err
+		})
 		sleepFor(ctx, 200*time.Millisecond)
 	}
+}
+
+// runStockGrants overlaps its leases, so that grants are in flight during every fault.
+func (a *actor) runStockGrants(ctx context.Context, stock stockDriver, seed uint64) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	random := rand.New(rand.NewPCG(seed, 0))
+	for index := uint64(1); ctx.Err() == nil; index++ {
+		group.Go(func() {
+			a.recordShortLease(ctx, rand.New(rand.NewPCG(seed, index)), fmt.Sprint("own-", index), func(ctx context.Context) (int64, time.Duration, error) {
+				return stock.sendGrant(ctx, shortTTL)
+			})
+		})
+		sleepFor(ctx, drawDuration(random, 500*time.Millisecond))
+	}
+}
+
+// recordShortLease renews a lease a few times, some of them after the TTL that grantLease returns, and abandons or revokes it.
+func (a *actor) recordShortLease(ctx context.Context, random *rand.Rand, keySuffix string, grantLease func(context.Context) (int64, time.Duration, error)) {
+	ctx, cancel := context.WithTimeout(ctx, 2*stockTimeout)
+	defer cancel()
+	grantSentAt := a.recorder.getTime()
+	id, ttl, err := grantLease(ctx)
+	if err != nil {
+		return
+	}
+	lease := leaseRecord{Client: a.name, Key: leasePrefix + a.name + "/" + keySuffix, ValidUntil: grantSentAt + ttl, IsAbandoned: true}
+	a.recordOperation(operation{Kind: kindPut, Key: lease.Key, Value: a.createValue(0), Lease: id}, 0)
+	for range random.IntN(3) {
+		sleepFor(ctx, drawDuration(random, ttl*3/2))
+		if sentAt := a.recorder.getTime(); a.driver.renewLease(ctx, id) == nil {
+			lease.ValidUntil = sentAt + ttl
+		}
+	}
+	if random.IntN(4) == 0 {
+		lease.ValidUntil = min(lease.ValidUntil, a.recordOperation(operation{Kind: kindRevoke, Key: lease.Key, Lease: id}, 0).Start)
+	}
+	a.recorder.updateRecord(func(r *record) { r.Leases = append(r.Leases, lease) })
 }
 
 // createLongLease attaches a key to a lease that must outlive the run.

@@ -148,11 +148,17 @@ func (d stockDriver) grantLease(ctx context.Context, ttl time.Duration) (int64, 
 	if ttl < replication.MinClientv3TTLSeconds*time.Second {
 		return d.library.grantLease(ctx, ttl)
 	}
+	id, _, err := d.sendGrant(ctx, ttl)
+	return id, err
+}
+
+// sendGrant returns the TTL for which the lease must last: the longer of ttl and the one in the reply.
+func (d stockDriver) sendGrant(ctx context.Context, ttl time.Duration) (id int64, grantedTTL time.Duration, err error) {
 	response, err := d.Grant(ctx, int64(ttl.Seconds()))
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
-	return int64(response.ID), nil
+	return int64(response.ID), max(ttl, time.Duration(response.TTL)*time.Second), nil
 }
 
 func (d stockDriver) renewLease(ctx context.Context, id int64) error {
