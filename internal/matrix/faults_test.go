@@ -26,11 +26,16 @@ var speedRules = []history.Rule{
 	history.RuleWriteLatency, history.RuleP99WriteLatency, history.RuleReadLatency, history.RuleStaleness, history.RuleFaultLatency,
 }
 
-const faultDurationMS = 4000
+const (
+	faultDurationMS = 4000
+	// maxStalledExpiryDelayMS is the expiry delay that no stall excuses: lease.MaxExpiryDelay, and the outage of one fault.
+	maxStalledExpiryDelayMS = 32_000
+)
 
 // isExpiryDelayedByStalls reports whether violation is of the expiry delay, and that is within its limit without the machine's stalls.
-func isExpiryDelayedByStalls(t *testing.T, report *bench.Report, violation history.Violation, stalls *testsupport.StallMeter) bool {
-	if violation.Rule != history.RuleLeaseExpiry {
+// The limit of split-ownership, which is about the failover of locks, holds in spite of stalls.
+func isExpiryDelayedByStalls(t *testing.T, caseName string, report *bench.Report, violation history.Violation, stalls *testsupport.StallMeter) bool {
+	if violation.Rule != history.RuleLeaseExpiry || caseName == "split-ownership" || report.MaxLeaseExpiryDelayMS > maxStalledExpiryDelayMS {
 		return false
 	}
 	data, err := os.ReadFile(filepath.Join(report.Directory, bench.HistoryDirectory, "manifest.json"))
@@ -72,7 +77,7 @@ func TestSeededPartOfTheMatrix(t *testing.T) {
 		}
 		t.Logf("%s: %d leases expired, at most %v ms late", result.Name, report.ExpiredLeaseCount, report.MaxLeaseExpiryDelayMS)
 		for _, violation := range report.Violations {
-			if !slices.Contains(speedRules, violation.Rule) && !isExpiryDelayedByStalls(t, report, violation, stalls) {
+			if !slices.Contains(speedRules, violation.Rule) && !isExpiryDelayedByStalls(t, result.Name, report, violation, stalls) {
 				t.Errorf("%s: %s: %s", result.Name, violation.Rule, violation.Message)
 			}
 		}
