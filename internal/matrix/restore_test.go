@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -39,7 +40,7 @@ type restoreSite struct {
 	config  client.Config
 	library *client.Client
 	stock   *clientv3.Client
-	// maxResumePoint is the revision before the restore.
+	// maxResumePoint is the revision before the restore, until the watches with lost cursors have ended.
 	maxResumePoint kv.Revision
 }
 
@@ -178,6 +179,8 @@ func (s *restoreSite) checkRestore(kept, lost []kv.Revision, restore func()) []k
 	if _, _, err := s.library.Range(s.ctx, kv.SingleKey(watchedKey), client.AtRevision(lastLost)); !errors.Is(err, kv.ErrCompacted) {
 		s.t.Fatalf("a read at lost revision %d returned error %v, expected a compacted error", lastLost, err)
 	}
+	// Later watches have no lost cursor, so a resume point may follow the jump.
+	s.maxResumePoint = math.MaxInt64
 	s.requireEvents(s.startWatches(kept[0]), slices.Concat(kept, written))
 	return written
 }
