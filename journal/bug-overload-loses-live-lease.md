@@ -24,13 +24,14 @@ Every run, on 4 cores of a busy machine, with at most 1.7 s of CPU time stolen. 
 | Requests wait 1 s | 3, 1, 3 | 0, 0, 0 | not logged, not logged, 15 to 18 | 525, 512, 570 |
 | Watches too | 3, 1 | 0, 0 | 21, 18 to 21 | 19, 2 |
 | Ping | 3, 1, 2 | 0, 0, 0 | 9 to 12, 3 to 6, 6 to 9 | 0, 1, 2 |
-| All | 1, 2, 3 | 0, 0, 0 | 9 to 12, 15 to 18, 9 to 12 | 6, 1,128, 1 |
+| All | 1, 2, 3, 2 | 0, 0, 0, 0 | 9 to 12, 15 to 18, 9 to 12, 9 to 12 | 6; 1,128; 1; 1 |
 
-Builds and tests shared the cores, and in the last row two other clusters under load did.
+Builds and tests shared the cores, and in the first three runs of the last row two other clusters under load did.
 
 ## `flow-half-cpu`
 
-Scale 0.1 on 4 cores lost none. Scale 0.2 reached the memory limit of 15 GB, its generator stalled for seconds, and it was stopped after 27 losses. The three that were traced were leases whose grant took about 30 s.
+Scale 0.1 on 4 cores lost none in three runs. A fourth, with [another order of admission](bug-overload-starves-reads.md), reached the memory limit, stalled its generator for 8 s and more, and lost 4 at the bound of 25 s.
+Scale 0.2 reached the memory limit of 15 GB, its generator stalled for seconds, and it was stopped after 27 losses. The three that were traced were leases whose grant took about 30 s.
 That run preceded the fix of `Grant`, and was not repeated. The original loss, on 10 cores, was never traced.
 
 ## Still open

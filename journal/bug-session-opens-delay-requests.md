@@ -10,6 +10,8 @@ On real processes it takes far more. Five v1 nodes shared one core, without TLS,
 | 9,000 | 17,103 | 1,790 |
 | 16,000 | 42,814; 48,483 | 2,023; 2,581 |
 
+With the measuring client on the cores of the others, as in the script, the longest was 1,270 ms for 16,000 clients, and 2,133, 1,840 and 1,530 ms for 24,000. So the script often passes.
+
 **Cause.** Only TLS handshakes are limited. A node accepts and opens every plaintext session at once, and a client dials again when that takes over 400 ms.
 
 **No fix has been tried.** The candidate is to put opens behind the newest-first limiter of TLS handshakes. That would also slow a failover, whose clients must reconnect within 2 s.

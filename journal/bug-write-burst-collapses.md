@@ -21,11 +21,11 @@ All ran on 4 cores of a busy machine. Each row adds to the previous one.
 |---|---|---|
 | Client's timeout | 151, 166 | 113 |
 | Node's delay, order of attempts | 300 in 27 s | 132, with 440 repeats by the nodes |
-| Empty command | 300 in 30, 37 and 29 s | 149; 320 in 38 s; 315; 320 in 39 s; 200 |
+| Empty command | 300 in 30, 37 and 29 s | 149; 320 in 38 s; 315; 320 in 39 s; 200; 267 |
 
 ## Still open
 
-32 clients with two puts each still send 1.5 or more copies of each, and in three runs of five some put timed out. In a run that finished, 51 of 78 moves followed the stall timeout, which each client must first
+32 clients with two puts each still send 1.5 or more copies of each, and in four runs of six some put timed out. In a run that finished, 51 of 78 moves followed the stall timeout, which each client must first
 reach, and 27 a node that was not serving. The node would have to announce the length of Raft's queue without lengthening the detection of its own failure; that was not built.
 
 ## Cost
