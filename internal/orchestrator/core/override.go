@@ -122,7 +122,7 @@ func NewStandaloneTakeover(now time.Time, site plan.Site, observation Observatio
 	case other.latest.Control.IsPrimary(other.Name):
 		return 0, nil, fmt.Errorf("cluster %s is running as the primary of epoch %d; stop its nodes first", other.Name, other.getEpoch())
 	case !other.isHealthy() && f.findWitness(other) != "":
-		return 0, nil, fmt.Errorf("%s reaches cluster %s, which may be the primary and gives this command no quorum of statuses; stop its nodes first", f.findWitness(other), other.Name)
+		return 0, nil, fmt.Errorf("%s reaches cluster %s, which may be the primary and gives this command no quorum of statuses; stop its nodes first, or try again if a cluster has just started or stopped", f.findWitness(other), other.Name)
 	}
 	to := replication.Configuration{Epoch: f.getOverrideEpoch(now, cluster), Primary: name}
 	return cluster.role, &replication.Command{Transition: &replication.Transition{Kind: replication.Takeover, From: cluster.getEpoch(), To: to}}, nil
