@@ -5,9 +5,10 @@
 **Cause.** The supervisor was in another group of the same session, so the caller's group was not orphaned while the command ran.
 When a group with a stopped member becomes orphaned, the kernel sends it SIGHUP.
 
-**Fix.** The supervisor starts the command, and then leaves the session.
+**Fix.** The supervisor leaves the session. It can do so only after the fork, because a process cannot put its child into a group of another session.
+In the first attempt, 34 of 200 commands on busy cores ran before that, while a signal to the job could still reach the supervisor.
+The child is now a launcher that waits for the supervisor, and then executes the command.
 
-**Cost.** It can leave only after that start, because a process cannot put its child into a group of another session.
-A SIGKILL or SIGSTOP to the job between those two system calls reaches the supervisor too.
+**Cost.** One more start of the binary.
 
-**Test.** `cli` TestLockCommandSparesItsCallersStoppedProcesses.
+**Test.** `cli` TestLockCommandSparesItsCallersStoppedProcesses and TestLockCommandStartsAfterItsSupervisorHasLeftTheSession.

@@ -5,8 +5,9 @@
 **Cause.** `Pdeathsig` ended only the command, and `kv lock` released the lock at once.
 
 **Fix.** `kv lock` is a subreaper too. If a signal ends the supervisor, it terminates its own descendants before it releases the lock.
+A second tester crashed the supervisor, whose status 2 passed for the command's. A crash now ends with SIGABRT.
 
 **Cost.** Those include children that it inherited through `exec`. If both processes are killed, nothing is left to signal the command's children:
 that would need a cgroup or a PID namespace, and so privileges. The fencing token covers that case.
 
-**Test.** The case "supervisor killed" of `cli` TestLockCommandEndsWithItsDescendants.
+**Test.** The cases "supervisor killed" and "supervisor crashed" of `cli` TestLockCommandEndsWithItsDescendants.

@@ -51,7 +51,7 @@ func newKVCommand() *cobra.Command {
 	set.DurationVar(&flags.timeout, "timeout", 10*time.Second, "timeout for connecting and for each request")
 	set.BoolVar(&flags.json, "json", false, "print one JSON object a line")
 	addIdentityFlag(set)
-	command.AddCommand(newKVGetCommand(flags), newKVPutCommand(flags), newKVDeleteCommand(flags), newKVWatchCommand(flags), newKVLockCommand(flags), newKVSupervisorCommand())
+	command.AddCommand(newKVGetCommand(flags), newKVPutCommand(flags), newKVDeleteCommand(flags), newKVWatchCommand(flags), newKVLockCommand(flags), newKVSupervisorCommand(), newKVLauncherCommand())
 	return command
 }
 

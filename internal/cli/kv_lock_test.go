@@ -8,6 +8,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/testsupport"
@@ -21,13 +22,14 @@ func TestLockCommandEndsWithItsDescendants(t *testing.T) {
 		recipient string
 		ttl       string
 	}{
-		"lost":              {0, "", "1h"},
-		"hangup":            {syscall.SIGHUP, "holder", "1h"},
-		"killed":            {syscall.SIGKILL, "holder", "1h"},
-		"group killed":      {syscall.SIGKILL, "group", "1h"},
-		"group stopped":     {syscall.SIGSTOP, "group", "4s"},
-		"supervisor killed": {syscall.SIGKILL, "supervisor", "1h"},
-		"command failed":    {syscall.SIGUSR1, "command", "1h"},
+		"lost":               {0, "", "1h"},
+		"hangup":             {syscall.SIGHUP, "holder", "1h"},
+		"killed":             {syscall.SIGKILL, "holder", "1h"},
+		"group killed":       {syscall.SIGKILL, "group", "1h"},
+		"group stopped":      {syscall.SIGSTOP, "group", "4s"},
+		"supervisor killed":  {syscall.SIGKILL, "supervisor", "1h"},
+		"supervisor crashed": {syscall.SIGABRT, "supervisor", "1h"},
+		"command failed":     {syscall.SIGUSR1, "command", "1h"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startKVFixture(t, "v2")
@@ -43,10 +45,6 @@ func TestLockCommandEndsWithItsDescendants(t *testing.T) {
 			var workerID, supervisorID, commandID int
 			_, err = fmt.Fscan(reader, &workerID, &supervisorID, &commandID)
 			testsupport.RequireNoError(t, err)
-			testsupport.WaitUntil(t, 20*time.Second, "the supervisor has left the job's group", func() bool {
-				groupID, err := syscall.Getpgid(supervisorID)
-				return err == nil && groupID != holder.Process.Pid
-			})
 
 			switch trigger.recipient {
 			case "":
@@ -93,4 +91,32 @@ until grep -q stopped /proc/$!/status; do sleep 0.01; done
 	if output, err := caller.CombinedOutput(); err != nil || string(output) != "State:\tT (stopped)\n" {
 		t.Errorf("the caller printed %q with error %v, expected only that its other process is still stopped", output, err)
 	}
+}
+
+func TestLockCommandStartsAfterItsSupervisorHasLeftTheSession(t *testing.T) {
+	f := startKVFixture(t, "v2")
+	for range 30 {
+		f.requireOutput("", "lock", "/lock", "--", "sh", "-c", `read -r _ _ _ _ _ session _ </proc/$PPID/stat; test $session = $PPID`)
+	}
+}
+
+func TestFailedLockCommandKeepsTheEndOfItsLog(t *testing.T) {
+	f := startKVFixture(t, "v2")
+	// The logger reads only after the script has exited.
+	const script = `echo message | (while kill -0 $$ 2>/dev/null; do :; done; sleep 0.2; cat) & exit 1`
+	arguments := slices.Concat([]string{"kv"}, f.flags, []string{"lock", "/lock", "--", "sh", "-c", script})
+	if output, err := exec.CommandContext(f.ctx, os.Args[0], arguments...).Output(); err == nil || string(output) != "message\n" {
+		t.Errorf("kv lock printed %q with error %v, expected the message and the script's failure", output, err)
+	}
+}
+
+func TestTerminationOfDescendantsHasATimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		terminateDescendants(nil, func(syscall.Signal) {
+			if elapsed := time.Since(start); elapsed > supervisorTimeout {
+				t.Fatalf("a descendant that survives SIGKILL was still signalled after %v", elapsed)
+			}
+		})
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"syscall"
 	"time"
@@ -25,6 +26,8 @@ import (
 
 const (
 	supervisorName = "supervise"
+	// ownExecutable stays valid if an upgrade has replaced the binary.
+	ownExecutable = "/proc/self/exe"
 	// killInterval separates the rounds of SIGKILL, each of which can miss a process that is being forked.
 	killInterval = 20 * time.Millisecond
 	// supervisorTimeout bounds the wait for processes that SIGKILL does not end.
@@ -42,7 +45,7 @@ func runSupervised(ctx context.Context, command *cobra.Command, arguments, envir
 	if err := becomeSubreaper(); err != nil {
 		return err
 	}
-	reader, writer, err := os.Pipe()
+	reader, writer, err := openInheritedPipe()
 	if err != nil {
 		return err
 	}
@@ -50,12 +53,7 @@ func runSupervised(ctx context.Context, command *cobra.Command, arguments, envir
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go sendDeadlines(ctx, writer, getDeadline)
-	// ExtraFiles would replace descriptor 3, which the command may inherit from the shell.
-	if _, err := unix.FcntlInt(reader.Fd(), unix.F_SETFD, 0); err != nil {
-		return fmt.Errorf("make the deadline pipe inheritable: %w", err)
-	}
-	// This path stays valid if an upgrade has replaced the binary.
-	supervisor := exec.CommandContext(ctx, "/proc/self/exe", append([]string{"kv", supervisorName, fmt.Sprint(reader.Fd()), "--"}, arguments...)...)
+	supervisor := exec.CommandContext(ctx, ownExecutable, append([]string{"kv", supervisorName, fmt.Sprint(reader.Fd()), "--"}, arguments...)...)
 	supervisor.Stdin, supervisor.Stdout, supervisor.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
 	supervisor.Env, supervisor.WaitDelay = environment, supervisorTimeout
 	supervisor.Cancel = func() error { return supervisor.Process.Signal(syscall.SIGTERM) }
@@ -65,20 +63,12 @@ func runSupervised(ctx context.Context, command *cobra.Command, arguments, envir
 	defer runtime.UnlockOSThread()
 	err = supervisor.Run()
 	if state := supervisor.ProcessState; state != nil && !state.Exited() {
-		terminateOrphans()
+		// A killed supervisor has left the command's processes to this one.
+		reaped := make(chan struct{})
+		go reapChildren(0, nil, reaped)
+		terminateDescendants(reaped, signalDescendants)
 	}
 	return err
-}
-
-// terminateOrphans terminates the processes that a killed supervisor has left to this one.
-func terminateOrphans() {
-	ctx, cancel := context.WithTimeout(context.Background(), supervisorTimeout)
-	defer cancel()
-	go func() {
-		defer cancel()
-		reapChildren(0, nil, make(chan struct{}))
-	}()
-	terminateDescendants(ctx.Done())
 }
 
 func newKVSupervisorCommand() *cobra.Command {
@@ -88,6 +78,8 @@ func newKVSupervisorCommand() *cobra.Command {
 		Hidden: true,
 		Args:   cobra.MinimumNArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			// A crash must end with a signal, or `kv lock` would take it for the command's exit.
+			debug.SetTraceback("crash")
 			ctx, err := followDeadlines(command.Context(), arguments[0])
 			if err != nil {
 				return err
@@ -130,29 +122,29 @@ func superviseCommand(ctx context.Context, arguments []string) (exitCode int, _ 
 	if err := becomeSubreaper(); err != nil {
 		return 0, err
 	}
-	child := exec.Command(arguments[0], arguments[1:]...)
-	child.Stdin, child.Stdout, child.Stderr = os.Stdin, os.Stdout, os.Stderr
-	child.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	runtime.LockOSThread()
-	if err := child.Start(); err != nil {
+	commandID, err := startCommand(arguments)
+	if err != nil {
 		return 0, err
 	}
-	// From another group of the same session, this process would keep the job's group from being orphaned
-	// until the command exits. The kernel would then send SIGHUP to that group if a member is stopped.
-	if _, err := syscall.Setsid(); err != nil {
-		return 0, fmt.Errorf("leave the session: %w", err)
-	}
 	statuses, reaped := make(chan syscall.WaitStatus, 1), make(chan struct{})
-	go reapChildren(child.Process.Pid, statuses, reaped)
+	go reapChildren(commandID, statuses, reaped)
 	var status syscall.WaitStatus
 	select {
 	case status = <-statuses:
 		// A terminal's signal can end the command, or its trap, before it ends ctx.
-		if getExitCode(status) != 0 || ctx.Err() != nil {
-			terminateDescendants(reaped)
+		if exitCode := getExitCode(status); exitCode != 0 || ctx.Err() != nil {
+			if exitCode <= signalExitBase {
+				// A logger of the command may still be reading its output.
+				select {
+				case <-reaped:
+				case <-ctx.Done():
+				case <-time.After(lockTerminationDelay):
+				}
+			}
+			terminateDescendants(reaped, signalDescendants)
 		}
 	case <-ctx.Done():
-		terminateDescendants(reaped)
+		terminateDescendants(reaped, signalDescendants)
 		status = <-statuses
 	}
 	return getExitCode(status), nil
@@ -180,14 +172,18 @@ func reapChildren(commandID int, statuses chan<- syscall.WaitStatus, reaped chan
 	}
 }
 
-func terminateDescendants(reaped <-chan struct{}) {
-	signalDescendants(syscall.SIGTERM)
+func terminateDescendants(reaped <-chan struct{}, sendSignal func(syscall.Signal)) {
+	sendSignal(syscall.SIGTERM)
+	timeout := time.After(supervisorTimeout)
 	for delay := lockTerminationDelay; ; delay = killInterval {
 		select {
 		case <-reaped:
 			return
+		case <-timeout:
+			printError(os.Stderr, fmt.Errorf("some of the command's processes still run %v after SIGTERM; they may belong to another user", supervisorTimeout))
+			return
 		case <-time.After(delay):
-			signalDescendants(syscall.SIGKILL)
+			sendSignal(syscall.SIGKILL)
 		}
 	}
 }
