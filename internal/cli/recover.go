@@ -98,7 +98,7 @@ func takeOverStandalone(command *cobra.Command, migration *plan.Plan, site plan.
 	if err == nil && takeover == nil {
 		return fmt.Sprintf("already done: "+resultFormat, name, core.DescribeSite(site, migration.Settings, observation, core.OrchestratorView{}).Epoch), nil
 	}
-	if leaderErr == nil {
+	if leaderErr == nil && (err == nil || errors.Is(err, core.ErrOtherClusterMayRun)) {
 		err = fmt.Errorf("the replica at %s reports that %s leads the orchestrator, which may have made the other cluster the primary, so omit --without-orchestrator",
 			migration.Orchestrators[index], replica.Leader)
 	}

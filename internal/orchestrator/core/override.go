@@ -122,11 +122,14 @@ func NewStandaloneTakeover(now time.Time, site plan.Site, observation Observatio
 	case other.latest.Control.IsPrimary(other.Name):
 		return 0, nil, fmt.Errorf("cluster %s is running as the primary of epoch %d; stop its nodes first", other.Name, other.getEpoch())
 	case !other.isHealthy() && f.findWitness(other) != "":
-		return 0, nil, fmt.Errorf("%s reaches cluster %s, which may be the primary and gives this command no quorum of statuses; stop its nodes first, or try again if a cluster has just started or stopped", f.findWitness(other), other.Name)
+		return 0, nil, fmt.Errorf("%s reaches cluster %s, which may be the primary and gives this command no quorum of statuses; %w", f.findWitness(other), other.Name, ErrOtherClusterMayRun)
 	}
 	to := replication.Configuration{Epoch: f.getOverrideEpoch(now, cluster), Primary: name}
 	return cluster.role, &replication.Command{Transition: &replication.Transition{Kind: replication.Takeover, From: cluster.getEpoch(), To: to}}, nil
 }
+
+// ErrOtherClusterMayRun ends a refusal that can be transient, because a node's contact age begins at its start.
+var ErrOtherClusterMayRun = errors.New("stop its nodes first, or try again if a cluster has just started or stopped")
 
 // findWitness names a party that is in contact with cluster, or returns "".
 func (f *siteFacts) findWitness(cluster *clusterFacts) string {
