@@ -2,9 +2,12 @@ package orchestrator
 
 import (
 	"context"
+	"fmt"
+	"net"
 	"slices"
 	"sync"
 
+	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/security/certs"
@@ -20,7 +23,7 @@ func (s *server) fenceFormerClusters(ctx context.Context, name string) {
 	observed := s.log.getSnapshot().Sites[name].FormerClusters
 	for _, former := range observed {
 		site := plan.Site{Name: name, Source: former.Cluster}
-		observer := NewObserver(site, certs.NewSiteDialer(s.config.Credentials, s.config.ControlDial, site))
+		observer := NewObserver(site, certs.NewSiteDialer(s.config.Credentials, s.newFormerClusterDialer(former.Cluster), site))
 		observer.SetPollInterval(core.ReplicaPollInterval)
 		group.Go(func() { observer.Run(ctx) })
 		group.Go(func() {
@@ -33,6 +36,19 @@ func (s *server) fenceFormerClusters(ctx context.Context, name string) {
 			return
 		case <-current.replaced:
 		}
+	}
+}
+
+// newFormerClusterDialer returns ControlDial, except for an address at which a site's driver currently observes another cluster.
+// With TLS, that cluster would log each attempt as a refused connection.
+func (s *server) newFormerClusterDialer(former plan.Cluster) network.DialFunc {
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		for name := range s.log.getSnapshot().Sites {
+			if driver, found := s.getDriver(name); found && driver.observer.GetObservation().HasOtherClusterAt(address, former.Name) {
+				return nil, fmt.Errorf("%s now serves site %s, not cluster %s", address, name, former.Name)
+			}
+		}
+		return s.config.ControlDial(ctx, address)
 	}
 }
 

@@ -10,7 +10,9 @@ func (s *Status) CanWriteAlone() bool {
 func (s *Status) IsOutdatedBy(other *Status) bool {
 	link := &other.Control.Link
 	// A backup of release v0.1.0 has no keyspace id, so it may not get the one that the site has now.
-	isSameSite := s.Control.Link.Keyspace == link.Keyspace || s.Instance != 0 && link.GetMember(s.Cluster).Instance == s.Instance
+	// Only the first member, the source, can have one. A target that no seed has reached may be given any keyspace.
+	isSource := len(link.Members) > 0 && link.Members[0].Name == s.Cluster && s.Instance != 0 && link.Members[0].Instance == s.Instance
+	isSameSite := s.Control.Link.Keyspace == link.Keyspace || isSource
 	return s.CanWriteAlone() && isSameSite && s.Control.Configuration.Epoch < other.Control.Configuration.Epoch
 }
 

@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/zorvanne/cutover/internal/replication"
@@ -18,7 +19,11 @@ func TestAnyLaterEpochFencesAnEarlierPrimary(t *testing.T) {
 		"async":         {func(_, to *status) { to.Control.Configuration.Mode = replication.ModeAsync }, true},
 		"v0.1.0 backup": {func(_, to *status) { to.Control.Link.Keyspace = 8 }, true},
 		"other site":    {func(_, to *status) { to.Control.Link.Keyspace, to.Instance = 8, 6 }, false},
-		"same epoch":    {func(_, to *status) { to.Control.Configuration.Epoch = 3 }, false},
+		"reused target": {func(from, to *status) {
+			slices.Reverse(from.Control.Link.Members)
+			to.Control.Link.Keyspace = 8
+		}, false},
+		"same epoch": {func(_, to *status) { to.Control.Configuration.Epoch = 3 }, false},
 	} {
 		link := replication.Link{Keyspace: 7, Members: []replication.Member{{Name: "old", Instance: 5}, {Name: "new"}}}
 		from := &status{Cluster: "new", Control: replication.Control{

@@ -38,8 +38,7 @@ func (f *siteFacts) predatesMigration(cluster *clusterFacts) bool {
 		return false
 	}
 	if f.isForeign(cluster, status) {
-		// A backup of release v0.1.0 has no keyspace id, so it may not get the one that the site has now.
-		return status.Instance != 0 && status.Instance == f.record.Instances[cluster.role]
+		return status.Instance != 0 && status.Instance == f.record.getOriginalInstance(cluster.role)
 	}
 	return f.needsAdoption()
 }

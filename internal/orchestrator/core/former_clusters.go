@@ -31,7 +31,7 @@ func (s SiteState) listFormerClusters(next SiteState) []FormerCluster {
 	if s.Record.Transition.To.Primary == s.Site.Target.Name {
 		role, standby, nextStandby = RoleSource, s.Site.Source, next.Site.Source
 	}
-	former := FormerCluster{Cluster: standby, Keyspace: s.Record.Keyspace, Instance: s.Record.Instances[role], Epoch: s.Record.getAppliedEpoch()}
+	former := FormerCluster{Cluster: standby, Keyspace: s.Record.Keyspace, Instance: s.Record.getOriginalInstance(role), Epoch: s.Record.getAppliedEpoch()}
 	// The plan of a step that may still be refused can name any addresses.
 	isProvisional := s.Replaced != nil && former.Epoch <= s.Replaced.Record.Transition.To.Epoch &&
 		!standby.Equal(s.Replaced.Site.Source) && !standby.Equal(s.Replaced.Site.Target)
@@ -58,4 +58,11 @@ func (s State) FindFormerClusterFence(former FormerCluster, views []NodeView) *r
 		Link:          replication.Link{Keyspace: former.Keyspace, Members: []replication.Member{{Name: former.Cluster.Name, Instance: former.Instance}}},
 	}}
 	return replication.GetFence(&proof, summarizeCluster(former.Cluster, RoleSource, views).latest)
+}
+
+// HasOtherClusterAt reports whether a node of a cluster that is not called name has recently answered at address.
+func (o Observation) HasOtherClusterAt(address string, name kv.ClusterName) bool {
+	return slices.ContainsFunc(slices.Concat(o[RoleSource], o[RoleTarget]), func(view NodeView) bool {
+		return view.Address == address && view.Status != nil && view.Age <= maxStatusAge && view.Status.Cluster != name
+	})
 }

@@ -101,3 +101,69 @@ func TestRefusedPlansAddNoFormerCluster(t *testing.T) {
 		t.Errorf("the former clusters are %+v, expected only the retired source", actual)
 	}
 }
+
+// replaceKeyspace makes c the standalone primary of another keyspace, and keeps its instance.
+func (c *fakeCluster) replaceKeyspace() {
+	c.log, c.control = nil, replication.Control{
+		Phase: replication.PhaseReady, Link: replication.Link{Keyspace: 8}, Configuration: replication.Configuration{Epoch: 1, Primary: c.Name},
+	}
+}
+
+func TestOnlyTheOriginalSourceIsFencedByItsInstance(t *testing.T) {
+	for name, test := range map[string]struct {
+		role     Role
+		prepare  func(*simulation)
+		isFenced bool
+	}{
+		"v0.1.0 backup": {RoleSource, func(s *simulation) { s.runSteps("run --retire") }, true},
+		"unseeded target": {RoleTarget, func(s *simulation) {
+			s.linkDown = true
+			s.submitStep("seed")
+			s.runUntil("a seed is decided", func() bool { return s.getRecord().Seed > 0 })
+			s.runSteps("cancel")
+		}, false},
+		"unseeded source": {RoleSource, func(s *simulation) {
+			s.runSteps("run")
+			s.source.eraseDisks()
+			s.source.instance++
+			s.runUntil("a seed is decided", func() bool { return s.getRecord().Instances[RoleSource] == s.source.instance })
+		}, false},
+	} {
+		s := newSimulation(t, 1)
+		test.prepare(s)
+		s.getCluster(test.role).replaceKeyspace()
+		s.pollNodes(s.now, 0, true)
+
+		stored := s.state.Sites[s.Name]
+		former := stored.listFormerClusters(SiteState{})
+		if len(former) != 1 {
+			t.Fatalf("%s: the former clusters are %+v, expected one", name, former)
+		}
+		if fence := (State{}).FindFormerClusterFence(former[0], s.views[test.role]); (fence != nil) != test.isFenced {
+			t.Errorf("%s: outside the plan the fence is %+v, expected one: %t", name, fence, test.isFenced)
+		}
+		output := NewMachine(s.Name, s.state.Term).Tick(Input{Now: s.now, State: s.state, Observation: s.views})
+		isFenced := slices.ContainsFunc(output.Commands, func(command Command) bool { return command.Execute != nil && command.Execute.Fence != nil })
+		if isFenced != test.isFenced {
+			t.Errorf("%s: in the plan the commands are %+v, expected a fence: %t", name, output.Commands, test.isFenced)
+		}
+	}
+}
+
+func TestOnlyAFreshAnswerOfAnotherClusterSuspendsPolls(t *testing.T) {
+	other := &replication.Status{Cluster: "third"}
+	for name, test := range map[string]struct {
+		view     NodeView
+		expected bool
+	}{
+		"another cluster":    {NodeView{Address: "a:1", Status: other}, true},
+		"another address":    {NodeView{Address: "b:1", Status: other}, false},
+		"a stale answer":     {NodeView{Address: "a:1", Status: other, Age: maxStatusAge + 1}, false},
+		"no answer":          {NodeView{Address: "a:1"}, false},
+		"the former cluster": {NodeView{Address: "a:1", Status: &replication.Status{Cluster: "old"}}, false},
+	} {
+		if actual := (Observation{RoleTarget: {test.view}}).HasOtherClusterAt("a:1", "old"); actual != test.expected {
+			t.Errorf("%s: HasOtherClusterAt is %t, expected %t", name, actual, test.expected)
+		}
+	}
+}

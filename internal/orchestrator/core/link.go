@@ -128,6 +128,8 @@ func (t *tick) decideSeed(reason string) {
 	}
 	t.next.SeedEpoch = t.configuration.Epoch
 	t.next.Instances = [2]replication.InstanceID{t.source.getInstance(), t.target.getInstance()}
+	t.next.WasSourceEmpty = !t.state.HasEarlierRules && (t.primary == t.target && t.source.getPhase() == replication.PhaseEmpty ||
+		t.record.WasSourceEmpty && t.next.Instances[RoleSource] == t.record.Instances[RoleSource])
 	t.decide(DecisionSeed, "seed %d: %s", t.next.Seed, reason)
 }
 

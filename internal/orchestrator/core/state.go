@@ -74,6 +74,8 @@ type Record struct {
 	EarlierEpoch    replication.Epoch `json:"earlier_epoch,omitempty"`
 	// Instances holds, by Role, the clusters that Seed was decided for.
 	Instances [2]replication.InstanceID `json:"instances,omitzero"`
+	// WasSourceEmpty is true if a seed was decided while the source's instance in Instances held no keyspace.
+	WasSourceEmpty bool `json:"was_source_empty,omitempty"`
 	// EarlierPlanSeed is the latest seed that was decided under a plan with other endpoints.
 	EarlierPlanSeed replication.SeedID `json:"earlier_plan_seed,omitempty"`
 	// StepSerial accompanies every command; see replication.StepStamp.
@@ -101,6 +103,16 @@ func (r Record) getAppliedEpoch() replication.Epoch {
 		return r.Transition.From - 1 // It may cancel a promote that was never executed.
 	}
 	return r.Transition.From
+}
+
+// getOriginalInstance returns the instance of role if it belongs to the site whatever keyspace id it shows, or else 0.
+// A source's backup of release v0.1.0 has no id, so it may not get the one that the site has now. An instance that was empty
+// has no such backup, and may be given another keyspace if no seed has reached it.
+func (r Record) getOriginalInstance(role Role) replication.InstanceID {
+	if role != RoleSource || r.WasSourceEmpty {
+		return 0
+	}
+	return r.Instances[role]
 }
 
 // DecisionKind labels a decision. Each transition has its own; see GetTransitionName.
