@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/zorvanne/cutover/internal/codec"
@@ -262,6 +263,8 @@ func TestDirectoryIsRefusedUnderAnotherClusterNameOrSize(t *testing.T) {
 		for _, err := range []error{openNode(c.name, c.peers[:1]), openNode("other", c.peers)} {
 			if !errors.Is(err, errOtherGroup) || !NeedsOperator(err) {
 				t.Errorf("Open of a directory of %s returned %v, expected errOtherGroup", origin, err)
+			} else if !strings.Contains(err.Error(), "empty") {
+				t.Errorf("Open of a directory of %s returned %v, expected the remedy for a misnamed new cluster", origin, err)
 			}
 		}
 		testsupport.RequireNoError(t, openNode(c.name, []Peer{{Name: "a", Address: "a:1"}, {Name: "b", Address: "b:1"}, {Name: "c", Address: "c:1"}}))

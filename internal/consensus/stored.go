@@ -16,7 +16,8 @@ const (
 	recordVersion = 1
 )
 
-var errOtherGroup = errors.New("the data directory belongs to another cluster or membership, and was not modified; correct --cluster, --peers or --data-dir")
+var errOtherGroup = errors.New("the data directory belongs to another cluster or membership, and was not modified; correct --cluster, --peers or --data-dir, " +
+	"or, if the cluster was created with the wrong flags and has never held a keyspace, empty the data directories of all its nodes")
 
 // raftGroup is the part of Config that gives a log its meaning: commands apply under the cluster's name, and quorums depend on the size.
 // Peers compare their names in the handshake, so those need no record. The zero value means unknown.
