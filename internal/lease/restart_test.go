@@ -31,3 +31,15 @@ func TestOnlyAClusterRestartWithLeasesHasAGrace(t *testing.T) {
 		}
 	}
 }
+
+// See journal/bug-lagging-standby-has-no-grace.md.
+func TestKnownIssueMirroredGrantEndsTheGrace(t *testing.T) {
+	var restart Restart
+	recoveredAt := time.Unix(1000, 0)
+	restart.IsInGrace(0, 0, false, recoveredAt)
+	// The mirror then delivers a grant from before the crash and the primary's jump, and the standby is promoted.
+	if !restart.IsInGrace(0, 1, true, recoveredAt.Add(time.Second)) {
+		t.Skip("expected failure: a standby that lacked the grant at its restart has no grace")
+	}
+	t.Error("the standby has a grace; remove the known issue")
+}
