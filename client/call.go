@@ -80,7 +80,11 @@ func (c *Client) Do(ctx context.Context, request *kv.Request) (*kv.Response, err
 		k.request.ID, k.request.OldestPending = c.writer.beginWrite()
 		defer c.writer.endWrite(k.request.ID.Sequence)
 	}
-	return k.retryUntilDone(ctx)
+	response, err := k.retryUntilDone(ctx)
+	if request.Grant != nil && (err == nil || errors.Is(err, kv.ErrUnknownOutcome)) {
+		c.supersedeGrant(request.Grant.ID)
+	}
+	return response, err
 }
 
 func (k *call) retryUntilDone(ctx context.Context) (*kv.Response, error) {

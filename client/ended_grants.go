@@ -17,6 +17,15 @@ func (g *endedGrants) recordGrant(id kv.LeaseID, grantID kv.GrantID) {
 	g.newer[id] = grantID
 }
 
+// supersedeGrant follows a grant of id that may have taken effect. A Revoke that named an earlier grant would leave that lease until its expiry.
+func (c *Client) supersedeGrant(id kv.LeaseID) {
+	delete(c.endedGrants.newer, id)
+	delete(c.endedGrants.older, id)
+	if l := c.leases[id]; l != nil {
+		l.isSuperseded = true
+	}
+}
+
 func (g *endedGrants) findGrant(id kv.LeaseID) (grantID kv.GrantID, found bool) {
 	if grantID, found = g.newer[id]; !found {
 		grantID, found = g.older[id]

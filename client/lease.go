@@ -31,6 +31,8 @@ type Lease struct {
 	renewing bool
 	// clockSample is that of the last confirmed grant or renewal.
 	clockSample kv.LeaseClockSample
+	// isSuperseded is true if the client may since have been granted the id again.
+	isSuperseded bool
 	// err is the reason that the lease ended, or nil.
 	err error
 	// changed signals a confirmed renewal or the end.
@@ -100,13 +102,18 @@ func (c *Client) grantOnce(ctx context.Context, id kv.LeaseID, ttl time.Duration
 
 // Revoke ends a lease and deletes its keys in one revision, which it returns.
 // If id is that of one of this client's leases, also of one of the last 16,384 that have ended, it is [Lease.Revoke] of the latest.
-// Otherwise it revokes whichever lease has the id now, as a kv.RevokeRequest passed to [Client.Do] always does.
+// Otherwise, or if the client has since been granted id through [Client.Do] or with an unknown outcome,
+// it revokes whichever lease has the id now, as a kv.RevokeRequest passed to [Client.Do] always does.
 func (c *Client) Revoke(ctx context.Context, id kv.LeaseID) (kv.Revision, error) {
 	c.mutex.Lock()
 	l := c.leases[id]
+	isSuperseded := l != nil && l.isSuperseded
+	if isSuperseded {
+		l.end(newLeaseGoneError(id))
+	}
 	grantID, hasEnded := c.endedGrants.findGrant(id)
 	c.mutex.Unlock()
-	if l != nil {
+	if l != nil && !isSuperseded {
 		return l.Revoke(ctx)
 	}
 	return c.executeForRevision(ctx, &kv.Request{Revoke: &kv.RevokeRequest{ID: id, ChecksGrant: hasEnded, GrantID: grantID}})
@@ -235,7 +242,9 @@ func (l *Lease) end(err error) {
 	}
 	l.err = err
 	delete(l.client.leases, l.id)
-	l.client.endedGrants.recordGrant(l.id, l.grantID)
+	if !l.isSuperseded {
+		l.client.endedGrants.recordGrant(l.id, l.grantID)
+	}
 	l.client.removeStalledLease(l)
 	if l.validity != nil {
 		l.endValidity(err)

@@ -216,3 +216,43 @@ func TestGrantReplacesALeaseThatExpiredBeforeItsReply(t *testing.T) {
 		t.Errorf("Grant returned the expired lease %d", lease.GetID())
 	}
 }
+
+func TestRevokeEndsALaterGrantWithoutALease(t *testing.T) {
+	const id = 42
+	for name, test := range map[string]struct{ isReplyLost, isFirstLeaseRenewed bool }{
+		"Do": {}, "unknown outcome": {true, false}, "Do beside a stale Lease": {false, true}, "unknown outcome beside a stale Lease": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx, site, c := startSiteAndClient(t)
+			first, err := c.GrantWithID(ctx, id, time.Hour)
+			testsupport.RequireNoError(t, err)
+			if !test.isFirstLeaseRenewed {
+				first.Abandon()
+			}
+			site.Execute(&kv.Request{Revoke: &kv.RevokeRequest{ID: id}})
+			grantContext, cancelGrant := context.WithCancel(ctx)
+			defer cancelGrant()
+			site.SetInterceptor(func(ctx context.Context, _ *clienttest.Node, request *kv.Request, execute executeFunc) (*kv.Response, error) {
+				if request.Revoke != nil && request.Revoke.ChecksGrant {
+					t.Errorf("the request is %+v, expected no check of the first grant", *request.Revoke)
+				}
+				response, err := execute()
+				if request.Grant != nil && test.isReplyLost {
+					cancelGrant()
+					<-ctx.Done()
+					return nil, ctx.Err()
+				}
+				return response, err
+			})
+			_, err = c.Do(grantContext, &kv.Request{Grant: &kv.GrantRequest{ID: id, TTLSeconds: 3600}})
+			if test.isReplyLost && !errors.Is(err, kv.ErrUnknownOutcome) || !test.isReplyLost && err != nil {
+				t.Fatalf("the second grant returned %v with isReplyLost %t", err, test.isReplyLost)
+			}
+			_, err = c.Revoke(ctx, id)
+			testsupport.RequireNoError(t, err)
+			if first.Err() == nil {
+				t.Error("the first lease is valid after Revoke")
+			}
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package clienttest
 
 import (
+	"cmp"
 	"sync"
 
 	"github.com/zorvanne/cutover/internal/mvcc" //nolint:depguard // only tests import this package
@@ -56,8 +57,9 @@ func (s *store) applyRequest(request *kv.Request, response *kv.Response) (err er
 		s.compaction = request.Compact.Revision
 	case request.Grant != nil:
 		s.lastLease++
-		s.leases[s.lastLease] = request.Grant.TTLSeconds
-		response.Leases = []kv.Lease{{ID: s.lastLease, TTLSeconds: request.Grant.TTLSeconds}}
+		id := cmp.Or(request.Grant.ID, s.lastLease)
+		s.leases[id] = request.Grant.TTLSeconds
+		response.Leases = []kv.Lease{{ID: id, TTLSeconds: request.Grant.TTLSeconds}}
 	case request.Revoke != nil:
 		if s.leases[request.Revoke.ID] == 0 {
 			return kv.ErrLeaseNotFound
