@@ -151,6 +151,29 @@ func TestRenewalsLeaveASessionThatOnlyReceives(t *testing.T) {
 	clienttest.WaitUntil(t, "a later renewal is confirmed", func() bool { return confirmedSentAt.Load().After(blockedAt) })
 }
 
+func TestClientWithoutALeaseLeavesASessionThatOnlyReceives(t *testing.T) {
+	t.Parallel()
+	ctx, site := clienttest.NewContext(t), clienttest.StartSite(t)
+	var isBlocked atomic.Pointer[atomic.Bool]
+	isBlocked.Store(new(atomic.Bool))
+	config := site.GetConfig()
+	config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		connection, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
+		return oneWayConnection{connection, isBlocked.Load()}, err
+	}
+	c := clienttest.StartClient(t, config)
+	_, err := c.Put(ctx, "key", nil)
+	testsupport.RequireNoError(t, err)
+
+	isBlocked.Swap(new(atomic.Bool)).Store(true)
+	// The watch's first read stalls. A node receives the watch only once another session is active.
+	watch, err := c.Watch(ctx, kv.SingleKey("key"), client.WatchOptions{})
+	testsupport.RequireNoError(t, err)
+	site.Put("key", "value")
+	_, err = watch.Next(ctx)
+	testsupport.RequireNoError(t, err)
+}
+
 func TestRenewalsLeaveAServingNodeThatAnswersNone(t *testing.T) {
 	ctx, site, c := startSiteAndClient(t)
 	var stuckNode atomic.Pointer[clienttest.Node]

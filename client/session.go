@@ -150,6 +150,9 @@ func (c *Client) executeAction(action route.Action) {
 	case route.Reroute:
 		close(s.rerouted)
 		s.rerouted = make(chan struct{})
+	case route.Ping:
+		c.router.HandlePing(time.Now(), s.id)
+		s.connection.SendPing()
 	}
 }
 

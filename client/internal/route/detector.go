@@ -20,7 +20,7 @@ const (
 	probeDelay = 300 * time.Millisecond
 	// suspectTimeout is how long an idle session may leave a probe unanswered before it counts as silent.
 	suspectTimeout = 8 * time.Second
-	// pingTimeout is how long a ping may be unanswered. It follows a renewal's timeout, and allows for several retransmissions.
+	// pingTimeout is how long a ping may be unanswered. It follows a renewal's timeout or a stall, and allows for several retransmissions.
 	pingTimeout = time.Second
 	// silentRetention is how long a silent session may still prove to have been slow. A later message ends an outage.
 	silentRetention = 1500 * time.Millisecond
@@ -176,7 +176,8 @@ func (r *Router) detectFailures() {
 		default:
 			deadline = s.receivedAt.Add(IdleInterval + kv.IdleHeartbeatInterval + responseTimeout)
 		}
-		s.isBlocked = !s.pingedAt.IsZero() && r.hasPassed(s.pingedAt.Add(pingTimeout+margin))
+		// Until stalledUntil the requests use another session, so a congested one has that long to answer.
+		s.isBlocked = !s.pingedAt.IsZero() && r.hasPassed(getLater(s.pingedAt.Add(pingTimeout+margin), s.stalledUntil))
 		if s.isBlocked || r.hasPassed(deadline.Add(margin)) {
 			s.silent, s.silentAt = true, r.now
 		}

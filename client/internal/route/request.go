@@ -134,6 +134,7 @@ func (r *Router) rerouteRequests() {
 		case bestHealth > h && bestHealth >= healthNotServing && best != s:
 			if r.isStalled(s) {
 				s.stalledUntil, r.stallDoublings = r.now.Add(r.stallTimeout), min(r.stallDoublings+1, maxStallDoublings)
+				r.emitAction(Ping, s)
 			}
 			s.sendTimes, s.timedOutSentAt = s.sendTimes[:0], time.Time{}
 			r.emitAction(Reroute, s)

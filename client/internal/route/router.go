@@ -63,6 +63,8 @@ const (
 	Probe
 	// Reroute cancels the session's requests, which then call AcquireSession again.
 	Reroute
+	// Ping sends a ping. The driver answers with HandlePing.
+	Ping
 )
 
 // Action is an instruction for the driver.

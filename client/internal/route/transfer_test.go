@@ -89,3 +89,15 @@ func TestSessionIsLeftOnlyIfNothingExplainsAnUnansweredPing(t *testing.T) {
 		s.requireTrue(s.attachCount == test.expectedAttachCount, "%s: %d attaches, expected %d", name, s.attachCount, test.expectedAttachCount)
 	}
 }
+
+func TestPingAfterAStallMayBeAnsweredUntilRequestsWouldReturn(t *testing.T) {
+	s := startSimulation(t, 1, false)
+	stalled := s.router.GetActive()
+	s.getActiveNode().isStuck = true
+	s.startRequest()
+	s.runUntil(2*minStallTimeout+10*tickInterval, "the request leaves a stuck node", func() bool { return len(s.requests) == 0 })
+	s.router.HandlePing(s.now, stalled.ID)
+	s.runFor(2 * pingTimeout)
+	s.requireTrue(s.router.GetActive() == stalled, "the session was left within %v of the ping", 2*pingTimeout)
+	s.runUntil(2*minStallTimeout, "the session is left", func() bool { return s.router.GetActive() != stalled })
+}
