@@ -19,7 +19,8 @@ From an outage of 5 s, a connection that has had a failure or was opened in the 
 identify a probe, because grpc-js reuses the connection of a closed channel for up to 10 s.
 
 **Cost.** In an outage of the site, the calls of an npm client without leases can use up their retries before their deadline, on a new connection or after a timeout. clientv3 reaches a gateway that was slow to
-start only after its next backoff.
+start only after its next backoff. With a quorum paused for 4.5 s, a model tester saw 5 of 12 first puts on a host fail with an unknown outcome after 3.1 to 4.1 s;
+with `f45320d` none did.
 
 **Left,** by reading. One of two such objects can still hide the other's probe, by opening a stream there at least every 3 s. A server that is paused, or that
 the client cannot reach, blocks a keepalive as it does with etcd.
