@@ -28,4 +28,7 @@ More than four overlapping ranges at an earlier revision are still refused if th
 `f45320d` took 23 to 26 s beside that load. The weight had refused this write together with the quick ones, and a lower limit would refuse writes that `f45320d` serves.
 `knownissues` TestWriteAtTheScanLimitTakesAtMostTwoSeconds shows it.
 
+**What remains.** A model tester of the core sent one put with 195 ranges over 1,600,000 keys, 31 of each 32 deleted, to a node on four cores of an overloaded machine.
+It took 9 to 14 s with a filter, and 15 to 23 s with a sort by value and a limit of 1. The release of feature version 2 took 23 to 26 s. No test shows this.
+
 **Tests.** `TestScanLimitChargesRepeatedScansAndComparisons` and `TestScanDoesNotVisitOldDeletes` in `internal/mvcc`.
