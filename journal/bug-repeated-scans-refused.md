@@ -24,11 +24,8 @@ A second run with the mask took up to 8.4 s. What remains is a cache miss for ea
 **Cost.** The slowest accepted write among old deletes takes about three times as long as among none; the weight had refused it. The mask takes half of a node's key count, which now ends at 2³².
 More than four overlapping ranges at an earlier revision are still refused if they meet about 300,000 changed keys in all.
 
-**Still open.** A model tester of this fix measured 9 to 15 s on a real node for 195 ranges over 50,000 keys among 1,550,000 deleted ones, and up to 23 s beside other load.
+**Still open.** A model tester of this fix measured 9 to 15 s on a real node for 195 ranges over 50,000 keys among 1,550,000 deleted ones, and up to 23 s with a sort by value beside other load.
 `f45320d` took 23 to 26 s beside that load. The weight had refused this write together with the quick ones, and a lower limit would refuse writes that `f45320d` serves.
 `knownissues` TestWriteAtTheScanLimitTakesAtMostTwoSeconds shows it.
-
-**What remains.** A model tester of the core sent one put with 195 ranges over 1,600,000 keys, 31 of each 32 deleted, to a node on four cores of an overloaded machine.
-It took 9 to 14 s with a filter, and 15 to 23 s with a sort by value and a limit of 1. The release of feature version 2 took 23 to 26 s. No test shows this.
 
 **Tests.** `TestScanLimitChargesRepeatedScansAndComparisons` and `TestScanDoesNotVisitOldDeletes` in `internal/mvcc`.
