@@ -1,2 +1,2 @@
-// Package knownissues holds only tests: one script on real processes for each known issue of the README, which is expected to fail.
+// Package knownissues holds only tests: expected failures that show known issues of the README, most of them by scripts on real processes.
 package knownissues
