@@ -102,7 +102,7 @@ func (c *Client) grantOnce(ctx context.Context, id kv.LeaseID, ttl time.Duration
 
 // Revoke ends a lease and deletes its keys in one revision, which it returns.
 // If id is that of one of this client's leases, also of one of the last 16,384 that have ended, it is [Lease.Revoke] of the latest.
-// Otherwise, or if the client has since been granted id through [Client.Do] or with an unknown outcome,
+// Otherwise, or if the client has since been granted id through [Client.Do] or sent a grant of it whose outcome is unknown,
 // it revokes whichever lease has the id now, as a kv.RevokeRequest passed to [Client.Do] always does.
 func (c *Client) Revoke(ctx context.Context, id kv.LeaseID) (kv.Revision, error) {
 	c.mutex.Lock()

@@ -7,7 +7,8 @@
 **Fix.** Only a command that succeeds may leave processes running. Asking `kv lock` whether it was interrupted was rejected: that is the same race.
 A second tester found two regressions in the first version. It terminated a failing script's logger before that had written the error, so the processes now get 2 s to exit.
 It also waited without limit for a daemon of another user, so the termination now ends after 12 s with an error message.
+A third found that statuses above 128 still lost the log, and that a timeout released the lock while a `COMMAND` of another user ran. The lock is now held until that ends, as `f45320d` did.
 
 **Cost.** A daemon that a failing command started is terminated. A trap that exits with 0 must still end its own children.
 
-**Test.** The case "command failed" of `cli` TestLockCommandEndsWithItsDescendants, TestFailedLockCommandKeepsTheEndOfItsLog and TestTerminationOfDescendantsHasATimeout.
+**Test.** The case "command failed" of `cli` TestLockCommandEndsWithItsDescendants, TestFailedLockCommandKeepsTheEndOfItsLog, TestLockIsHeldUntilACommandOfAnotherUserEnds (root only) and TestTerminationOfDescendantsHasATimeout.

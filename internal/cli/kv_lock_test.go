@@ -103,7 +103,7 @@ func TestLockCommandStartsAfterItsSupervisorHasLeftTheSession(t *testing.T) {
 func TestFailedLockCommandKeepsTheEndOfItsLog(t *testing.T) {
 	f := startKVFixture(t, "v2")
 	// The logger reads only after the script has exited.
-	const script = `echo message | (while kill -0 $$ 2>/dev/null; do :; done; sleep 0.2; cat) & exit 1`
+	const script = `echo message | (while kill -0 $$ 2>/dev/null; do :; done; sleep 0.2; cat) & exit 255`
 	arguments := slices.Concat([]string{"kv"}, f.flags, []string{"lock", "/lock", "--", "sh", "-c", script})
 	if output, err := exec.CommandContext(f.ctx, os.Args[0], arguments...).Output(); err == nil || string(output) != "message\n" {
 		t.Errorf("kv lock printed %q with error %v, expected the message and the script's failure", output, err)
@@ -119,4 +119,24 @@ func TestTerminationOfDescendantsHasATimeout(t *testing.T) {
 			}
 		})
 	})
+}
+
+func TestLockIsHeldUntilACommandOfAnotherUserEnds(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can start a command as another user")
+	}
+	f := startKVFixture(t, "v2")
+	script := fmt.Sprintf("echo $$; exec sleep %v", (2*supervisorTimeout + 2*time.Second).Seconds())
+	arguments := slices.Concat([]string{"--bounding-set=-kill", os.Args[0], "kv"}, f.flags, []string{"lock", "/lock", "--", "setpriv", "--reuid=65534", "sh", "-c", script})
+	holder := exec.CommandContext(t.Context(), "setpriv", arguments...)
+	output, err := holder.StdoutPipe()
+	testsupport.RequireNoError(t, err)
+	testsupport.RequireNoError(t, holder.Start())
+	var commandID int
+	_, err = fmt.Fscan(output, &commandID)
+	testsupport.RequireNoError(t, err)
+	testsupport.RequireNoError(t, holder.Process.Signal(syscall.SIGTERM))
+	if err := holder.Wait(); syscall.Kill(commandID, syscall.SIGKILL) == nil {
+		t.Errorf("kv lock released the lock and exited with error %v while its command ran", err)
+	}
 }

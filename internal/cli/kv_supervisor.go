@@ -30,7 +30,7 @@ const (
 	ownExecutable = "/proc/self/exe"
 	// killInterval separates the rounds of SIGKILL, each of which can miss a process that is being forked.
 	killInterval = 20 * time.Millisecond
-	// supervisorTimeout bounds the wait for processes that SIGKILL does not end.
+	// supervisorTimeout bounds the wait for descendants that SIGKILL does not end. The lock is held for as long as the command itself runs.
 	supervisorTimeout = lockTerminationDelay + 10*time.Second
 	// A shell reports a process that a signal has ended as signalExitBase plus the signal's number.
 	signalExitBase = 128
@@ -55,7 +55,7 @@ func runSupervised(ctx context.Context, command *cobra.Command, arguments, envir
 	go sendDeadlines(ctx, writer, getDeadline)
 	supervisor := exec.CommandContext(ctx, ownExecutable, append([]string{"kv", supervisorName, fmt.Sprint(reader.Fd()), "--"}, arguments...)...)
 	supervisor.Stdin, supervisor.Stdout, supervisor.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
-	supervisor.Env, supervisor.WaitDelay = environment, supervisorTimeout
+	supervisor.Env = environment
 	supervisor.Cancel = func() error { return supervisor.Process.Signal(syscall.SIGTERM) }
 	supervisor.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	// Pdeathsig follows the thread, not the process.
@@ -132,8 +132,8 @@ func superviseCommand(ctx context.Context, arguments []string) (exitCode int, _ 
 	select {
 	case status = <-statuses:
 		// A terminal's signal can end the command, or its trap, before it ends ctx.
-		if exitCode := getExitCode(status); exitCode != 0 || ctx.Err() != nil {
-			if exitCode <= signalExitBase {
+		if getExitCode(status) != 0 || ctx.Err() != nil {
+			if !status.Signaled() {
 				// A logger of the command may still be reading its output.
 				select {
 				case <-reaped:
