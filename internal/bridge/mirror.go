@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -45,6 +46,9 @@ func (d *direction) mirrorChanges(ctx context.Context, from, to *replication.Sta
 			if err != nil {
 				return err
 			}
+			if len(reply.Changes) == 0 && d.hasJumpedSince(from) {
+				return errors.New("the cluster's revision has jumped, so the stream starts again from the clusters' positions")
+			}
 			readAt := time.Now()
 			batches := append([]replication.ChangeBatch{*reply}, reply.Following...)
 			batches[0].Following = nil
@@ -70,6 +74,12 @@ func (d *direction) mirrorChanges(ctx context.Context, from, to *replication.Sta
 		}
 	})
 	return group.Wait()
+}
+
+// hasJumpedSince reports whether d.from is on another branch than in earlier. It may then have been restored to before a stream's cursor.
+func (d *direction) hasJumpedSince(earlier *replication.Status) bool {
+	latest, found := d.from.GetView().GetLatest()
+	return found && latest.Control.Lineage.GetCurrent().ID != earlier.Control.Lineage.GetCurrent().ID
 }
 
 // getBatchInterval returns the time that batch gets, its read included. It is 0 unless batch is part of a backlog that no write waits for.

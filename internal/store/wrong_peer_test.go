@@ -15,6 +15,13 @@ import (
 
 // takeBackup returns a function that restarts all nodes of c from their present disks.
 func (c *testCluster) takeBackup() (restore func()) {
+	restore = c.restartWithBackup()
+	testsupport.WaitUntil(c.t, testTimeout, "the standby has vouched for the primary", c.nodes[0].isReady)
+	return restore
+}
+
+// restartWithBackup is takeBackup, but leaves c unproven.
+func (c *testCluster) restartWithBackup() (restore func()) {
 	c.stopAll()
 	var directories []string
 	for _, node := range c.nodes {
@@ -27,7 +34,6 @@ func (c *testCluster) takeBackup() (restore func()) {
 		c.waitUntilRecovered()
 	}
 	restart()
-	testsupport.WaitUntil(c.t, testTimeout, "the standby has vouched for the primary", c.nodes[0].isReady)
 	return func() {
 		c.stopAll()
 		for index, node := range c.nodes {
@@ -140,4 +146,25 @@ func TestRelayOfAnotherSiteIsRefused(t *testing.T) {
 	if pairs := other.source.do(newGet("key")).Result.Range.KVs; len(pairs) != 0 {
 		t.Errorf("the other site has %+v, expected no key", pairs)
 	}
+}
+
+func TestRunningBridgeMirrorsAfterBothClustersAreRestored(t *testing.T) {
+	s := startSite(t)
+	s.seed()
+	restoreTarget := s.target.restartWithBackup()
+	s.target.resume()
+	restoreSource := s.source.takeBackup()
+	var revision kv.Revision
+	isMirrored := func() bool { return s.target.getStatus(0).Position.Revision == revision }
+	for range 10 {
+		revision = s.source.do(newPut("key", "lost")).Revision
+	}
+	testsupport.WaitUntil(t, testTimeout, "the standby holds the writes", isMirrored)
+	s.source.stopAll()
+	restoreTarget()
+	restoreSource()
+	s.target.resume()
+	s.source.resume()
+	revision = s.source.do(newPut("key", "later")).Revision
+	testsupport.WaitUntil(t, testTimeout, "the standby holds the write after the restore", isMirrored)
 }
