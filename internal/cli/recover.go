@@ -19,7 +19,11 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-const takeoverTimeout = 15 * time.Second
+const (
+	takeoverTimeout = 15 * time.Second
+	// witnessRecheckDelay outlasts the contact that a node reports after its own start, or after the other cluster's stop.
+	witnessRecheckDelay = time.Second
+)
 
 func newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -95,6 +99,11 @@ func takeOverStandalone(command *cobra.Command, migration *plan.Plan, site plan.
 	index, replica, leaderErr := client.FindReplicaWithLeader(ctx)
 	observation := observers[0].GetObservation()
 	role, takeover, err := core.NewStandaloneTakeover(time.Now(), site, observation, name)
+	if errors.Is(err, core.ErrOtherClusterMayRun) && wakeup.Sleep(ctx, witnessRecheckDelay) {
+		index, replica, leaderErr = client.FindReplicaWithLeader(ctx)
+		observation = observers[0].GetObservation()
+		role, takeover, err = core.NewStandaloneTakeover(time.Now(), site, observation, name)
+	}
 	if err == nil && takeover == nil {
 		return fmt.Sprintf("already done: "+resultFormat, name, core.DescribeSite(site, migration.Settings, observation, core.OrchestratorView{}).Epoch), nil
 	}

@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/zorvanne/cutover/internal/security/certs"
 	"github.com/zorvanne/cutover/internal/testbed"
+	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 // restartTargetAlone promotes the target, kills lost, and restarts the target, which then cannot prove its disks.
@@ -64,4 +67,20 @@ func TestRecoverRefusesInvalidFlags(t *testing.T) {
 	f.requireOutput(false, "primary discard", "recover")
 	f.requireOutput(false, "primary discard", "recover", "--primary=old", "--discard=1-2")
 	f.requireOutput(false, "without-orchestrator discard", "recover", "--without-orchestrator", "--discard=1-2")
+}
+
+func TestRecoverWithoutOrchestratorAcceptsAClusterThatHasJustStarted(t *testing.T) {
+	f := startInitFixture(t)
+	f.waitForOutput(true, "", "seed", f.planFlag)
+	f.waitForOutput(true, "", "promote", f.planFlag)
+	f.orchestrators.Kill()
+	f.source.Kill()
+	f.target.Kill()()
+	testsupport.WaitUntil(t, time.Minute, "the override succeeds", func() bool {
+		err := f.checkOutput(true, "", "recover", "--primary=target", "--without-orchestrator", f.planFlag)
+		if err != nil && strings.Contains(err.Error(), "reaches cluster source") {
+			t.Fatalf("the source is stopped, but %v", err)
+		}
+		return err == nil
+	})
 }

@@ -129,7 +129,7 @@ func NewStandaloneTakeover(now time.Time, site plan.Site, observation Observatio
 }
 
 // ErrOtherClusterMayRun ends a refusal that can be transient, because a node's contact age begins at its start.
-var ErrOtherClusterMayRun = errors.New("stop its nodes first, or try again if a cluster has just started or stopped")
+var ErrOtherClusterMayRun = errors.New("stop its nodes first")
 
 // findWitness names a party that is in contact with cluster, or returns "".
 func (f *siteFacts) findWitness(cluster *clusterFacts) string {
