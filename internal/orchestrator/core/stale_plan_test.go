@@ -255,3 +255,22 @@ func TestRecordWithoutAKeyspaceTakesThatOfItsSeed(t *testing.T) {
 		t.Errorf("the keyspace is %d, expected the target's, 7", keyspace)
 	}
 }
+
+// See journal/bug-fenced-backup-misleads-status.md.
+func TestStatusWithoutARecordIgnoresTheKeyspaceOfAFencedBackup(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.runSteps("run --retire")
+	getWriteBlock := func(sourceKeyspace kv.KeyspaceID) string {
+		s.source.control.Link, s.views = replication.Link{Keyspace: sourceKeyspace}, Observation{}
+		s.pollNodes(s.now, 0, true)
+		return DescribeSite(s.Site, s.plan.Settings, s.views, OrchestratorView{}).WritesBlocked
+	}
+	keyspace := s.target.control.Link.Keyspace
+	if block := getWriteBlock(keyspace); block != "" {
+		t.Fatalf("with one keyspace, status reports blocked writes: %s", block)
+	}
+	if block := getWriteBlock(keyspace + 1); block != "" {
+		t.Skipf("expected failure: status reports blocked writes: %s", block)
+	}
+	t.Fatal("the known issue no longer occurs")
+}
