@@ -10,19 +10,32 @@ import (
 // Its clients all have to reconnect, and may be waiting out a backoff of a few seconds.
 const RestartGrace = 5 * time.Second
 
-// Restart decides whether one node's restart was part of its cluster's.
-type Restart struct {
-	recoveredAt time.Time
-	clock       replication.LeaseTime
-	hadLeases   bool
+// RestartSample is what one node knows of its cluster at one time.
+type RestartSample struct {
+	Branch     replication.Branch
+	IsUnproven bool
+	// AwaitsFirstTick is true if there were leases at the latest revision jump, and no tick is known to have followed it.
+	AwaitsFirstTick bool
 }
 
-// IsInGrace reports whether the node must not tick yet: it recovered with leases, less than RestartGrace
-// before now, and no other node has ticked since. The first call follows the recovery. hasJumped means that
-// the revision has jumped since the node's own checkpoint, as it does when a primary's quorum restarts.
-func (r *Restart) IsInGrace(clock replication.LeaseTime, leaseCount int, hasJumped bool, now time.Time) bool {
-	if r.recoveredAt.IsZero() {
-		*r = Restart{recoveredAt: now, clock: clock, hadLeases: leaseCount > 0}
+// Restart times the grace on one node. A standby's nodes time it too, because they may be promoted before it ends.
+type Restart struct {
+	branch     replication.BranchID
+	hasSample  bool
+	graceStart time.Time
+}
+
+// NewRestart returns the Restart of a node that started from a checkpoint on initialBranch.
+func NewRestart(initialBranch replication.BranchID) *Restart { return &Restart{branch: initialBranch} }
+
+// IsInGrace reports whether the node must not tick yet. The node calls it periodically, in every role, from the end of its recovery.
+//
+// The grace starts with the jump that a restarted primary makes, and not before the cluster is proven: no client can reconnect until then.
+// A lossless jump only changes the primary, so it starts none unless this node was down for it.
+func (r *Restart) IsInGrace(sample RestartSample, now time.Time) bool {
+	if sample.IsUnproven || sample.Branch.ID != r.branch && (!sample.Branch.IsLossless || !r.hasSample) {
+		r.graceStart = now
 	}
-	return hasJumped && r.hadLeases && clock == r.clock && now.Sub(r.recoveredAt) < RestartGrace
+	r.branch, r.hasSample = sample.Branch.ID, true
+	return sample.AwaitsFirstTick && now.Sub(r.graceStart) < RestartGrace
 }

@@ -8,38 +8,39 @@ import (
 )
 
 func TestOnlyAClusterRestartWithLeasesHasAGrace(t *testing.T) {
-	const clock = replication.LeaseTime(time.Hour)
-	recoveredAt := time.Unix(1000, 0)
+	var (
+		loaded     = RestartSample{AwaitsFirstTick: true}
+		ticking    = RestartSample{}
+		unproven   = RestartSample{Branch: replication.Branch{ID: 1}, IsUnproven: true, AwaitsFirstTick: true}
+		jumped     = RestartSample{Branch: replication.Branch{ID: 1}, AwaitsFirstTick: true}
+		rolledBack = RestartSample{Branch: replication.Branch{ID: 2, IsLossless: true}, AwaitsFirstTick: true}
+	)
 	for _, test := range []struct {
-		name              string
-		initialLeaseCount int
-		laterClock        replication.LeaseTime
-		hasJumped         bool
-		elapsed           time.Duration
-		expected          bool
+		name string
+		// earlier are a minute apart, and latest follows them after elapsed.
+		earlier  []RestartSample
+		latest   RestartSample
+		elapsed  time.Duration
+		expected bool
 	}{
-		{"no node ticks", 1, clock, true, RestartGrace - 1, true},
-		{"the grace has ended", 1, clock, true, RestartGrace, false},
-		{"another node has ticked", 1, clock + 1, true, time.Second, false},
-		{"only this node has restarted", 1, clock, false, time.Second, false},
-		{"the cluster is new", 0, clock, true, time.Second, false},
+		{"no node ticks", []RestartSample{jumped}, jumped, RestartGrace - 1, true},
+		{"the grace has ended", []RestartSample{jumped}, jumped, RestartGrace, false},
+		{"another node has ticked", []RestartSample{jumped}, RestartSample{Branch: jumped.Branch}, time.Second, false},
+		{"only this node has restarted", []RestartSample{loaded}, loaded, time.Second, false},
+		{"the cluster was unproven for a minute", []RestartSample{unproven, unproven}, jumped, RestartGrace - 1, true},
+		{"the grace after its resume has ended", []RestartSample{unproven, unproven}, jumped, RestartGrace, false},
+		{"the mirror delivers the jump late", []RestartSample{loaded, ticking, jumped}, jumped, RestartGrace - 1, true},
+		{"a running source takes authority back", []RestartSample{ticking}, rolledBack, time.Second, false},
+		{"a restarted source takes over", []RestartSample{{IsUnproven: true}}, rolledBack, time.Second, true},
+		{"this node recovers after that takeover", []RestartSample{rolledBack}, rolledBack, time.Second, true},
 	} {
-		var restart Restart
-		restart.IsInGrace(clock, test.initialLeaseCount, test.hasJumped, recoveredAt)
-		if actual := restart.IsInGrace(test.laterClock, 1, test.hasJumped, recoveredAt.Add(test.elapsed)); actual != test.expected {
+		restart, now := NewRestart(0), time.Unix(1000, 0)
+		for _, sample := range test.earlier {
+			now = now.Add(time.Minute)
+			restart.IsInGrace(sample, now)
+		}
+		if actual := restart.IsInGrace(test.latest, now.Add(test.elapsed)); actual != test.expected {
 			t.Errorf("%s: IsInGrace is %t, expected %t", test.name, actual, test.expected)
 		}
 	}
-}
-
-// See journal/bug-lagging-standby-has-no-grace.md.
-func TestKnownIssueMirroredGrantEndsTheGrace(t *testing.T) {
-	var restart Restart
-	recoveredAt := time.Unix(1000, 0)
-	restart.IsInGrace(0, 0, false, recoveredAt)
-	// The mirror then delivers a grant from before the crash and the primary's jump, and the standby is promoted.
-	if !restart.IsInGrace(0, 1, true, recoveredAt.Add(time.Second)) {
-		t.Skip("expected failure: a standby that lacked the grant at its restart has no grace")
-	}
-	t.Error("the standby has a grace; remove the known issue")
 }

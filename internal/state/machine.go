@@ -92,6 +92,7 @@ type Machine struct {
 	// The rest is not replicated: a restored replica starts without it.
 	pinnedSeed        *Image
 	expiredLeaseCount int64
+	awaitsFirstTick   bool
 	// maxLeaseCount, if not 0, lowers MaxLeaseCount in a test.
 	maxLeaseCount int
 }
@@ -190,12 +191,14 @@ func (m *Machine) applyEffects(change *replication.Change) {
 	}
 	if change.LeaseClock != 0 {
 		m.leases.SetClock(change.LeaseClock)
+		m.awaitsFirstTick = false
 	}
 	if change.Compaction != 0 {
 		m.compact(change.Compaction, change.Position.Sequence)
 	}
 	if change.NewBranch != nil {
 		m.control.Lineage = m.control.Lineage.With(*change.NewBranch)
+		m.awaitsFirstTick = m.leases.GetCount() > 0
 	}
 	// A standalone primary's disks may predate a migration, whose routes must continue to outrank its own.
 	keepsRoutes := m.control.Configuration.Mode == replication.ModeStandalone && m.control.GetFeatureVersion() >= version.Corrections

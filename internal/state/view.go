@@ -20,6 +20,8 @@ type View struct {
 	ExpiredLeaseCount int64
 	LeaseDeferral     lease.Deferral
 	RetainedBytes     int64
+	// AwaitsFirstTick is true if the machine held leases at its latest jump or load, and has applied no tick since.
+	AwaitsFirstTick bool
 	// DatabaseBytes is the size that Command.MaxDatabaseBytes limits.
 	DatabaseBytes int64
 	// Keys may be ahead of Position: read it only at GetReleased's revision.
@@ -96,7 +98,7 @@ func (m *Machine) GetView(peer PeerState) *View {
 	m.matchAcknowledgements(&peer)
 	return &View{
 		Name: m.name, Control: m.control, Position: m.position, Digest: m.getDigest(), Local: m.local,
-		LeaseClock: m.leases.GetClock(), LeaseCount: m.leases.GetCount(), ExpiredLeaseCount: m.expiredLeaseCount,
+		LeaseClock: m.leases.GetClock(), LeaseCount: m.leases.GetCount(), ExpiredLeaseCount: m.expiredLeaseCount, AwaitsFirstTick: m.awaitsFirstTick,
 		RetainedBytes: m.retained.byteCount, Keys: m.keys, PinnedSeed: m.pinnedSeed, Peer: peer,
 		LeaseDeferral: m.leases.GetDeferral(), compaction: m.compaction, retained: m.retained,
 		DatabaseBytes: m.keys.GetSize(m.compaction),

@@ -64,29 +64,22 @@ func (n *Node) renewBatch(ctx context.Context, renewals []kv.LeaseRenewal) (*kv.
 	return response, err
 }
 
-// hasJumped reports whether v is on another branch than the checkpoint that this node started with.
-func (n *Node) hasJumped(v *view) bool {
-	return v.Control.Lineage.GetCurrent().ID != replication.BranchID(n.initialBranch.Load())
-}
-
 // runLeaseClock ticks the lease clock while this node leads the primary. Each tick waits for the release of
 // the earlier ones that the link has had time to carry, so the clock stops whenever renewals cannot be acknowledged.
 func (n *Node) runLeaseClock(ctx context.Context) {
 	var ticker lease.Ticker
-	var restart lease.Restart
 	var unreleased []state.Result
 	select {
 	case <-ctx.Done():
 		return
 	case <-n.recovered:
 	}
-	// Sampled a tick later, the first leases of a new cluster would count as recovered.
-	recovered := n.current.Load()
-	restart.IsInGrace(recovered.LeaseClock, recovered.LeaseCount, n.hasJumped(recovered), time.Now())
+	restart := lease.NewRestart(replication.BranchID(n.initialBranch.Load()))
 	wakeup.RunEvery(ctx, tickInterval, func() {
 		raft, v := n.raft.GetState(), n.current.Load()
 		now := time.Now()
-		if raft.Recovering || restart.IsInGrace(v.LeaseClock, v.LeaseCount, n.hasJumped(v), now) {
+		sample := lease.RestartSample{Branch: v.Control.Lineage.GetCurrent(), IsUnproven: v.Control.IsUnproven(), AwaitsFirstTick: v.AwaitsFirstTick}
+		if raft.Recovering || restart.IsInGrace(sample, now) {
 			return
 		}
 		tick, due := ticker.GetTick(v.Local.Origin, v.LeaseClock, now)

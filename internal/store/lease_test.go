@@ -41,3 +41,21 @@ func TestTheFirstLeaseOfANewClusterHasNoRestartGrace(t *testing.T) {
 		return s.source.do(&kv.Request{InspectLease: &kv.InspectLeaseRequest{ID: 5}}).Leases[0].RemainingSeconds < initialSeconds
 	})
 }
+
+func TestPromoteAfterARestartKeepsTheGraceOfALeaseThatTheStandbyLacked(t *testing.T) {
+	s := startSite(t)
+	s.seed()
+	s.stopBridge()
+	s.source.do(newGrant(5, 1000))
+	s.source.stopAll()
+	restartedAt := time.Now()
+	s.source.startAll()
+	testsupport.WaitUntil(t, testTimeout, "the source is unproven", func() bool { return s.source.getStatus(0).Control.IsUnproven() })
+	stoppedClock := s.source.nodes[0].GetView().LeaseClock
+	s.startBridge()
+	s.promote()
+	testsupport.WaitUntil(t, lease.RestartGrace+testTimeout, "the lease clock advances", func() bool { return s.target.nodes[0].GetView().LeaseClock > stoppedClock })
+	if elapsed := time.Since(restartedAt); elapsed < lease.RestartGrace {
+		t.Errorf("the lease clock advanced %s after the restart, expected at least %s", elapsed, lease.RestartGrace)
+	}
+}
