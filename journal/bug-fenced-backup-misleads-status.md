@@ -2,8 +2,13 @@
 
 **Found by** a model tester of the orchestrator's fixes. After a retire, the source was restored from a backup of v0.1.0, and a bridge fenced it. `status` then called the site blocked, because the target had "lost the keyspace".
 
-**Cause,** from reading. Without a record, `getKeyspace` takes the source's id, and such a backup has another one. The report is right again once an orchestrator runs, and both forms of `recover` are refused.
+**Cause.** Without a record, `getKeyspace` took the source's id, and such a backup has another one. An orchestrator with an empty log
+gave the same advice, and never adopted the site.
 
-**Open.** No fix was tried. Ignoring a fenced source's id is the candidate, but the same function decides adoptions.
+**Fix.** The id of a source does not count if it is fenced at an earlier epoch than the target, and the target's link names its instance.
+A link of an earlier release has no instance, and then the source must have no link of its own. Ignoring every fenced source was rejected:
+a plan that lists another site's target by mistake would adopt that site.
 
-**Test.** `core` TestStatusWithoutARecordIgnoresTheKeyspaceOfAFencedBackup, an expected failure.
+**Cost.** None.
+
+**Test.** `core` TestSiteWithoutARecordIgnoresTheKeyspaceOfAFencedBackup. On real processes, `status` now shows the retired site, with no orchestrator and with an emptied one.

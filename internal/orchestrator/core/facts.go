@@ -59,6 +59,9 @@ func (f *siteFacts) isTransitionPending() bool {
 // getKeyspace returns the id of the site's keyspace, or 0 if it is unknown. Outside a migration the source defines it.
 func (f *siteFacts) getKeyspace() kv.KeyspaceID {
 	keyspace, decided := f.source.getLink().Keyspace, f.record.Transition.To
+	if f.isSourceFencedBackup() {
+		keyspace = 0
+	}
 	if decided.Mode != replication.ModeStandalone || decided.Primary == f.target.Name || keyspace == 0 {
 		// Release v0.1.0 recorded no keyspace. A source that knows of no seed has then lost the one that was seeded.
 		if f.record.Seed != 0 && f.source.getLink().SeedID == 0 && f.target.getLink().SeedID != 0 {
@@ -70,6 +73,15 @@ func (f *siteFacts) getKeyspace() kv.KeyspaceID {
 		return link.Keyspace
 	}
 	return keyspace
+}
+
+// isSourceFencedBackup reports whether the source is fenced at an earlier epoch than the target, which was seeded from it.
+// Its keyspace id then means nothing, because a backup of release v0.1.0 gets a new one.
+func (f *siteFacts) isSourceFencedBackup() bool {
+	member := f.target.getLink().GetMember(f.source.Name)
+	// The link of an earlier release names no instance. A source with a link of its own may then be another site's.
+	isMember := member.Name != "" && (member.Instance == 0 && f.source.getLink().SeedID == 0 || member.Instance != 0 && member.Instance == f.source.latest.Instance)
+	return isMember && f.source.getPhase() == replication.PhaseFenced && f.source.getEpoch() < f.target.getEpoch()
 }
 
 // isForeign reports whether status, which cluster gave, shows data from outside this migration.

@@ -256,21 +256,21 @@ func TestRecordWithoutAKeyspaceTakesThatOfItsSeed(t *testing.T) {
 	}
 }
 
-// See journal/bug-fenced-backup-misleads-status.md.
-func TestStatusWithoutARecordIgnoresTheKeyspaceOfAFencedBackup(t *testing.T) {
+func TestSiteWithoutARecordIgnoresTheKeyspaceOfAFencedBackup(t *testing.T) {
 	s := newSimulation(t, 1)
+	initial := s.source.control.Configuration
 	s.runSteps("run --retire")
-	getWriteBlock := func(sourceKeyspace kv.KeyspaceID) string {
-		s.source.control.Link, s.views = replication.Link{Keyspace: sourceKeyspace}, Observation{}
-		s.pollNodes(s.now, 0, true)
-		return DescribeSite(s.Site, s.plan.Settings, s.views, OrchestratorView{}).WritesBlocked
-	}
 	keyspace := s.target.control.Link.Keyspace
-	if block := getWriteBlock(keyspace); block != "" {
-		t.Fatalf("with one keyspace, status reports blocked writes: %s", block)
+	s.source.control.Configuration, s.source.control.Link, s.views = initial, replication.Link{Keyspace: keyspace + 1}, Observation{}
+	s.pollNodes(s.now, 0, true)
+	if status := DescribeSite(s.Site, s.plan.Settings, s.views, OrchestratorView{}); status.WritesBlocked != "" || !status.IsRetired {
+		t.Errorf("status has WritesBlocked %q and IsRetired %t, expected a working, retired site", status.WritesBlocked, status.IsRetired)
 	}
-	if block := getWriteBlock(keyspace + 1); block != "" {
-		t.Skipf("expected failure: status reports blocked writes: %s", block)
+
+	// The target's link names another instance, so the plan may combine the clusters of two sites.
+	s.source.instance++
+	s.pollNodes(s.now, 0, true)
+	if !newSiteFacts(s.Site, s.plan.Settings, Record{}, s.views).isTargetForeign() {
+		t.Error("the target of another source counts as this site's, expected it to be foreign")
 	}
-	t.Fatal("the known issue no longer occurs")
 }
