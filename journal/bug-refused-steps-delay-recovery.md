@@ -16,4 +16,4 @@ decisions are stale, so this applies only from log format 3.
 **Test.** `TestRefusedStepsDelayNoRecovery` in the simulation never recovers without it. On real processes, with eight loops of a refused step,
 writes resumed 7.5 s after a restart of both clusters without the fix and 3.2 s with it, in one run each on a busy machine.
 
-**What remains.** An accepted `pause` or `resume` raises `Version`, so a loop of those can [still delay a recovery](bug-repeated-pause-delays-recovery.md).
+An accepted `pause` or `resume` raises `Version`, so a loop of those needed [another fix](bug-repeated-pause-delays-recovery.md).

@@ -1,11 +1,21 @@
-# A loop of `pause` or `resume` delays a recovery (open)
+# A loop of `pause` or `resume` delayed a recovery
 
-**Found by** the developer who fixed [refused steps](bug-refused-steps-delay-recovery.md), from reading. In the simulation, a site whose clusters have both restarted
-does not recover while `pause` is submitted every 50 ms. It has not been run on real processes.
+**Found by** the developer who fixed [refused steps](bug-refused-steps-delay-recovery.md), from reading. In the simulation, a site whose clusters had both restarted
+did not recover while `pause` was submitted every 50 ms. On real processes, with 200 to 300 such calls of the API a second, the recovery took 4.0 s, and `rollback all` did not end in 30 s.
+Eight loops of the commands were too slow to show it.
 
-**Cause.** Each accepted step raises the site's `Version`, which makes a proposed decision stale and restarts the probes.
+**Cause.** Each accepted step raises the site's `Version`, which made a proposed decision stale and restarted the probes.
 
-**Not attempted.** These steps cannot keep `Version` as a refused one does. They change `StepSerial` and `IsResumed` in the record, which a decision replaces whole,
-and a pause must invalidate a proposed promote. A fix must move those fields out of the record, and give the probes a counter of their own.
+**Fix.** The site counts how many of its latest versions only paused or resumed it. Probes and every command but a route update stay valid across those.
+So does a decision that a pause would not have prevented, which is any but a forward step's. It is applied as if it had preceded them: they keep their pause flag, and their serials follow its own.
+The recovery now takes 1.2 s, as without the loop, and the rollback 5.7 s instead of 2.0 s (one run each).
 
-**Test.** `simulation` TestKnownIssueRepeatedPauseDelaysARecovery is an expected failure.
+Keeping `Version`, as a refused step does, was rejected: a pause must invalidate a proposed promote. Ignoring only a repeated step leaves a loop that alternates.
+
+**Cost.** Two fields in log format 3.
+
+**What remains.** A forward step's decisions still go stale. A cluster also refuses a route update of an earlier serial, and a move ends only once the primary has the latest.
+That [keeps a delayed admission from undoing a rollback](bug-clusters-know-no-steps.md), so it was left as it is. Clients are served meanwhile.
+
+**Test.** `simulation` TestRepeatedPausesAndResumesDelayNoRecovery; `core` TestDecisionThatIgnoresPausesIsOrderedBeforeThem, TestPauseInvalidatesAProposedPromote
+and TestResumeWithAnotherPlanInvalidatesEveryDecision. TestKnownIssueRepeatedPauseDelaysAMoveBack is an expected failure.

@@ -104,9 +104,9 @@ func (d *siteDriver) startCommand(ctx context.Context, command core.Command, ver
 	})
 }
 
-// isCurrent reports whether a quorum confirms that the site is still at version.
-func (d *siteDriver) isCurrent(ctx context.Context, version uint64) bool {
-	return d.confirmLeadership(ctx) && d.server.log.getSnapshot().Sites[d.site.Name].Version == version
+// isCurrent reports whether a quorum confirms that nothing since version has superseded command.
+func (d *siteDriver) isCurrent(ctx context.Context, command *replication.Command, version uint64) bool {
+	return d.confirmLeadership(ctx) && d.server.log.getSnapshot().Sites[d.site.Name].IsCommandCurrent(command, version)
 }
 
 // needsCurrentRecord reports whether a cluster cannot tell that command follows from a superseded record. A deposed leader that
@@ -117,7 +117,7 @@ func needsCurrentRecord(command *replication.Command) bool {
 
 func (d *siteDriver) sendCommand(ctx context.Context, command core.Command, version uint64) core.Result {
 	name, client, result := getCommandName(command), d.observer.clusters[command.Cluster], core.Result{ID: command.ID}
-	if needsCurrentRecord(command.Execute) && !d.isCurrent(ctx, version) {
+	if needsCurrentRecord(command.Execute) && !d.isCurrent(ctx, command.Execute, version) {
 		result.Err = core.ErrStaleDecision
 		return result
 	}

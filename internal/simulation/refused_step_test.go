@@ -1,7 +1,7 @@
 package simulation
 
 import (
-	"strings"
+	"fmt"
 	"testing"
 	"time"
 
@@ -12,17 +12,14 @@ func TestRefusedStepsDelayNoRecovery(t *testing.T) {
 	runSequence(t, newRecoveryWithRepeatedStep(core.ActionRetire)) // The pause refuses it.
 }
 
-// See journal/bug-repeated-pause-delays-recovery.md.
-func TestKnownIssueRepeatedPauseDelaysARecovery(t *testing.T) {
-	err := checkSequence(newRecoveryWithRepeatedStep(core.ActionPause))
-	if err == nil || !strings.Contains(err.Error(), "passed before a revision was released") {
-		t.Fatalf("the sequence returned %v, expected the known issue that no revision is released", err)
+func TestRepeatedPausesAndResumesDelayNoRecovery(t *testing.T) {
+	for _, actions := range [][]core.Action{{core.ActionPause}, {core.ActionResume}, {core.ActionResume, core.ActionPause}} {
+		t.Run(fmt.Sprint(actions), func(t *testing.T) { runSequence(t, newRecoveryWithRepeatedStep(actions...)) })
 	}
-	t.Skip("expected failure: the site does not recover while pause is repeated")
 }
 
-// newRecoveryWithRepeatedStep returns a sequence that restarts both clusters of a paused site, and submits action every 50 ms until writes resume.
-func newRecoveryWithRepeatedStep(action core.Action) func(*site) {
+// newRecoveryWithRepeatedStep returns a sequence that restarts both clusters of a paused site, and submits actions every 50 ms until writes resume.
+func newRecoveryWithRepeatedStep(actions ...core.Action) func(*site) {
 	return func(s *site) {
 		s.requireSteps(core.ActionSeed, core.ActionPromote, core.ActionPause)
 		s.source.crashAll()
@@ -31,7 +28,9 @@ func newRecoveryWithRepeatedStep(action core.Action) func(*site) {
 		s.source.controlDelay, s.target.controlDelay = 50*time.Millisecond, 50*time.Millisecond
 		head := s.checker.head
 		s.runUntil("a revision was released", func() bool {
-			s.orchestrator.submit(core.Step{Action: action})
+			for _, action := range actions {
+				s.orchestrator.submit(core.Step{Action: action})
+			}
 			return s.checker.head > head+clientCount
 		})
 	}

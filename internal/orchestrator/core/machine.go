@@ -115,6 +115,8 @@ type tick struct {
 	electing bool
 	// failedGate is the one that blocks the operation, or nil.
 	failedGate *refusal
+	// isMovingForward is true once the tick has turned to a step that a pause holds.
+	isMovingForward bool
 
 	// next is the record to decide. Its Operation is a copy that may be modified.
 	next     Record
@@ -189,6 +191,7 @@ func (t *tick) decide(kind DecisionKind, format string, arguments ...any) {
 }
 
 func (t *tick) proposeDecision() {
+	t.decision.IgnoresPause = !t.isMovingForward && !t.state.HasEarlierRules
 	isRepeat := t.proposal.version == t.durable.Version && t.proposal.kind == t.decision.Kind &&
 		t.now.Sub(t.proposal.time) < reproposeInterval
 	if !t.hasDecided() || isRepeat {

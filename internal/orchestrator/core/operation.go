@@ -173,6 +173,7 @@ func (t *tick) advanceOperation() {
 	if operation == nil {
 		return
 	}
+	t.isMovingForward = operation.Step.isForward() && operation.Failure == ""
 	if operation.PreviousSite != "" {
 		t.waitForPreviousSite()
 		return

@@ -45,7 +45,7 @@ func (p *probe) receiveResult(result Result, now time.Time) {
 // each restart seen so far, or nil until there is one. The cluster has then accepted ballot.
 func (t *tick) probeCluster(cluster *clusterFacts, ballot replication.Ballot) *replication.Status {
 	p := &t.probes[cluster.role]
-	cause := probeCause{t.durable.Version, ballot, [2]replication.RestartID{t.source.latest.Control.Restart.ID, t.target.latest.Control.Restart.ID},
+	cause := probeCause{t.durable.getBaseVersion(), ballot, [2]replication.RestartID{t.source.latest.Control.Restart.ID, t.target.latest.Control.Restart.ID},
 		t.getOtherCluster(cluster).latest.Control.Lineage.GetCurrent().ID}
 	if cause != p.cause || t.now.Sub(p.requestedAt) > t.elapsed || !cluster.isHealthy() {
 		*p = probe{cause: cause}

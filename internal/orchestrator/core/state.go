@@ -39,6 +39,8 @@ type SiteState struct {
 	Settings plan.Settings `json:"settings"`
 	Paused   bool          `json:"paused"`
 	Record   Record        `json:"record"`
+	// ImmediateStepCount is how many of the latest versions only paused or resumed the site.
+	ImmediateStepCount uint64 `json:"immediate_step_count,omitempty"`
 	// IsInactive is true if the site was renamed, or all of its steps were refused. Nothing is decided or sent for it.
 	IsInactive bool `json:"is_inactive,omitempty"`
 	// RunningName is the site that last took a stopping step submitted under this name.
@@ -142,6 +144,8 @@ type Decision struct {
 	Kind    DecisionKind `json:"kind"`
 	Reason  string       `json:"reason"`
 	Record  Record       `json:"record"`
+	// IgnoresPause is true if a pause would not have prevented the decision. It then stays valid across pauses and resumes, and is ordered before them.
+	IgnoresPause bool `json:"ignores_pause,omitempty"`
 	// Pauses restores a pause that the log has lost.
 	Pauses bool `json:"pauses,omitempty"`
 	// Outcome, if set, ends the running operation with Message.
@@ -198,6 +202,9 @@ func (s State) applyRestart() State {
 
 func (s State) applyDecision(decision Decision, origin Origin) (State, error) {
 	site, found := s.Sites[decision.Site]
+	if decision.IgnoresPause && site.hasOnlyPausedSince(decision.Version) {
+		decision = site.rebaseDecision(decision)
+	}
 	if !found || decision.Term != s.Term || decision.Version != site.Version {
 		return s, ErrStaleDecision
 	}
@@ -221,6 +228,28 @@ func (s State) applyDecision(decision Decision, origin Origin) (State, error) {
 		site.Replaced = nil
 	}
 	return s.replaceSite(site), nil
+}
+
+// getBaseVersion returns the latest version that did more than pause or resume the site.
+func (s SiteState) getBaseVersion() uint64 { return s.Version - s.ImmediateStepCount }
+
+// IsCommandCurrent reports whether command, which followed from the site at version, still does. A pause can only hold a route update.
+func (s SiteState) IsCommandCurrent(command *replication.Command, version uint64) bool {
+	return version == s.Version || command.Route == nil && s.hasOnlyPausedSince(version)
+}
+
+// hasOnlyPausedSince reports whether version has been superseded, but only by pauses and resumes.
+func (s SiteState) hasOnlyPausedSince(version uint64) bool {
+	return version >= s.getBaseVersion() && version < s.Version
+}
+
+// rebaseDecision returns decision with the effect of the pauses and resumes that have followed its version.
+func (s SiteState) rebaseDecision(decision Decision) Decision {
+	if decision.Record.countsSteps() {
+		decision.Record.StepSerial += s.Version - decision.Version
+	}
+	decision.Version, decision.Record.IsResumed, decision.Pauses = s.Version, s.Record.IsResumed, false
+	return decision
 }
 
 // checkSuccessor enforces one configuration per epoch, and the order of epochs and seeds.
@@ -253,7 +282,7 @@ func (r Record) checkSuccessor(decision Decision) error {
 }
 
 func (s State) replaceSite(site SiteState) State {
-	site.Version++
+	site.Version, site.ImmediateStepCount = site.Version+1, 0
 	return s.storeSite(site)
 }
 

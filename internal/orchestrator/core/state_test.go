@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 
@@ -34,6 +35,80 @@ func TestApplyRejectsDecisions(t *testing.T) {
 			t.Errorf("got error %v, expected %q and an unchanged state", err, expected)
 		}
 	}
+}
+
+func TestPauseInvalidatesAProposedPromote(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.runSteps("seed")
+	s.runFor(time.Second)
+	s.submitStep("promote")
+	decision := s.machines[s.Name].Tick(Input{Now: s.now, State: s.state, Observation: s.views}).Decision
+	if decision == nil || decision.Kind != "promote" {
+		t.Fatalf("the decision is %+v, expected a promote", decision)
+	}
+	s.submitStep("pause")
+	if _, err := s.state.Apply(Entry{Decision: decision}); !errors.Is(err, ErrStaleDecision) {
+		t.Errorf("the promote returned %v after a pause, expected %v", err, ErrStaleDecision)
+	}
+	site := s.state.Sites[s.Name]
+	if site.IsCommandCurrent(&replication.Command{Route: &replication.RouteUpdate{}}, decision.Version) || !site.IsCommandCurrent(&replication.Command{Resume: 1}, decision.Version) {
+		t.Error("expected the pause to supersede a route update, and no other command")
+	}
+}
+
+func TestDecisionThatIgnoresPausesIsOrderedBeforeThem(t *testing.T) {
+	for _, steps := range []string{"pause", "resume", "pause resume", "resume pause pause"} {
+		var results [2]SiteState
+		for order := range results {
+			s := newSimulation(t, 1)
+			s.runSteps("seed")
+			adopted := s.getRecord()
+			adopted.StepSerial += 10
+			s.state = s.state.applyRestart()
+			adoption := Decision{Term: s.state.Term, Site: s.Name, Version: s.state.Sites[s.Name].Version, Kind: DecisionAdopt, Record: adopted, Pauses: true, IgnoresPause: true}
+			if order == 0 {
+				s.commitDecision(adoption) // Its second delivery is then stale.
+			}
+			for step := range strings.FieldsSeq(steps) {
+				s.submitStep(step)
+			}
+			s.commitDecision(adoption)
+			results[order] = s.state.Sites[s.Name]
+			// The steps' messages say whether the site was paused already.
+			results[order].ImmediateStepCount, results[order].History, results[order].Audit = 0, nil, nil
+		}
+		if difference := cmp.Diff(results[0], results[1]); difference != "" {
+			t.Errorf("the state depends on whether the adoption precedes %q:\n%s", steps, difference)
+		}
+	}
+}
+
+func TestResumeWithAnotherPlanInvalidatesEveryDecision(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.runSteps("seed")
+	decision := Decision{Term: s.state.Term, Site: s.Name, Version: s.state.Sites[s.Name].Version, Record: s.getRecord(), IgnoresPause: true}
+	s.plan.AsyncReverseMirror = true
+	s.submitStep("resume")
+	s.submitStep("pause")
+	if _, err := s.state.Apply(Entry{Decision: &decision}); !errors.Is(err, ErrStaleDecision) {
+		t.Errorf("the decision returned %v, expected %v", err, ErrStaleDecision)
+	}
+}
+
+// See journal/bug-repeated-pause-delays-recovery.md.
+func TestKnownIssueRepeatedPauseDelaysAMoveBack(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.runSteps("run")
+	s.submitStep("rollback all")
+	for range 150 {
+		s.submitStep("pause")
+		s.runTick()
+	}
+	s.expectTransitions("attach promote rollback")
+	if s.getRoute("routing").Home != s.source.Name {
+		t.Skip("expected failure: the second group does not move back while pause is repeated")
+	}
+	t.Error("both groups have moved back; remove the known issue")
 }
 
 func TestApplyRejectsAForcedRollbackAfterDetach(t *testing.T) {

@@ -14,13 +14,15 @@ func (s *SiteState) countStep(step Step) {
 	if count := len(s.History); count > 0 && s.Record.Operation == nil && !step.isImmediate() {
 		isRepeated = s.History[count-1].Step == step && s.History[count-1].Outcome == OutcomeDone
 	}
-	if s.Record.Transition.To.Epoch > 0 && !s.Record.IsUnproven && !isRepeated && (step.isStopping() || step.isImmediate() || s.Record.StepSerial == 0) {
+	if s.Record.countsSteps() && !isRepeated && (step.isStopping() || step.isImmediate() || s.Record.StepSerial == 0) {
 		s.Record.StepSerial++
 	}
 	if step.isImmediate() {
 		s.Record.IsResumed = step.Action == ActionResume
 	}
 }
+
+func (r Record) countsSteps() bool { return r.Transition.To.Epoch > 0 && !r.IsUnproven }
 
 func (s SiteState) getStepStamp() replication.StepStamp {
 	stamp := replication.StepStamp{Serial: s.Record.StepSerial, IsPaused: s.Paused}

@@ -129,7 +129,8 @@ func (s State) applySubmission(entry Entry) (State, error) {
 		if _, found := s.Sites[name].FindProgress(submission.ID); found {
 			continue
 		}
-		site := s.Sites[name]
+		before := s.Sites[name]
+		site := before
 		if s.HasEarlierRules {
 			site.submitByEarlierRules(submission, index, conflict)
 		} else {
@@ -141,13 +142,24 @@ func (s State) applySubmission(entry Entry) (State, error) {
 			conflict = cmp.Or(conflict, describeHaltedSequence(name))
 		}
 		site.appendAudit(entry.Origin, submission.Step.String(), progress.Outcome, progress.Message)
-		if changesOnlyHistory {
-			s = s.storeSite(site) // A script that repeats a refused step must not hold up a recovery.
-		} else {
+		// A script that repeats a refused step, a pause or a resume must not hold up a recovery.
+		switch {
+		case changesOnlyHistory:
+			s = s.storeSite(site)
+		case submission.Step.isImmediate() && !s.HasEarlierRules && site.differsOnlyInPause(before):
+			site.Version, site.ImmediateStepCount = site.Version+1, site.ImmediateStepCount+1
+			s = s.storeSite(site)
+		default:
 			s = s.replaceSite(site)
 		}
 	}
 	return s, nil
+}
+
+// differsOnlyInPause reports whether the pause or resume that followed before has kept the plan and the rest of the record.
+func (s SiteState) differsOnlyInPause(before SiteState) bool {
+	before.Record.StepSerial, before.Record.IsResumed = s.Record.StepSerial, s.Record.IsResumed
+	return s.Record == before.Record && s.IsInactive == before.IsInactive && s.Replaced == before.Replaced && len(before.getPlan().ListDifferences(s.getPlan())) == 0
 }
 
 func describeHaltedSequence(site string) string {
