@@ -47,6 +47,8 @@ type call struct {
 	// window indexes Client.windows, except in a renewal. stall is the last one in which the call got a turn, or nil.
 	window int
 	stall  *renewalStall
+	// timeUntilLapse is the argument of route.Router.HandleRenewal. It is 0 unless the call renews a lease whose period is below the call's timeout.
+	timeUntilLapse time.Duration
 	// isUnresolved is true once an attempt may have taken effect without a reply.
 	isUnresolved bool
 	lastErr      error
@@ -60,7 +62,11 @@ type call struct {
 // error matches kv.ErrUnknownOutcome, and also ctx's error or ErrClosed if that
 // was the cause. Any other error means that it had no effect.
 func (c *Client) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
-	k := &call{client: c, request: *request, isWrite: request.IsWrite()}
+	return c.executeCall(ctx, request, 0)
+}
+
+func (c *Client) executeCall(ctx context.Context, request *kv.Request, timeUntilLapse time.Duration) (*kv.Response, error) {
+	k := &call{client: c, request: *request, isWrite: request.IsWrite(), timeUntilLapse: timeUntilLapse}
 	k.request.Group, k.request.ID, k.request.OldestPending, k.request.Timeout = c.config.Group, kv.RequestID{}, 0, 0
 	if err := k.request.Validate(); err != nil {
 		return nil, err
@@ -173,6 +179,13 @@ func (k *call) sendAttempt(ctx context.Context, s *session, now time.Time) (_ *k
 		k.request.Timeout = max(deadline.Sub(now), 1)
 	}
 	rerouted := s.rerouted
+	if k.timeUntilLapse > 0 {
+		c.router.HandleRenewal(s.id, now, k.timeUntilLapse)
+		if s.attemptCount > 0 {
+			// checkTimer belongs to an earlier attempt.
+			defer time.AfterFunc(route.RequestCheckDelay, c.handleStepTimer).Stop()
+		}
+	}
 	if s.attemptCount++; s.attemptCount == 1 {
 		s.checkTimer.Reset(route.RequestCheckDelay)
 	}

@@ -68,6 +68,8 @@ type Client struct {
 	renewAt time.Time
 	// renewalStall is nil while renewals are answered, and without leases.
 	renewalStall *renewalStall
+	// maxUploadDelay is the argument of each connection's LimitUploadDelay, or 0 before the first grant.
+	maxUploadDelay time.Duration
 }
 
 // Status says where a client is connected.

@@ -55,6 +55,7 @@ func (c *Client) GrantWithID(ctx context.Context, id kv.LeaseID, ttl time.Durati
 	if ttl <= 0 {
 		return nil, kv.NewError(kv.CodeInvalidRequest, "lease TTL is %v; it must be positive", ttl)
 	}
+	c.limitUploads(ttl)
 	for {
 		l, err := c.grantOnce(ctx, id, ttl)
 		// A chosen id may be known to others, for whom a second grant would be a second effect.
@@ -224,7 +225,7 @@ func (l *Lease) checkValidity(now time.Time) error {
 func (l *Lease) extendValidity(response *kv.Response, sentAt, now time.Time) {
 	hadLapsed := l.checkValidity(now) != nil
 	l.clockSample = kv.LeaseClockSample{Reading: response.LeaseClock, SentAt: sentAt}
-	l.deadline = sentAt.Add(l.ttl - max(l.ttl/driftMarginDivisor, minDriftMargin))
+	l.deadline = sentAt.Add(l.getValidityDuration())
 	l.renewAt = sentAt.Add(l.getRenewalPeriod())
 	if hadLapsed {
 		l.validity = nil
@@ -232,6 +233,10 @@ func (l *Lease) extendValidity(response *kv.Response, sentAt, now time.Time) {
 		l.lapseTimer.Reset(l.deadline.Sub(now))
 	}
 	l.changed.broadcast()
+}
+
+func (l *Lease) getValidityDuration() time.Duration {
+	return l.ttl - max(l.ttl/driftMarginDivisor, minDriftMargin)
 }
 
 func (l *Lease) getRenewalPeriod() time.Duration { return l.ttl / 3 }

@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/wakeup"
@@ -18,6 +20,8 @@ const (
 	earlyRenewalDivisor = 4
 	// minRenewalTimeout leaves room for a failover, also with a short TTL.
 	minRenewalTimeout = 2 * time.Second
+	// Other requests may delay a renewal by this fraction of the shortest TTL.
+	uploadDelayDivisor = 8
 	// unreachedSendClock backdates nothing, but like any send clock it tells the store that the holder renews every third of the TTL.
 	unreachedSendClock = time.Duration(math.MaxInt64)
 )
@@ -32,6 +36,24 @@ type Renewal struct {
 	// Err is nil if the renewal was confirmed, and matches kv.ErrLeaseNotFound if
 	// the lease is gone. Any other error leaves the outcome unknown.
 	Err error
+}
+
+// limitUploads precedes a grant of ttl, because its renewals cannot overtake what has been sent by then.
+func (c *Client) limitUploads(ttl time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if delay := max(ttl, time.Second) / uploadDelayDivisor; c.maxUploadDelay == 0 || delay < c.maxUploadDelay {
+		c.maxUploadDelay = delay
+		for _, s := range c.sessions {
+			c.applyUploadLimit(s)
+		}
+	}
+}
+
+func (c *Client) applyUploadLimit(s *session) {
+	if s.connection != nil && c.maxUploadDelay > 0 {
+		s.connection.LimitUploadDelay(c.maxUploadDelay)
+	}
 }
 
 // scheduleRenewal makes the client's one renewal timer fire no later than at.
@@ -89,6 +111,15 @@ func (c *Client) newRenewalRequest(due []*Lease, ids []kv.LeaseID) *kv.Request {
 	return request
 }
 
+// getTimeUntilLapse returns call.timeUntilLapse for a renewal of due.
+func getTimeUntilLapse(due []*Lease) time.Duration {
+	shortest := slices.MinFunc(due, func(a, b *Lease) int { return cmp.Compare(a.ttl, b.ttl) })
+	if shortest.getRenewalPeriod() >= minRenewalTimeout {
+		return 0
+	}
+	return shortest.getValidityDuration() - shortest.getRenewalPeriod()
+}
+
 func (c *Client) renewLeases() {
 	wakeup.GrowStack()
 	due, timeout := c.takeDueLeases(time.Now())
@@ -107,7 +138,7 @@ func (c *Client) renewLeases() {
 		}
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), max(timeout, minRenewalTimeout))
-	response, err := c.Do(ctx, c.newRenewalRequest(due, ids))
+	response, err := c.executeCall(ctx, c.newRenewalRequest(due, ids), getTimeUntilLapse(due))
 	cancel()
 	if err == nil && len(response.Leases) != len(ids) {
 		err = kv.NewError(kv.CodeUnavailable, "reply to a renewal of %d leases describes %d", len(ids), len(response.Leases))

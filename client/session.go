@@ -170,6 +170,7 @@ func (c *Client) runSession(ctx context.Context, s *session) {
 	}
 	c.mutex.Lock()
 	s.connection = opened
+	c.applyUploadLimit(s)
 	c.mutex.Unlock()
 	// Close resumes the receiver before it closes the socket, so the receiver's call must wait for an earlier one.
 	closeConnection := sync.OnceFunc(opened.Close)

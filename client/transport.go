@@ -20,6 +20,8 @@ type connection interface {
 	// SendPing makes a node that receives it advance GetLastPong, however long its requests take. It does not block.
 	SendPing()
 	GetLastPong() time.Time
+	// LimitUploadDelay bounds the time for which a renewal waits behind other requests in the buffers of the path. It does no I/O.
+	LimitUploadDelay(maxDelay time.Duration)
 	// Done is closed when the connection has ended.
 	Done() <-chan struct{}
 }

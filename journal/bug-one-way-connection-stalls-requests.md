@@ -11,8 +11,11 @@ The renewals' timeout of 1 s was not used: the requests are elsewhere meanwhile,
 
 **Cost.** One ping for each stall. The first wait of 3 to 6 s remains.
 
-**Still open.** The renewal's timeout of 2 s and the ping's of 1 s outlast a TTL of 3 s. On a busy host the margin makes them outlast one of 4 s:
-22 of 48 such leases were lost before the fix and 26 of 48 after it, mostly all or none in a run. Shorter timeouts were not tried; they would add dials in an overload.
+**Second fix.** The renewal's timeout of 2 s and the ping's of 1 s still outlasted a TTL of 3 or 4 s. With a TTL below 6 s, an unanswered renewal is now followed by the ping
+1.5 s before the lease would lapse, but no sooner than after 300 ms. No timeout is shorter, and a node's read loop answers a ping however long its queues are.
+The cost is one ping for each such renewal. On real nodes, the lapses of 26 leases fell from 26 to 0 with a TTL of 3 s, and from 26 to 1 with 4 s, beside other load.
 
-**Tests.** `TestClientWithoutALeaseLeavesASessionThatOnlyReceives` in `client`, and `TestPingAfterAStallMayBeAnsweredUntilRequestsWouldReturn` in `route`.
-`TestKnownIssueShortLeaseLapsesOnAOneWayConnection` is expected to fail.
+**Still open.** A lease with a TTL of 2 s lapses before the ping's timeout, as it does in any stall of 2 s.
+
+**Tests.** `TestClientWithoutALeaseLeavesASessionThatOnlyReceives` and `TestShortLeaseStaysValidOnAOneWayConnection` in `client`, whose case of 2 s is expected to fail.
+`TestPingAfterAStallMayBeAnsweredUntilRequestsWouldReturn` and `TestUnansweredRenewalIsFollowedByOnePingInTimeForAFailover` in `route`.

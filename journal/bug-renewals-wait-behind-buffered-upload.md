@@ -1,14 +1,32 @@
-# Renewals wait behind an upload that the path has buffered (open)
+# Renewals waited behind an upload that the path had buffered
 
 **Found by** a model tester of the clients, with a proxy that forwarded 100 kB/s and buffered seconds of data. `f45320d` fails at 250 kB/s already.
 
 **Symptom.** With a TTL of 3 or 6 s and two concurrent puts of 1.4 MB, 11 of 12 leases lapsed or expired. Ten clients dialed 3 to 13 times and failed both puts
 after 50 s. Without a lease, or with a TTL of 10 s, the puts finished in 29 s.
 
-**Cause.** A renewal overtakes an upload only in the client. It cannot pass the bytes that a proxy has accepted. Why the client then leaves a session whose
-upload progresses was not traced: by reading, the node's acknowledgements of fragments should answer the ping and defer the stall timeout.
+**Causes.** A renewal overtook an upload only in the client, not the bytes that a proxy had accepted. And a v1 node sees no frame before the end of its gRPC message,
+which held 128 KiB. Its acknowledgements were thus 1.3 s apart, longer than the timeout of the ping that followed the renewal, and the puts started again on another node.
 
-**No fix was attempted.** Renewals need a connection of their own, or uploads a window that those acknowledgements open. Both change every large write or
-every client's connection count, and need the overload scenarios to judge them.
+**Fix.** A session's client writes batches of 8 KiB. From its first `Grant` it also sends a marker after each 16 KiB without priority, which the node echoes.
+The markers in flight are limited so that their round trip exceeds the shortest one by an eighth of the shortest TTL. The window never falls below 64 KiB,
+because other traffic can cause that delay too.
 
-**Test.** `TestKnownIssueRenewalsWaitBehindABufferedUpload` in `client` is expected to fail. It shows the lapse, not the repeated puts.
+| 26 clients with two puts each, on real nodes | Failed puts | Lapsed leases | Dials |
+|---|---|---|---|
+| without the ping after a stall (`75a996e`) | 43, 32, 44 | 26, 26, 26 | 71, 56, 114 |
+| with that ping, run alternately | 30, 44, 32 | 26, 26, 26 | 58, 80, 75 |
+| with the window alone | 5 | 18 | 12 |
+| with the window and small batches | 0, 0, 0 | 10, 0, 0 | 0, 0, 0 |
+
+The first two rows refute the suspicion that `75a996e` had made this worse. The run with 10 lapses shared its two cores with a compiler, and was not traced.
+
+**Failed attempt.** A window that changed by one marker for each echo oscillated: in a model with a round trip of 100 ms it left a fifth of the link unused.
+It is now computed from the rate during each marker's round trip.
+
+**Cost.** A system call for each 8 KiB of an upload, and an echo for each 16 KiB. Through an unthrottled proxy, 100 puts of 1.4 MB took 4.6, 4.9 and 5.9 s, against 6.6, 3.1 and 4.5 s, alternately on a shared machine.
+After 1 s without an upload the window starts again at 64 KiB, and at most doubles in a round trip. One frame type and one field of Accept are new, so the window needs upgraded nodes: with older ones no put failed, but every lease lapsed.
+
+**What remains** belongs to the known issue of too little network: the link must carry 64 KiB within about a third of the TTL.
+
+**Tests.** `TestPathBuffersLittleAheadOfARenewal` and `TestUploadIsWrittenInSmallBatches` in `client`, and `upload_window_test.go` in `internal/wire/mux`.

@@ -112,6 +112,9 @@ func (c *Connection) SendPing() { c.client.SendPing() }
 // GetLastPong is that method of mux.Client.
 func (c *Connection) GetLastPong() time.Time { return c.client.GetLastPong() }
 
+// LimitUploadDelay is that of mux.Client.
+func (c *Connection) LimitUploadDelay(maxDelay time.Duration) { c.client.LimitUploadDelay(maxDelay) }
+
 // GetArrivals is that method of mux.Client.
 func (c *Connection) GetArrivals() (dataAt, replyFragmentAt time.Time, transferDuration time.Duration) {
 	return c.client.GetArrivals()

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"slices"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/peak"
@@ -20,8 +21,10 @@ const (
 	probeDelay = 300 * time.Millisecond
 	// suspectTimeout is how long an idle session may leave a probe unanswered before it counts as silent.
 	suspectTimeout = 8 * time.Second
-	// pingTimeout is how long a ping may be unanswered. It follows a renewal's timeout or a stall, and allows for several retransmissions.
+	// pingTimeout is how long a ping may be unanswered. It follows an unanswered renewal or a stall, and allows for several retransmissions.
 	pingTimeout = time.Second
+	// failoverDuration is the time that a renewal needs after its session counts as silent, a dial included.
+	failoverDuration = 500 * time.Millisecond
 	// silentRetention is how long a silent session may still prove to have been slow. A later message ends an outage.
 	silentRetention = 1500 * time.Millisecond
 	// minStallTimeout, plus up to as much jitter, is how long a Serving node may hold a request. It is a
@@ -149,6 +152,17 @@ func (s *Session) getOldestSendTime() time.Time {
 	return s.sendTimes[0]
 }
 
+// pingForRenewal pings a session that holds a renewal at the last time at which another could still answer before the lease lapses.
+func (r *Router) pingForRenewal(s *Session, margin time.Duration) {
+	s.renewals = slices.DeleteFunc(s.renewals, func(pending renewal) bool {
+		isDue := r.hasPassed(pending.sentAt.Add(max(pending.timeUntilLapse-failoverDuration-pingTimeout-margin, probeDelay)))
+		if isDue && s.pingedAt.IsZero() {
+			r.emitAction(Ping, s)
+		}
+		return isDue
+	})
+}
+
 // detectFailures probes the quiet sessions that hold a request, and marks the silent ones.
 func (r *Router) detectFailures() {
 	for _, s := range r.sessions {
@@ -166,6 +180,7 @@ func (r *Router) detectFailures() {
 		if s == r.active && s.isLateAlone() {
 			r.compareDelays(s)
 		}
+		r.pingForRenewal(s, margin)
 		var deadline time.Time
 		switch {
 		case r.isAttached(s):

@@ -9,7 +9,7 @@ import (
 
 // A request is on one session at a time. It has no timer: Step moves all requests of a session when another is healthier.
 
-// RequestCheckDelay is the time from a client's only request until the driver must call Step.
+// RequestCheckDelay is the time from a client's only request, or from HandleRenewal, until the driver must call Step.
 const RequestCheckDelay = probeDelay
 
 // AcquireSession returns the session for a request, or 0 if there is none. It
@@ -31,6 +31,7 @@ func (r *Router) ReleaseSession(now time.Time, id SessionID, acquiredAt time.Tim
 		return
 	}
 	s.usedAt = now
+	s.renewals = slices.DeleteFunc(s.renewals, func(pending renewal) bool { return pending.sentAt.Equal(acquiredAt) })
 	if index := slices.IndexFunc(s.sendTimes, acquiredAt.Equal); index >= 0 {
 		s.sendTimes = slices.Delete(s.sendTimes, index, index+1)
 	}
@@ -52,6 +53,13 @@ func (r *Router) HandleReply(now time.Time, id SessionID, sentAt time.Time) {
 		s.stalledUntil = time.Time{}
 		// The node takes a request as it does a periodic report.
 		s.reportedAt = getLater(s.reportedAt, sentAt)
+	}
+}
+
+// HandleRenewal records that the request which acquired a session at acquiredAt renews a lease that lapses timeUntilLapse after a renewal is due.
+func (r *Router) HandleRenewal(id SessionID, acquiredAt time.Time, timeUntilLapse time.Duration) {
+	if s := r.findSession(id); s != nil {
+		s.renewals = append(s.renewals, renewal{acquiredAt, timeUntilLapse})
 	}
 }
 

@@ -38,6 +38,8 @@ type Session struct {
 	flow     kv.Flow
 	// sendTimes holds the start of each request in progress, oldest first.
 	sendTimes []time.Time
+	// renewals holds those in progress whose ping is not yet due.
+	renewals []renewal
 	// delay estimates how late the node's messages arrive, and otherDelay those of other nodes. observedDelay is getCorroboratedDelay at the last message.
 	delay, otherDelay peak.Estimate
 	observedDelay     time.Duration
@@ -63,6 +65,11 @@ type Session struct {
 	oldestAnsweredAt time.Time
 	// stalledUntil keeps requests from returning at once to a node that has stalled one.
 	stalledUntil time.Time
+}
+
+type renewal struct {
+	sentAt         time.Time
+	timeUntilLapse time.Duration
 }
 
 // health orders sessions from worst to best.

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -100,4 +101,23 @@ func TestPingAfterAStallMayBeAnsweredUntilRequestsWouldReturn(t *testing.T) {
 	s.runFor(2 * pingTimeout)
 	s.requireTrue(s.router.GetActive() == stalled, "the session was left within %v of the ping", 2*pingTimeout)
 	s.runUntil(2*minStallTimeout, "the session is left", func() bool { return s.router.GetActive() != stalled })
+}
+
+func TestUnansweredRenewalIsFollowedByOnePingInTimeForAFailover(t *testing.T) {
+	for timeUntilLapse, expectedDelay := range map[time.Duration]time.Duration{time.Second: probeDelay, 2 * time.Second: 500 * time.Millisecond} {
+		s := startSimulation(t, 1, false)
+		id := s.router.GetActive().ID
+		s.router.HandleMessage(s.now, id)
+		answeredSentAt := s.now.Add(-time.Millisecond)
+		s.router.HandleRenewal(s.router.AcquireSession(answeredSentAt, 0), answeredSentAt, timeUntilLapse)
+		s.router.HandleRenewal(s.router.AcquireSession(s.now, 0), s.now, timeUntilLapse)
+		s.router.ReleaseSession(s.now, id, answeredSentAt)
+		var pingDelays []time.Duration
+		for delay := time.Duration(0); delay < SilenceTimeout; delay += time.Millisecond {
+			if actions, _ := s.router.Step(s.now.Add(delay)); slices.ContainsFunc(actions, func(action Action) bool { return action.Kind == Ping }) {
+				pingDelays = append(pingDelays, delay)
+			}
+		}
+		s.requireTrue(slices.Equal(pingDelays, []time.Duration{expectedDelay}), "pings after %v, expected one after %v", pingDelays, expectedDelay)
+	}
 }

@@ -10,6 +10,10 @@ import (
 // acknowledgementInterval is below every timeout of a client, and above the duration of an upload on a local network.
 const acknowledgementInterval = 100 * time.Millisecond
 
+// sessionFragmentBytes is the size of the fragments and batches that a session's client sends. A v1 node sees no frame before
+// the end of its batch, and a probe that waits behind an upload needs an acknowledgement every 300 ms.
+const sessionFragmentBytes = 8 << 10
+
 var clockOrigin = time.Now()
 
 // arrivalTime is a monotonic clock reading that the read loop stores without a lock or an allocation.

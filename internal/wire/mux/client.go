@@ -27,6 +27,9 @@ type Client struct {
 	lastID    atomic.Uint64
 	slots     [methodCount]*semaphore.Weighted
 
+	// serverEchoesMarkers is set before accepted is closed.
+	serverEchoesMarkers bool
+
 	isSession     bool
 	resumeReading func()
 	// incoming and opened belong to the read loop.
@@ -67,6 +70,9 @@ func Open(ctx context.Context, format codec.Format, transport Transport, address
 		}
 	}
 	c.outbox.initialize(transport, c.recordSent)
+	if c.isSession {
+		c.outbox.scheduler.fragmentBytes = sessionFragmentBytes
+	}
 	if source, isSource := transport.(PartialReadSource); isSource {
 		source.ObservePartialReads(c.recordPartialRead)
 	}
@@ -175,7 +181,7 @@ func getServerMessageLimit(header Header, opened bool) (uint64, error) {
 	switch {
 	case header.Type == FrameClose, !opened && header.Type == FrameAccept, opened && header.Type == FrameCredit:
 		return maxControlBytes, nil
-	case opened && header.Type == FramePong:
+	case opened && (header.Type == FramePong || header.Type == FrameMarker):
 		return 0, nil
 	case opened && (header.Type == FrameReply || header.Type == FrameError || header.Type == FrameSession):
 		return maxReplyBytes, nil
@@ -206,6 +212,8 @@ func (c *Client) handleMessage(header Header, body payload) error {
 		return err
 	case FrameCredit:
 		return c.window.applyCredit(c.format, body)
+	case FrameMarker:
+		return c.outbox.handleEcho()
 	}
 	return nil
 }

@@ -42,6 +42,8 @@ const (
 	FramePing
 	// FramePong answers FramePing, or with a call's ID reports that its request is still arriving: none.
 	FramePong
+	// FrameMarker is echoed by the server as soon as it arrives; see uploadWindow: none.
+	FrameMarker
 )
 
 // CallID identifies a call on a connection. It is 0 in messages that belong to no call.
@@ -109,6 +111,8 @@ type opening struct {
 type acceptance struct {
 	// Version is that of the server's build.
 	Version version.Number `field:"1"`
+	// EchoesMarkers is true if the server accepts FrameMarker.
+	EchoesMarkers bool `field:"2"`
 }
 
 // credit is the payload of FrameCredit.

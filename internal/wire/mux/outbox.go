@@ -58,7 +58,7 @@ func (o *outbox) sendMessageInBatch(next message) {
 // sendMessage queues next. It never blocks, and drops next if the outbox is closed.
 func (o *outbox) sendMessage(next message) {
 	o.mutex.Lock()
-	if o.closed || o.flushing || !o.scheduler.isEmpty() || next.getSize() > MaxFragmentBytes {
+	if o.closed || o.flushing || !o.scheduler.isEmpty() || !o.scheduler.window.isOpen() || next.getSize() > MaxFragmentBytes {
 		o.mutex.Unlock()
 		o.queueMessage(next)
 		o.flushQueue()
@@ -73,7 +73,7 @@ func (o *outbox) sendMessage(next message) {
 // flushQueue starts to write the queued messages, unless that is in progress. A closed outbox has none.
 func (o *outbox) flushQueue() {
 	o.mutex.Lock()
-	if o.flushing || o.scheduler.isEmpty() {
+	if o.flushing || !o.scheduler.canFillBatch() {
 		o.mutex.Unlock()
 		return
 	}
@@ -108,7 +108,7 @@ func (o *outbox) refillBatch(batch *[]byte) bool {
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.scheduler.isEmpty() {
+	if !o.scheduler.canFillBatch() {
 		batchPool.Put(batch)
 		o.flushing = false
 		o.flushes.Done()

@@ -1,8 +1,10 @@
 package mux
 
 import (
+	"cmp"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/zorvanne/cutover/internal/budget"
 	"github.com/zorvanne/cutover/internal/codec"
@@ -10,7 +12,7 @@ import (
 )
 
 const (
-	// A batch holds about batchBytes of whole messages, and then fragmentsPerBatch fragments.
+	// A batch holds about batchBytes of whole messages, and then the bytes of fragmentsPerBatch fragments of MaxFragmentBytes.
 	batchBytes        = 64 << 10
 	fragmentsPerBatch = 4
 	maxPooledBytes    = 8 << 20
@@ -74,6 +76,10 @@ type scheduler struct {
 	appendFrame func(batch []byte, frame Frame) []byte
 	// onSent, if set, is called when the last frame of a message enters a batch.
 	onSent func(sent message)
+	// fragmentBytes, unless 0, replaces MaxFragmentBytes as the size of a fragment, and interrupts a batch at that size.
+	fragmentBytes int
+	// window, which may be nil, limits the frames without priority.
+	window *uploadWindow
 
 	priority, normal fifo.Queue[message]
 	// The first maxOpenTransfers elements of transfers are in progress.
@@ -81,10 +87,16 @@ type scheduler struct {
 	transfersByID map[CallID]*transfer
 	turn          int
 	queuedBytes   int
+	// These count the bytes of a batch that was interrupted. The next continues it, so that neither kind starves the other.
+	roundMessageBytes, roundFragmentBytes int
 }
 
 func (s *scheduler) isEmpty() bool {
 	return s.priority.IsEmpty() && s.normal.IsEmpty() && len(s.transfers) == 0
+}
+
+func (s *scheduler) canFillBatch() bool {
+	return !s.priority.IsEmpty() || !s.isEmpty() && s.window.isOpen()
 }
 
 func (s *scheduler) addMessage(next message) {
@@ -102,28 +114,49 @@ func (s *scheduler) appendMessage(batch []byte, next message) []byte {
 	return s.startMessage(batch, next)
 }
 
-// fillBatch appends the next frames to batch. It appends at least one unless s is empty.
+// fillBatch appends the next frames to batch. It appends at least one if canFillBatch is true.
 func (s *scheduler) fillBatch(batch []byte) []byte {
 	for len(batch) < batchBytes && !s.priority.IsEmpty() {
 		batch = s.startMessage(batch, s.priority.PopFront())
 	}
-	for len(batch) < batchBytes && !s.normal.IsEmpty() {
-		next := s.normal.PopFront()
+	priorityEnd := len(batch)
+	hasRoom := func() bool {
+		return s.window.isOpen() && (s.fragmentBytes == 0 || len(batch)-priorityEnd < s.fragmentBytes)
+	}
+	for s.roundFragmentBytes == 0 && s.roundMessageBytes < batchBytes && len(batch) < batchBytes && !s.normal.IsEmpty() && hasRoom() {
+		next, start := s.normal.PopFront(), len(batch)
 		if earlier := s.transfersByID[next.ID]; earlier != nil {
 			earlier.followers = append(earlier.followers, next)
 		} else {
 			batch = s.startMessage(batch, next)
 		}
+		s.roundMessageBytes += len(batch) - start
 	}
-	for i := 0; i < fragmentsPerBatch && len(s.transfers) > 0; i++ {
-		batch = s.appendFragment(batch)
+	fragmentBytes := cmp.Or(s.fragmentBytes, MaxFragmentBytes)
+	for ; s.roundFragmentBytes < fragmentsPerBatch*MaxFragmentBytes && len(s.transfers) > 0; s.roundFragmentBytes += fragmentBytes {
+		if !hasRoom() {
+			return batch
+		}
+		batch = s.appendFragment(batch, fragmentBytes)
+	}
+	s.roundMessageBytes, s.roundFragmentBytes = 0, 0
+	return batch
+}
+
+// appendMarkedFrame appends frame, and the markers that the window requires after it.
+func (s *scheduler) appendMarkedFrame(batch []byte, frame Frame, hasPriority bool) []byte {
+	start := len(batch)
+	if batch = s.appendFrame(batch, frame); s.window != nil && !hasPriority {
+		for range s.window.recordFrame(time.Now(), len(batch)-start) {
+			batch = s.appendFrame(batch, Frame{Header: Header{Type: FrameMarker}})
+		}
 	}
 	return batch
 }
 
 func (s *scheduler) startMessage(batch []byte, next message) []byte {
 	if next.getSize() <= MaxFragmentBytes {
-		batch = s.appendFrame(batch, Frame{Header: next.Header, Payload: next.getPayload()})
+		batch = s.appendMarkedFrame(batch, Frame{Header: next.Header, Payload: next.getPayload()}, next.priority)
 		s.finishMessage(next)
 		return batch
 	}
@@ -136,12 +169,12 @@ func (s *scheduler) startMessage(batch []byte, next message) []byte {
 	return batch
 }
 
-func (s *scheduler) appendFragment(batch []byte) []byte {
+func (s *scheduler) appendFragment(batch []byte, fragmentBytes int) []byte {
 	s.turn = (s.turn + 1) % min(len(s.transfers), maxOpenTransfers)
 	current := s.transfers[s.turn]
 	rest := current.getPayload()[current.offset:]
-	size := min(len(rest), MaxFragmentBytes)
-	batch = s.appendFrame(batch, Frame{Header: current.Header, Remaining: uint64(len(rest) - size), Payload: rest[:size]})
+	size := min(len(rest), fragmentBytes)
+	batch = s.appendMarkedFrame(batch, Frame{Header: current.Header, Remaining: uint64(len(rest) - size), Payload: rest[:size]}, current.priority)
 	current.offset += size
 	if size == len(rest) {
 		s.transfers = slices.Delete(s.transfers, s.turn, s.turn+1)

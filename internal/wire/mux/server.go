@@ -169,6 +169,8 @@ type serverConnection struct {
 	// usedSlots counts the calls of each method whose reply has not left the outbox.
 	usedSlots  [methodCount]atomic.Int64
 	pongQueued atomic.Bool
+	// queuedMarkerCount counts the echoes in outbox.
+	queuedMarkerCount atomic.Int32
 	// sentTick is the heartbeat tick of the latest message that shows a client that the server is alive.
 	sentTick atomic.Int64
 
@@ -202,7 +204,7 @@ func (c *serverConnection) getMessageLimit(header Header) (uint64, error) {
 		return maxSessionMessageBytes, nil
 	case header.Type == FrameOpen, header.Type == FrameCredit && hasSession:
 		return maxControlBytes, nil
-	case header.Type == FrameCancel, header.Type == FramePing:
+	case header.Type == FrameCancel, header.Type == FramePing, header.Type == FrameMarker:
 		return 0, nil
 	}
 	return 0, NewMalformedError("frame type %d with method %d and call %d is not valid on this connection", header.Type, header.Method, header.ID)
@@ -226,6 +228,8 @@ func (c *serverConnection) handleMessage(header Header, body payload) error {
 		return c.session.window.applyCredit(c.server.format, body)
 	case FramePing:
 		c.sendPong(0)
+	case FrameMarker:
+		return c.echoMarker()
 	}
 	return nil
 }
@@ -301,6 +305,8 @@ func (c *serverConnection) recordSent(sent message) {
 		c.session.window.recordSent(sent.getSize())
 	case FramePong:
 		c.pongQueued.Store(false)
+	case FrameMarker:
+		c.queuedMarkerCount.Add(-1)
 	}
 }
 

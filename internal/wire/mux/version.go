@@ -16,7 +16,7 @@ func checkVersion(peer string, supported, required version.Number) error {
 func (c *serverConnection) encodeAcceptance() message {
 	accepted := message{Header: Header{Type: FrameAccept}}
 	if c.clientVersion != 0 {
-		accepted = encodeMessage(c.server.format, accepted.Header, &acceptance{Version: version.Current})
+		accepted = encodeMessage(c.server.format, accepted.Header, &acceptance{Version: version.Current, EchoesMarkers: true})
 	}
 	accepted.priority = true
 	return accepted
@@ -30,6 +30,7 @@ func (c *Client) handleAcceptance(body payload) error {
 	if err := checkVersion("the server at "+c.address, accepted.Version, version.Oldest); err != nil {
 		return err
 	}
+	c.serverEchoesMarkers = accepted.EchoesMarkers
 	close(c.accepted)
 	return nil
 }
