@@ -1,12 +1,31 @@
-# Retire is refused while stock clients keep restarting
+# Retire was refused while stock clients kept restarting
 
-**Found by** a model that ran `shape-lease-churn.yaml` with `--client etcd`. Every client lists the gateways, and `retire` still names some.
+**Found by** a model that ran `shape-lease-churn.yaml` with `--client etcd`. Every client lists the gateways, and `retire` still named some.
 
-**Cause.** A stock client has no identity across its connections. A node can give a drained connection's age to another client that starts at that moment, and the pairing then fails.
-By reading, there is a second cause: each new client may open its stream on the source, which puts its host in doubt for over 2 s.
+**Causes.** A stock client has no identity across its connections.
 
-**Open.** [The gate's entry](etcd-retire-gate.md#client-churn) has the attempt that removed a third cause, and the rejected options for the ages.
-Exempting the streams of young connections was considered, and not built: it would again [cut off a source-only lease holder](bug-retire-misses-source-only-client.md) that has just started.
-The refusal changes nothing, and `--abandon-etcd-hosts` overrides it.
+1. A new stream may open on the source, which puts its host in doubt for over 2 s. All hosts had to be free of doubt at once, within the gate's 2 s.
+2. A node can give a drained connection's age to another client that starts at that moment. Once one of the two exits, the other has no pair.
 
-**Test.** `internal/knownissues/testdata/load/retire-refused-under-churn.sh`, expected to fail.
+**Fix.** A source-only client's stream never leaves, so each host has to be without one only once, and `retire` waits up to 10 s for that. Streams of clients that started
+during the step do not count, or a host that keeps starting clients would never pass. A node now also reports the stream of a connection that the drain has just closed,
+which it forgot for the 0.5 s before the stream reopened.
+
+An exchange moves ages between clients but creates none. Servers therefore also report the dial times of ended connections and of redials. A host passes if each dial of
+the node has its own on the gateway, and the reverse. A redial now prefers a drained connection to a later exit, which did create an age.
+
+**Failed and rejected.** The first half alone retired at scale 0.03, and was refused in both runs at 0.1. Exempting every young connection would again
+[cut off a source-only lease holder](bug-retire-misses-source-only-client.md). Pairing the dials in one direction only would let a gateway-only script cover a source-only client.
+[The gate's entry](etcd-retire-gate.md#client-churn) has the earlier options.
+
+**Cost.** A refusal for a stream takes 12 s, not 2 s. A source-only client that is paired with a gateway-only one is now also missed if it starts, or opens its first stream, while the
+`retire` waits for other hosts. The status grows by up to 256 ages for a host.
+
+**Left open.** The dials are kept for 5 minutes, and a gateway-only client makes the two lists differ. An exchanged age then still causes a refusal, which `--abandon-etcd-hosts` overrides.
+The source retires after about 6 s, and the step then waits up to 5 s for idle sessions to close, so it can exceed the scenario's `timeout_s` of 10.
+
+On five cores the source retired in 2 of 2 runs at scale 0.03, 6 of 7 at 0.1 and 1 of 1 at 0.15, and no lease was lost. Only two of those steps ended within 10 s. The refused run
+named one host and had writes of 1.7 s; its reports were not recorded, and a redial of over 2 s would explain it. Five cores do not carry scale 0.2.
+
+**Test.** `TestRetireWaitsForStreamsToLeaveOnce`, `TestDependentEtcdClients`, `TestDialsOutlastAnExchangeOfAges`, `TestRedialReplacesTheDrainedConnectionDespiteALaterExit` and
+`TestStreamOfADrainedConnectionIsReportedUntilItCanHaveReopened`. `TestKnownIssueExchangedAgeBesideAGatewayClientBlocksRetire` is an expected failure.

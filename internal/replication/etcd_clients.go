@@ -38,6 +38,8 @@ type HostClients struct {
 	PersistentCount int64 `field:"3" json:"persistent_count"`
 	// HasStream is true if a stream is open, or may be about to reopen.
 	HasStream bool `field:"5" json:"has_stream"`
+	// StreamDialAge is the Age of the oldest connection with such a stream. It is 0 if the server's release does not report it.
+	StreamDialAge time.Duration `field:"13" json:"stream_dial_age_ns"`
 	// Connections is empty if ConnectionCount exceeds MaxListedConnectionCount.
 	Connections []EtcdConnection `field:"6" json:"connections"`
 	// RecentCallCount counts the calls of those connections, each with a weight that decays exponentially.
@@ -54,6 +56,11 @@ type HostClients struct {
 	LastDialAge time.Duration `field:"11" json:"last_dial_age_ns"`
 	// ServerAge tells when the server began to accept connections.
 	ServerAge time.Duration `field:"12" json:"server_age_ns"`
+
+	// EndedDialAges holds the Age of each connection that ended in the last RecentCallerPeriod, unless another inherited it.
+	// RedialAges tells when, in that period, connections were opened that inherited an Age. Both are empty if Connections is.
+	EndedDialAges []time.Duration `field:"14" json:"ended_dial_ages_ns"`
+	RedialAges    []time.Duration `field:"15" json:"redial_ages_ns"`
 }
 
 // EtcdConnection describes one connection of a stock etcd client.

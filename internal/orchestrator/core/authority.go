@@ -102,10 +102,15 @@ func (t *tick) runRetire() {
 		t.decide(DecisionAdvance, "group %q must move before retire", kv.GatewayGroup)
 		return
 	}
-	t.passedEtcdHosts = t.findPassedEtcdHosts()
+	var pendingHostCount int
+	t.passedEtcdHosts, pendingHostCount = t.findPassedEtcdHosts()
 	gate := t.checkRetire()
 	if uncounted := t.source.describeUncountedNodes(); gate == nil && uncounted != "" {
 		t.reportActivity("waiting up to %s because %s", clientFailoverDuration, uncounted)
+		return
+	}
+	if gate == nil && pendingHostCount > 0 {
+		t.reportActivity("waiting up to %s for the streams of etcd clients on %d hosts to leave cluster %s", streamMoveTimeout, pendingHostCount, t.source.Name)
 		return
 	}
 	if gate == nil && t.measureCondition("retire gate", t.task.serial) < retireGateDuration {

@@ -1,9 +1,15 @@
 package core
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // The servers' statuses are taken at different instants, so a client that starts or exits between two of them appears to have no
 // gateway until the next poll. In a large fleet that always holds for some host. See journal/etcd-retire-gate.md.
+
+// streamMoveTimeout bounds a retire's wait for streams to leave the source. clientv3 tries its next endpoint about every 0.6 s.
+const streamMoveTimeout = 10 * time.Second
 
 // hostRecord is what a retire has seen of one host. A host is clear while it has no dependent client.
 type hostRecord struct {
@@ -15,34 +21,48 @@ type hostRecord struct {
 	hasPassed bool
 }
 
-// recordObservation reports whether the host has passed and its latest clear observation is still fresh. statusAge is that of the oldest status.
-func (r *hostRecord) recordObservation(isClear bool, now time.Time, statusAge time.Duration) bool {
+// recordObservation updates hasPassed. statusAge is that of the oldest status.
+func (r *hostRecord) recordObservation(isClear bool, now time.Time, statusAge time.Duration) {
 	if !isClear {
 		r.clearSince, r.hasPassed = time.Time{}, r.hasPassed && now.Sub(r.clearAt) <= maxStatusAge
-		return r.hasPassed
+		return
 	}
 	if r.clearSince.IsZero() {
 		r.clearSince = now
 	}
 	r.clearAt, r.hasPassed = now.Add(-statusAge), r.hasPassed || now.Sub(r.clearSince) >= retireGateDuration
-	return r.hasPassed
+}
+
+// hostEvidence records a host's streams apart from its other signs of a dependent client. Any client that lists the source opens
+// some of its new streams there, so streams has to pass only once. Those of a source-only client never leave.
+type hostEvidence struct {
+	clients, streams hostRecord
+}
+
+func (e *hostEvidence) recordObservation(isDependent, hasStream bool, now time.Time, statusAge time.Duration) {
+	e.clients.recordObservation(!isDependent, now, statusAge)
+	if !e.streams.hasPassed {
+		e.streams.recordObservation(!hasStream, now, statusAge)
+	}
 }
 
 // hostRecords covers a period in which every tick saw all the source's clients.
 type hostRecords struct {
-	// byHost holds the hosts that have had a dependent client, and others stands for all the rest.
-	byHost map[etcdHostKey]*hostRecord
-	others hostRecord
+	// byHost holds the hosts that a server has reported, and others stands for all the rest.
+	byHost map[etcdHostKey]*hostEvidence
+	others hostEvidence
 }
 
-// findPassedEtcdHosts returns the hosts whose dependent clients are newer than the oldest status that the gate accepts.
-func (t *tick) findPassedEtcdHosts() map[etcdHostKey]bool {
+// findPassedEtcdHosts returns the hosts whose dependent clients are newer than the oldest status that the gate accepts. Until streamMoveTimeout
+// they include pendingCount hosts whose streams have not left the source, for which the retire must wait.
+func (t *tick) findPassedEtcdHosts() (passed map[etcdHostKey]bool, pendingCount int) {
+	canWait := t.measureCondition("etcd streams", t.task.serial) < streamMoveTimeout
 	if t.checkClientCounts(t.source) != nil || t.source.checkNodesObserved() != nil || t.source.describeUncountedNodes() != "" {
-		return nil
+		return nil, 0
 	}
-	records := &t.task.etcdHosts
-	if t.measureCondition("etcd hosts", t.task.serial) == 0 {
-		*records = hostRecords{byHost: map[etcdHostKey]*hostRecord{}}
+	records, elapsed := &t.task.etcdHosts, t.measureCondition("etcd hosts", t.task.serial)
+	if elapsed == 0 {
+		*records = hostRecords{byHost: map[etcdHostKey]*hostEvidence{}}
 	}
 	var statusAge time.Duration
 	for _, view := range t.source.views {
@@ -50,16 +70,27 @@ func (t *tick) findPassedEtcdHosts() map[etcdHostKey]bool {
 			statusAge = max(statusAge, view.Age)
 		}
 	}
-	isDependent, passed := map[etcdHostKey]bool{}, map[etcdHostKey]bool{}
-	for _, host := range t.listBlockingEtcdHosts() {
-		key := etcdHostKey{host.Host, host.Library}
-		if isDependent[key] = true; records.byHost[key] == nil {
+	isDependent, hasStream := map[etcdHostKey]bool{}, map[etcdHostKey]bool{}
+	abandoned := t.listAbandonedEtcdHosts()
+	for key, reports := range t.collectEtcdReports() {
+		if slices.Contains(abandoned, key.host) {
+			continue
+		}
+		host := describeEtcdHost(key, *reports)
+		isDependent[key], hasStream[key] = host.DependentCount > 0 && host.Reason != unmovedStreamReason, reports.hasUnmovedStream(elapsed)
+		if records.byHost[key] == nil {
 			records.byHost[key] = new(records.others)
 		}
 	}
-	records.others.recordObservation(true, t.now, statusAge)
-	for key, record := range records.byHost {
-		passed[key] = record.recordObservation(!isDependent[key], t.now, statusAge)
+	records.others.recordObservation(false, false, t.now, statusAge)
+	passed = map[etcdHostKey]bool{}
+	for key, evidence := range records.byHost {
+		evidence.recordObservation(isDependent[key], hasStream[key], t.now, statusAge)
+		isPending := canWait && !evidence.streams.hasPassed && hasStream[key]
+		if isPending {
+			pendingCount++
+		}
+		passed[key] = evidence.clients.hasPassed && (evidence.streams.hasPassed || isPending || !hasStream[key])
 	}
-	return passed
+	return passed, pendingCount
 }

@@ -50,3 +50,58 @@ func TestRetireUnderClientChurn(t *testing.T) {
 		})
 	}
 }
+
+func TestRetireWaitsForStreamsToLeaveOnce(t *testing.T) {
+	const oldClientAge = 1000 * time.Second
+	for _, test := range []struct {
+		name string
+		// changeReport edits a node's report of two clients. The first started 0.1 s after the retire.
+		changeReport func(node *hostClients, hostIndex int, elapsed time.Duration)
+		expected     Outcome
+	}{
+		{"each host is without a stream at another time", func(node *hostClients, hostIndex int, elapsed time.Duration) {
+			node.HasStream = int(elapsed/time.Second) != 3+hostIndex
+		}, OutcomeDone},
+		{"stream of the new client", func(node *hostClients, _ int, _ time.Duration) { node.StreamDialAge = node.Connections[0].Age }, OutcomeDone},
+		{"stream of the old client", func(*hostClients, int, time.Duration) {}, OutcomeRefused},
+		{"node of an earlier release", func(node *hostClients, _ int, _ time.Duration) { node.StreamDialAge = 0 }, OutcomeRefused},
+		{"stream that every other status hides", func(node *hostClients, _ int, elapsed time.Duration) {
+			node.HasStream = elapsed/(100*time.Millisecond)%2 == 0 || elapsed > 5*time.Second
+		}, OutcomeRefused},
+		{"old client that replaces a broken connection", func(node *hostClients, _ int, elapsed time.Duration) {
+			if redialAge := elapsed - 5*time.Second; redialAge > 0 {
+				node.StreamDialAge, node.Connections[1].Age = redialAge, redialAge
+			}
+		}, OutcomeRefused},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			s := newSimulation(t, 1)
+			s.runSteps("run")
+			start := s.now
+			listHosts := func() (hosts []hostClients) {
+				for index := range 3 {
+					clients := newClients(0, oldClientAge/time.Second)
+					clients.Host, clients.Connections[0].Age = fmt.Sprint("host-", index), max(0, s.now.Sub(start)-100*time.Millisecond)
+					hosts = append(hosts, clients)
+				}
+				return hosts
+			}
+			s.source.modifyStatus = func(status *replication.Status) {
+				if status.Control.Configuration.Mode == replication.ModeStandalone {
+					return
+				}
+				s.views[RoleGateway], status.UnmanagedHosts = []NodeView{{Status: &replication.Status{UnmanagedHosts: listHosts()}}}, listHosts()
+				for index := range status.UnmanagedHosts {
+					node := &status.UnmanagedHosts[index]
+					node.HasStream, node.StreamDialAge = true, oldClientAge
+					test.changeReport(node, index, s.now.Sub(start))
+				}
+			}
+			if id := s.submitStep("retire"); test.expected == OutcomeRefused {
+				s.expectOutcome(id, OutcomeRefused, "stream has not left the source")
+			} else {
+				s.expectOutcome(id, test.expected)
+			}
+		})
+	}
+}

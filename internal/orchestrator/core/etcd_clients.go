@@ -13,6 +13,9 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
+// unmovedStreamReason is an EtcdHost.Reason only if no other applies.
+const unmovedStreamReason = "a watch or keepalive stream has not left the source"
+
 // EtcdHost counts the stock etcd clients of one library on one host. A client that balances its
 // calls has one connection to each of its endpoints, so each count is the highest of any one server.
 type EtcdHost struct {
@@ -86,12 +89,12 @@ func describeEtcdHost(key etcdHostKey, reports etcdReports) EtcdHost {
 		host.DependentCount, host.Reason = persistentCount, "a watch or keepalive stream stays on the source"
 	case unpairedCount > 0:
 		host.DependentCount, host.Reason = unpairedCount, "no connection to a gateway is known to be its own"
-	case host.SourceCount > 0 && reports.hasUnmovedStream():
-		host.DependentCount, host.Reason = 1, "a watch or keepalive stream has not left the source"
 	case hasRecentCaller:
 		host.DependentCount = 1
 		host.Reason = fmt.Sprintf("it called the source and disconnected %s ago, which counts for %s", age.Round(time.Second), replication.RecentCallerPeriod)
 		return host
+	case host.SourceCount > 0 && reports.hasUnmovedStream(0):
+		host.DependentCount, host.Reason = 1, unmovedStreamReason
 	}
 	if host.DependentCount == host.SourceCount {
 		for _, node := range reports.nodes {
@@ -120,12 +123,16 @@ func (f *siteFacts) isSourceNeeded() bool {
 		slices.ContainsFunc(f.listEtcdHosts(), func(host EtcdHost) bool { return host.SourceCount > 0 && host.DependentCount > 0 })
 }
 
+func (f *siteFacts) listAbandonedEtcdHosts() []string {
+	if operation := f.record.Operation; operation != nil {
+		return strings.Split(operation.Step.AbandonedEtcdHosts, ",")
+	}
+	return nil
+}
+
 // listBlockingEtcdHosts returns the hosts with a dependent client, except those that the running step abandons or has passed.
 func (f *siteFacts) listBlockingEtcdHosts() []EtcdHost {
-	var abandoned []string
-	if operation := f.record.Operation; operation != nil {
-		abandoned = strings.Split(operation.Step.AbandonedEtcdHosts, ",")
-	}
+	abandoned := f.listAbandonedEtcdHosts()
 	return slices.DeleteFunc(f.listEtcdHosts(), func(host EtcdHost) bool {
 		return host.DependentCount == 0 || slices.Contains(abandoned, host.Host) || f.passedEtcdHosts[etcdHostKey{host.Host, host.Library}]
 	})

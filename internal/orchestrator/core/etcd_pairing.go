@@ -60,6 +60,9 @@ func (r etcdReports) countUnpairedOnGateway(gateway etcdReport) int64 {
 			continue
 		}
 		unpaired, isContradicted := pairConnections(node, gateway)
+		if len(unpaired) > 0 && haveSameDials(node, gateway) {
+			continue
+		}
 		if unpairedCount = max(unpairedCount, int64(len(unpaired))); isContradicted {
 			return max(1, countConnections(r.nodes)-gateway.ConnectionCount)
 		}
@@ -75,11 +78,23 @@ func (r etcdReports) countUnpairedOnGateway(gateway etcdReport) int64 {
 
 // hasUnmovedStream reports whether one of a few clients has a stream on the source, or is about to reopen one. A node reports a stream as
 // persistent only after many returns. Equal calls show that the clients use the gateways, even if they keep opening new streams.
-func (r etcdReports) hasUnmovedStream() bool {
+// It ignores the clients that started less than minClientAge ago.
+func (r etcdReports) hasUnmovedStream(minClientAge time.Duration) bool {
 	return countConnections(r.nodes) <= replication.MaxListedConnectionCount &&
 		slices.ContainsFunc(r.nodes, func(node etcdReport) bool {
-			return node.HasStream && node.Library == replication.LibraryClientv3 && !r.hasEqualCalls(node)
+			return node.HasStream && node.Library == replication.LibraryClientv3 && !r.hasEqualCalls(node) && !r.areStreamOwnersYounger(node, minClientAge)
 		})
+}
+
+// areStreamOwnersYounger reports whether the clients with a stream on node started less than age ago.
+// A client that only replaces a broken connection dials no gateway with it.
+func (r etcdReports) areStreamOwnersYounger(node etcdReport, age time.Duration) bool {
+	dialAge := node.StreamDialAge + node.statusAge
+	return node.StreamDialAge > 0 && dialAge < age && slices.ContainsFunc(r.gateways, func(gateway etcdReport) bool {
+		return slices.ContainsFunc(gateway.Connections, func(connection replication.EtcdConnection) bool {
+			return areSimultaneous(dialAge, connection.Age+gateway.statusAge)
+		})
+	})
 }
 
 // hasEqualCalls reports whether node and every gateway get many calls, and the same number within a tenth.
@@ -121,6 +136,37 @@ func pairConnections(node, gateway etcdReport) (unpaired []replication.EtcdConne
 		return false
 	})
 	return unpaired, false
+}
+
+// haveSameDials reports whether every client, running or exited, dialed both node and gateway. That holds also if
+// node has given the Age of a drained connection to another client, whose start it then lists in RedialAges.
+func haveSameDials(node, gateway etcdReport) bool {
+	nodeAges, gatewayAges := node.listDialAges(nil), gateway.listDialAges(nil)
+	return canPairAll(nodeAges, gatewayAges) && canPairAll(gatewayAges, node.listDialAges(node.RedialAges)) &&
+		!areCallCountsDifferent(node.RecentCallCount, gateway.RecentCallCount)
+}
+
+// listDialAges returns the ages of the open and the ended connections, and extraAges, sorted.
+func (r etcdReport) listDialAges(extraAges []time.Duration) []time.Duration {
+	ages := slices.Concat(r.EndedDialAges, extraAges)
+	for _, connection := range r.Connections {
+		ages = append(ages, connection.Age)
+	}
+	for index := range ages {
+		ages[index] += r.statusAge
+	}
+	slices.Sort(ages)
+	return ages
+}
+
+// canPairAll reports whether each of ages has a simultaneous element of availableAges to itself. Both must be sorted.
+func canPairAll(ages, availableAges []time.Duration) bool {
+	for _, availableAge := range availableAges {
+		if len(ages) > 0 && areSimultaneous(ages[0], availableAge) {
+			ages = ages[1:]
+		}
+	}
+	return len(ages) == 0
 }
 
 func areSimultaneous(age, otherAge time.Duration) bool {

@@ -28,6 +28,10 @@ type departure struct {
 	isVoluntary bool
 }
 
+func (d *departure) getDial(host string, now time.Time) pastDial {
+	return pastDial{key: hostKey{host, d.getLibrary()}, dialedAt: d.dialedAt, recordedAt: now}
+}
+
 // departureLog remembers the connections that ended in the last replication.RecentCallerPeriod, because
 // their clients may call again. It does no I/O and reads no clock. The zero value is empty.
 type departureLog struct {
@@ -35,6 +39,7 @@ type departureLog struct {
 	byHost    map[string][]departure
 	count     int
 	expiredAt time.Time
+	dials     dialLog
 }
 
 func (l *departureLog) addDeparture(host string, entry departure) {
@@ -45,34 +50,54 @@ func (l *departureLog) addDeparture(host string, entry departure) {
 		l.byHost = map[string][]departure{}
 	}
 	l.byHost[host] = append(l.byHost[host], entry)
-	l.count++
+	if l.count++; !entry.isDrained {
+		l.dials.addDial(entry.getDial(host, entry.time))
+	}
+}
+
+// findReplacedIndex returns the index of the entry that a connection replaces if it is opened now, or -1.
+// A recently drained entry has priority, because its client is known to redial.
+func findReplacedIndex(entries []departure, now time.Time) int {
+	replacedIndex := -1
+	for index, entry := range slices.Backward(entries) {
+		isRecent := now.Sub(entry.time) < redialPeriod
+		switch {
+		case !isRecent && replacedIndex >= 0:
+			return replacedIndex
+		// Another library does not redial, so the new connection would be some other client's.
+		case entry.isReplaced || !entry.getLibrary().CanMove() || !isRecent && !entry.isDrained && entry.time.Sub(entry.dialedAt) < redialPeriod:
+		case entry.isVoluntary && now.Sub(entry.time) >= promptRedialPeriod:
+		case entry.isDrained:
+			return index
+		case replacedIndex < 0:
+			replacedIndex = index
+		}
+	}
+	return replacedIndex
 }
 
 // takeUsage returns the initial usage of a connection that host opens now.
 func (l *departureLog) takeUsage(host string, now time.Time) usage {
 	initial, entries := usage{dialedAt: now, firstDialedAt: now}, l.byHost[host]
-	for index := len(entries) - 1; index >= 0; index-- {
-		entry := &entries[index]
-		isRecent := now.Sub(entry.time) < redialPeriod
-		// Another library does not redial, so the new connection would be some other client's.
-		if entry.isReplaced || !entry.getLibrary().CanMove() || !isRecent && !entry.isDrained && entry.time.Sub(entry.dialedAt) < redialPeriod {
-			continue
-		}
-		if entry.isVoluntary && now.Sub(entry.time) >= promptRedialPeriod {
-			continue
-		}
-		initial.firstDialedAt, initial.calledAt, initial.wasRedirected = entry.firstDialedAt, entry.calledAt, entry.wasRedirected
-		if entry.isDrained && isRecent {
+	index := findReplacedIndex(entries, now)
+	if index < 0 {
+		return initial
+	}
+	entry := &entries[index]
+	initial.firstDialedAt, initial.calledAt, initial.wasRedirected = entry.firstDialedAt, entry.calledAt, entry.wasRedirected
+	if entry.isDrained {
+		dial := entry.getDial(host, now)
+		if now.Sub(entry.time) < redialPeriod {
 			initial = entry.usage
-			initial.library = ""
+			initial.library, dial.dialedAt, dial.isRedial = "", now, true
 		}
-		entry.isReplaced = true
-		// One replaced entry a second is enough for a gateway's CloseAges, and keeps this search short.
-		if index > 0 && entries[index-1].isReplaced && entry.time.Sub(entries[index-1].time) < closeAgeResolution {
-			l.byHost[host] = slices.Delete(entries, index, index+1)
-			l.count--
-		}
-		break
+		l.dials.addDial(dial)
+	}
+	entry.isReplaced = true
+	// One replaced entry a second is enough for a gateway's CloseAges, and keeps this search short.
+	if index > 0 && entries[index-1].isReplaced && entry.time.Sub(entries[index-1].time) < closeAgeResolution {
+		l.byHost[host] = slices.Delete(entries, index, index+1)
+		l.count--
 	}
 	return initial
 }
@@ -108,8 +133,12 @@ func (l *departureLog) expireDepartures(now time.Time) {
 // summarizeDepartures adds the departures to summary. It omits those that did no call or were replaced, unless includesAll is true.
 func (l *departureLog) summarizeDepartures(summary hostSummary, includesAll bool, now time.Time) {
 	l.expireDepartures(now)
+	l.dials.summarizeDials(summary, now)
 	for host, entries := range l.byHost {
 		for _, entry := range slices.Backward(entries) {
+			if entry.isDrained && !entry.isReplaced {
+				summary.addDial(entry.getDial(host, now), now)
+			}
 			if !includesAll && (entry.isReplaced || entry.calledAt.IsZero()) {
 				continue
 			}

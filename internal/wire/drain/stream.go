@@ -152,7 +152,18 @@ func (c *connection) isPersistent(now time.Time) bool {
 			return true
 		}
 	}
-	return c.endedStreamCount > maxShortStreamCount && now.Sub(c.streamEndedAt) < reopenPeriod
+	return c.endedStreamCount > maxShortStreamCount && c.mayReopenStream(now)
+}
+
+func (c *connection) mayReopenStream(now time.Time) bool {
+	return now.Sub(c.streamEndedAt) < reopenPeriod
+}
+
+func (t *Table) expireReopeningConnections(now time.Time) {
+	for len(t.reopeningConnections) > 0 && !t.reopeningConnections[0].mayReopenStream(now) {
+		t.reopeningConnections[0] = nil
+		t.reopeningConnections = t.reopeningConnections[1:]
+	}
 }
 
 func isClosed(signal chan struct{}) bool {

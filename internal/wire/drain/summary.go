@@ -31,6 +31,14 @@ func (s hostSummary) getClients(host string, library replication.EtcdLibrary) *r
 	return s[key]
 }
 
+func (s hostSummary) addStreams(c *connection, now time.Time) {
+	if len(c.streams) > 0 || c.mayReopenStream(now) {
+		used := c.getUsage()
+		clients := s.getClients(c.host, used.getLibrary())
+		clients.HasStream, clients.StreamDialAge = true, max(clients.StreamDialAge, now.Sub(used.dialedAt))
+	}
+}
+
 // FillStatus sets the fields of status that describe etcd clients.
 func (t *Table) FillStatus(status *replication.Status) {
 	t.mutex.Lock()
@@ -51,6 +59,10 @@ func (t *Table) summarizeClients(now time.Time) (hosts []replication.HostClients
 	}
 	if !t.state.Retired {
 		t.departures.summarizeDepartures(summary, t.IsGateway, now)
+		t.expireReopeningConnections(now)
+		for _, c := range t.reopeningConnections {
+			summary.addStreams(c, now)
+		}
 	}
 	for _, clients := range summary {
 		if clients.ServerAge = now.Sub(t.startedAt); clients.ConnectionCount > replication.MaxListedConnectionCount {
@@ -70,7 +82,7 @@ func (t *Table) summarizeClients(now time.Time) (hosts []replication.HostClients
 func (t *Table) addToSummary(summary hostSummary, c *connection, now time.Time) bool {
 	used, isPersistent := c.getUsage(), c.isPersistent(now)
 	clients := summary.getClients(c.host, used.getLibrary())
-	clients.HasStream = clients.HasStream || len(c.streams) > 0 || now.Sub(c.streamEndedAt) < reopenPeriod
+	summary.addStreams(c, now)
 	// The departure of a closing connection, or its replacement, stands for the client.
 	if c.isClosing && !isPersistent && !t.state.Retired {
 		return false

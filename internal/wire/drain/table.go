@@ -57,6 +57,8 @@ type Table struct {
 	// hostCounts counts the connections by host.
 	hostCounts map[string]int
 	departures departureLog
+	// reopeningConnections holds, in the order of their removal, the drained connections whose clients may be about to reopen a stream.
+	reopeningConnections []*connection
 
 	summarizedAt time.Time
 	hosts        []replication.HostClients
@@ -262,6 +264,9 @@ func (t *Table) remove(c *connection) {
 		// A gateway reports replaced departures too, and a node none without a call.
 		isVoluntary := c.isClosedByClient.Load() && !t.IsGateway && !used.calledAt.IsZero()
 		t.departures.addDeparture(c.host, departure{usage: used, time: time.Now(), isVoluntary: isVoluntary})
+	} else if now := time.Now(); c.mayReopenStream(now) {
+		t.expireReopeningConnections(now)
+		t.reopeningConnections = append(t.reopeningConnections, c)
 	}
 	c.cancelDrain()
 	delete(t.connections, c)

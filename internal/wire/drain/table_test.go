@@ -302,3 +302,50 @@ func TestKnownIssueNpmClientProlongsTheShutdownOfAGateway(t *testing.T) {
 	}
 	t.Skipf("expected failure: the shutdown took %s", elapsed)
 }
+
+func TestStreamOfADrainedConnectionIsReportedUntilItCanHaveReopened(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var table Table
+		c := addConnection(t, &table)
+		time.Sleep(time.Minute)
+		table.SetState(fullDrain)
+		measureStreamLifetime(&table, c)
+		table.remove(c)
+		addConnection(t, &table)
+		if hosts := listHosts(&table); !hosts[0].HasStream || hosts[0].StreamDialAge < time.Minute {
+			t.Errorf("the hosts are %+v, expected a stream with the age of the drained connection", hosts)
+		}
+		time.Sleep(reopenPeriod)
+		if hosts := listHosts(&table); hosts[0].HasStream || len(table.reopeningConnections) > 0 {
+			t.Errorf("the hosts are %+v and %d connections are retained, expected no stream", hosts, len(table.reopeningConnections))
+		}
+	})
+}
+
+func TestDialsOutlastAnExchangeOfAges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var table Table
+		drained := addConnection(t, &table)
+		time.Sleep(time.Minute)
+		table.SetState(fullDrain)
+		table.remove(drained)
+		// Another client starts and exits before the drained one redials.
+		table.remove(addConnection(t, &table))
+		addConnection(t, &table)
+		clients, ages := listHosts(&table)[0], []time.Duration{summaryLifetime, time.Minute + summaryLifetime}
+		if clients.Connections[0].Age != ages[0] || !slices.Equal(clients.RedialAges, ages[:1]) || !slices.Equal(clients.EndedDialAges, ages[1:]) {
+			t.Errorf("the clients are %+v, expected a connection and a redial of age %s, and an ended dial of age %s", clients, ages[0], ages[1])
+		}
+	})
+}
+
+func TestRedialReplacesTheDrainedConnectionDespiteALaterExit(t *testing.T) {
+	var log departureLog
+	now := time.Now()
+	dialedAt := now.Add(-time.Minute)
+	log.addDeparture("host", departure{usage: usage{dialedAt: dialedAt}, time: now, isDrained: true})
+	log.addDeparture("host", departure{usage: usage{dialedAt: now}, time: now})
+	if actual := log.takeUsage("host", now).dialedAt; !actual.Equal(dialedAt) {
+		t.Errorf("dialedAt is %s, expected %s", actual, dialedAt)
+	}
+}
