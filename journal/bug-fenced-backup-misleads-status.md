@@ -5,8 +5,8 @@
 **Cause.** Without a record, `getKeyspace` took the source's id, and such a backup has another one. An orchestrator with an empty log
 gave the same advice, and never adopted the site.
 
-**Fix.** The id of a source does not count if it is fenced at an earlier epoch than the target, and the target's link names its instance.
-A link of an earlier release has no instance, and then the source must have no link of its own. Ignoring every fenced source was rejected:
+**Fix.** The id of a source does not count if it is fenced at an earlier epoch than the target, and the target's link names it.
+If the link has another instance or none, the source must also have no link of its own. Ignoring every fenced source was rejected:
 a plan that lists another site's target by mistake would adopt that site.
 
 **Cost.** None.

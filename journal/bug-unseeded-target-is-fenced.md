@@ -10,9 +10,9 @@ A seed records both instances when it is decided, even that of a cluster that st
 no other instance, and `Status.IsOutdatedBy`, which the bridges use, compares only the link's source.
 Requiring a keyspace id that equals the instance was rejected: a backup that the release of feature version 2 has opened has a random one.
 
-**Cost.** The record has a new field, `was_source_empty`, from log format 3.
+**Cost.** The record has a new field, [`original_source`](bug-reseeded-source-not-fenced.md).
 
 **Test.** `core` TestOnlyTheOriginalSourceIsFencedByItsInstance and `replication` TestAnyLaterEpochFencesAnEarlierPrimary.
 
-**What remains.** From reading: a link does not say that its source started empty. If `cutover init` is run on an emptied source between the opening of
-its seed and the first message, that site's running bridges fence it. It is then at the addresses of the site's clients.
+**A related case that is intended.** `init --endpoints` on an emptied source, between the opening of its seed and the first message, makes a second keyspace at the site's addresses.
+On real processes the bridges fenced it, and the site reattached the source once it had been emptied again. Meanwhile a new client of both clusters failed with the keyspace mismatch. `init` with the plan was refused.

@@ -79,8 +79,8 @@ func (f *siteFacts) getKeyspace() kv.KeyspaceID {
 // Its keyspace id then means nothing, because a backup of release v0.1.0 gets a new one.
 func (f *siteFacts) isSourceFencedBackup() bool {
 	member := f.target.getLink().GetMember(f.source.Name)
-	// The link of an earlier release names no instance. A source with a link of its own may then be another site's.
-	isMember := member.Name != "" && (member.Instance == 0 && f.source.getLink().SeedID == 0 || member.Instance != 0 && member.Instance == f.source.latest.Instance)
+	// Another instance with a link of its own may be the source of another site.
+	isMember := member.Name != "" && (f.source.getLink().SeedID == 0 || member.Instance != 0 && member.Instance == f.source.latest.Instance)
 	return isMember && f.source.getPhase() == replication.PhaseFenced && f.source.getEpoch() < f.target.getEpoch()
 }
 

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"cmp"
+
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/version"
 )
@@ -63,7 +65,7 @@ func (f *siteFacts) hasEpochEnded(cluster *clusterFacts) bool {
 func (t *tick) recordSourceInstance() {
 	if instance := t.source.latest.Instance; instance != 0 && t.record.Instances[RoleSource] == 0 && !t.state.HasEarlierRules &&
 		!t.needsAdoption() && t.source.getLink().SeedID != 0 && t.holdsCopy(t.source, t.source.latest) {
-		t.next.Instances[RoleSource] = instance
+		t.next.Instances[RoleSource], t.next.OriginalSource = instance, cmp.Or(t.record.OriginalSource, instance)
 		t.decide(DecisionAdvance, "cluster %s is instance %d", t.source.Name, instance)
 	}
 }

@@ -109,13 +109,27 @@ func (c *fakeCluster) replaceKeyspace() {
 	}
 }
 
+// retireReseededSource erases the source after the promote, and retires it once it has been seeded again as instance.
+func (s *simulation) retireReseededSource(instance replication.InstanceID) {
+	s.runSteps("run")
+	s.source.eraseDisks()
+	s.source.instance = instance
+	s.runUntil("the source is reattached", func() bool { return s.getRecord().Transition.Kind == replication.Reattach })
+	s.runSteps("retire")
+}
+
 func TestOnlyTheOriginalSourceIsFencedByItsInstance(t *testing.T) {
 	for name, test := range map[string]struct {
 		role     Role
 		prepare  func(*simulation)
 		isFenced bool
 	}{
-		"v0.1.0 backup": {RoleSource, func(s *simulation) { s.runSteps("run --retire") }, true},
+		"v0.1.0 backup":                 {RoleSource, func(s *simulation) { s.runSteps("run --retire") }, true},
+		"v0.1.0 backup after a discard": {RoleSource, func(s *simulation) { s.retireReseededSource(s.source.instance) }, true},
+		"v0.1.0 backup after a wipe": {RoleSource, func(s *simulation) {
+			s.retireReseededSource(s.source.instance + 1)
+			s.source.instance--
+		}, true},
 		"unseeded target": {RoleTarget, func(s *simulation) {
 			s.linkDown = true
 			s.submitStep("seed")

@@ -128,8 +128,9 @@ func (t *tick) decideSeed(reason string) {
 	}
 	t.next.SeedEpoch = t.configuration.Epoch
 	t.next.Instances = [2]replication.InstanceID{t.source.getInstance(), t.target.getInstance()}
-	t.next.WasSourceEmpty = !t.state.HasEarlierRules && (t.primary == t.target && t.source.getPhase() == replication.PhaseEmpty ||
-		t.record.WasSourceEmpty && t.next.Instances[RoleSource] == t.record.Instances[RoleSource])
+	if t.record.OriginalSource == 0 && t.holdsCopy(t.source, t.source.latest) {
+		t.next.OriginalSource = t.source.getInstance()
+	}
 	t.decide(DecisionSeed, "seed %d: %s", t.next.Seed, reason)
 }
 

@@ -76,8 +76,8 @@ type Record struct {
 	EarlierEpoch    replication.Epoch `json:"earlier_epoch,omitempty"`
 	// Instances holds, by Role, the clusters that Seed was decided for.
 	Instances [2]replication.InstanceID `json:"instances,omitzero"`
-	// WasSourceEmpty is true if a seed was decided while the source's instance in Instances held no keyspace.
-	WasSourceEmpty bool `json:"was_source_empty,omitempty"`
+	// OriginalSource is the first instance of the source that held the keyspace.
+	OriginalSource replication.InstanceID `json:"original_source,omitempty"`
 	// EarlierPlanSeed is the latest seed that was decided under a plan with other endpoints.
 	EarlierPlanSeed replication.SeedID `json:"earlier_plan_seed,omitempty"`
 	// StepSerial accompanies every command; see replication.StepStamp.
@@ -111,10 +111,10 @@ func (r Record) getAppliedEpoch() replication.Epoch {
 // A source's backup of release v0.1.0 has no id, so it may not get the one that the site has now. An instance that was empty
 // has no such backup, and may be given another keyspace if no seed has reached it.
 func (r Record) getOriginalInstance(role Role) replication.InstanceID {
-	if role != RoleSource || r.WasSourceEmpty {
+	if role != RoleSource {
 		return 0
 	}
-	return r.Instances[role]
+	return r.OriginalSource
 }
 
 // DecisionKind labels a decision. Each transition has its own; see GetTransitionName.
