@@ -66,7 +66,7 @@ type Operation struct {
 	// Followers are later submissions of the same step, which share the outcome.
 	Followers []OperationID `json:"followers,omitempty"`
 	Step      Step          `json:"step"`
-	// PreviousSite, and the EarlierSites before it, must finish this operation first. Both are cleared once they have.
+	// PreviousSite, and the EarlierSites before it, must finish this operation first. Each is removed once it has, since its history is bounded.
 	PreviousSite string   `json:"previous_site,omitempty"`
 	EarlierSites []string `json:"earlier_sites,omitempty"`
 	Tasks        []Task   `json:"tasks"`
@@ -267,18 +267,23 @@ func (t *tick) runTask(task Task) {
 func (t *tick) waitForPreviousSite() {
 	operation := t.next.Operation
 	// The previous site may have finished as the follower of another command, without waiting for its own predecessors.
-	for _, name := range append(slices.Clip(operation.EarlierSites), operation.PreviousSite) {
-		switch previous, found := t.state.Sites[name].FindProgress(operation.ID); {
-		case previous.Outcome == OutcomeRunning:
-			t.reportActivity("waiting for site %s", name)
-			return
-		case !found || previous.Outcome != OutcomeDone:
-			t.endOperation(OutcomeRefused, describeHaltedSequence(name))
-			return
-		}
+	names := append(slices.Clone(operation.EarlierSites), operation.PreviousSite)
+	getOutcome := func(name string) Outcome {
+		progress, _ := t.state.Sites[name].FindProgress(operation.ID)
+		return progress.Outcome
 	}
-	t.decide(DecisionAdvance, "site %s is done", operation.PreviousSite)
-	operation.PreviousSite, operation.EarlierSites = "", nil
+	switch index := slices.IndexFunc(names, func(name string) bool { return getOutcome(name) == OutcomeDone }); {
+	case index >= 0:
+		t.decide(DecisionAdvance, "site %s is done", names[index])
+		operation.PreviousSite, operation.EarlierSites = "", nil
+		if names = slices.Delete(names, index, index+1); len(names) > 0 {
+			operation.PreviousSite, operation.EarlierSites = names[len(names)-1], names[:len(names)-1]
+		}
+	case getOutcome(names[0]) == OutcomeRunning:
+		t.reportActivity("waiting for site %s", names[0])
+	default:
+		t.endOperation(OutcomeRefused, describeHaltedSequence(names[0]))
+	}
 }
 
 func (t *tick) waitForTransition() {
@@ -348,7 +353,7 @@ func (t *tick) endOperation(outcome Outcome, message string) {
 	if running := t.record.Operation; outcome == OutcomeRefused && running.Changes != "" {
 		outcome, message = OutcomeInterrupted, running.Changes+", but "+message
 	}
-	if outcome == OutcomeInterrupted && !t.state.HasEarlierRules && !t.needsAdoption() {
+	if outcome != OutcomeDone && !t.state.HasEarlierRules && !t.needsAdoption() {
 		t.next.StepSerial++ // A restored log must not continue this operation.
 	}
 	t.decision.Outcome, t.decision.Message = outcome, message

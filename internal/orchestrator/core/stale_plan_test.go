@@ -116,6 +116,21 @@ func TestStoppingStepsIgnoreAPlanWithOtherClusters(t *testing.T) {
 	s.expectTransitions("attach promote rollback")
 }
 
+func TestSiteRemembersThatAnEarlierSiteIsDone(t *testing.T) {
+	s := newSimulation(t, 3)
+	sites, id := s.sites, s.submitStep("run")
+	s.expectOutcome(id, OutcomeDone)
+	s.runFor(time.Second)
+	s.sites = sites[:1]
+	for range maxHistoryCount {
+		s.submitStep("resume")
+	}
+	s.sites = sites
+	if progress := s.waitForOutcome("site-3", id); progress.Outcome != OutcomeDone {
+		t.Errorf("the third site is %+v, expected it to be done", progress)
+	}
+}
+
 func TestSiteWaitsForEveryEarlierSite(t *testing.T) {
 	s := newSimulation(t, 3)
 	sites := s.sites
@@ -261,14 +276,15 @@ func TestSiteWithoutARecordIgnoresTheKeyspaceOfAFencedBackup(t *testing.T) {
 	initial := s.source.control.Configuration
 	s.runSteps("run --retire")
 	keyspace := s.target.control.Link.Keyspace
+	s.source.instance++ // The link names the instance that followed a loss of the source's disks.
 	s.source.control.Configuration, s.source.control.Link, s.views = initial, replication.Link{Keyspace: keyspace + 1}, Observation{}
 	s.pollNodes(s.now, 0, true)
 	if status := DescribeSite(s.Site, s.plan.Settings, s.views, OrchestratorView{}); status.WritesBlocked != "" || !status.IsRetired {
 		t.Errorf("status has WritesBlocked %q and IsRetired %t, expected a working, retired site", status.WritesBlocked, status.IsRetired)
 	}
 
-	// The target's link names another instance, so the plan may combine the clusters of two sites.
-	s.source.instance++
+	// Another instance with a link of its own may be the source of another site.
+	s.source.control.Link.SeedID = 1
 	s.pollNodes(s.now, 0, true)
 	if !newSiteFacts(s.Site, s.plan.Settings, Record{}, s.views).isTargetForeign() {
 		t.Error("the target of another source counts as this site's, expected it to be foreign")

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/zorvanne/cutover/internal/replication"
 )
 
 func TestRestoredLogLearnsOfAPauseFromTheClusters(t *testing.T) {
@@ -35,6 +37,24 @@ func TestRestoredLogDoesNotRepeatAStepThatWasUndone(t *testing.T) {
 		s.restoreLog(backup)
 		s.expectOutcome(id, OutcomeInterrupted, "older than the clusters")
 		s.expectHome("billing", "old")
+	}
+}
+
+func TestRestoredLogDoesNotStartASiteThatWasRefused(t *testing.T) {
+	s := newSimulation(t, 2)
+	refused := s.sites[1]
+	refused.target.down = true
+	id := s.submitStep("run")
+	s.runUntil("the last bake begins", func() bool {
+		return s.getRecord().Transition.Kind == replication.Promote && s.getRecord().Operation.isAtTask(taskBake)
+	})
+	backup := s.state
+	s.waitForOutcome(refused.Name, id)
+	refused.target.down = false
+	s.runFor(time.Second)
+	s.restoreLog(backup)
+	if progress := s.waitForOutcome(refused.Name, id); progress.Outcome != OutcomeInterrupted || refused.source.control.Configuration.Epoch != 1 {
+		t.Errorf("the run is %s at epoch %d, expected it to be interrupted at epoch 1", progress.Outcome, refused.source.control.Configuration.Epoch)
 	}
 }
 
