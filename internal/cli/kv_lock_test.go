@@ -125,17 +125,34 @@ func TestLockIsHeldUntilACommandOfAnotherUserEnds(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("only root can start a command as another user")
 	}
+	for _, killsSupervisor := range []bool{false, true} {
+		t.Run(fmt.Sprint("killsSupervisor=", killsSupervisor), func(t *testing.T) {
+			t.Parallel()
+			checkLockOutlastsCommand(t, killsSupervisor)
+		})
+	}
+}
+
+// checkLockOutlastsCommand interrupts a `kv lock` that cannot signal its command, and whose standard error has no reader.
+func checkLockOutlastsCommand(t *testing.T, killsSupervisor bool) {
 	f := startKVFixture(t, "v2")
-	script := fmt.Sprintf("echo $$; exec sleep %v", (2*supervisorTimeout + 2*time.Second).Seconds())
+	script := fmt.Sprintf("echo $$ $PPID; exec sleep %v", (2*supervisorTimeout + 2*time.Second).Seconds())
 	arguments := slices.Concat([]string{"--bounding-set=-kill", os.Args[0], "kv"}, f.flags, []string{"lock", "/lock", "--", "setpriv", "--reuid=65534", "sh", "-c", script})
 	holder := exec.CommandContext(t.Context(), "setpriv", arguments...)
 	output, err := holder.StdoutPipe()
 	testsupport.RequireNoError(t, err)
-	testsupport.RequireNoError(t, holder.Start())
-	var commandID int
-	_, err = fmt.Fscan(output, &commandID)
+	errorOutput, err := holder.StderrPipe()
 	testsupport.RequireNoError(t, err)
-	testsupport.RequireNoError(t, holder.Process.Signal(syscall.SIGTERM))
+	testsupport.RequireNoError(t, holder.Start())
+	testsupport.RequireNoError(t, errorOutput.Close())
+	var commandID, supervisorID int
+	_, err = fmt.Fscan(output, &commandID, &supervisorID)
+	testsupport.RequireNoError(t, err)
+	if killsSupervisor {
+		testsupport.RequireNoError(t, syscall.Kill(supervisorID, syscall.SIGKILL))
+	} else {
+		testsupport.RequireNoError(t, holder.Process.Signal(syscall.SIGTERM))
+	}
 	if err := holder.Wait(); syscall.Kill(commandID, syscall.SIGKILL) == nil {
 		t.Errorf("kv lock released the lock and exited with error %v while its command ran", err)
 	}

@@ -45,6 +45,7 @@ func runSupervised(ctx context.Context, command *cobra.Command, arguments, envir
 	if err := becomeSubreaper(); err != nil {
 		return err
 	}
+	defer catchBrokenPipes()()
 	reader, writer, err := openInheritedPipe()
 	if err != nil {
 		return err
@@ -67,6 +68,7 @@ func runSupervised(ctx context.Context, command *cobra.Command, arguments, envir
 		reaped := make(chan struct{})
 		go reapChildren(0, nil, reaped)
 		terminateDescendants(reaped, signalDescendants)
+		<-reaped // Any of them may be the command itself.
 	}
 	return err
 }
@@ -106,6 +108,13 @@ func notifyOfTerminalSignals(ctx context.Context) (context.Context, context.Canc
 	return signal.NotifyContext(ctx, syscall.SIGQUIT, syscall.SIGHUP)
 }
 
+// catchBrokenPipes keeps a write to a standard stream without a reader from ending this process. Children would inherit an ignored SIGPIPE.
+func catchBrokenPipes() (stop func()) {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGPIPE)
+	return func() { signal.Stop(signals) }
+}
+
 // becomeSubreaper makes this process adopt the orphans of its descendants, so that signalDescendants finds them.
 func becomeSubreaper() error {
 	if self, err := procfs.Self(); err != nil || self.PID != os.Getpid() {
@@ -122,6 +131,7 @@ func superviseCommand(ctx context.Context, arguments []string) (exitCode int, _ 
 	if err := becomeSubreaper(); err != nil {
 		return 0, err
 	}
+	defer catchBrokenPipes()()
 	commandID, err := startCommand(arguments)
 	if err != nil {
 		return 0, err
