@@ -209,7 +209,7 @@ func (c *Client) bufferEvents(a *attachment, batch kv.WatchEvents) (becameReady 
 	}
 	w.cursor = events[len(events)-1].KV.ModRevision
 	a.cursor, w.lastEvent, w.gapEnd = w.cursor, w.cursor, batch.GapEnd
-	c.floor = max(c.floor, w.cursor)
+	c.floor, w.bufferedGapEnd = max(c.floor, w.cursor), max(w.bufferedGapEnd, batch.GapEnd)
 	for i := range events {
 		w.bufferBytes += getKeyValueSize(&events[i].KV) + getKeyValueSize(events[i].Previous)
 	}

@@ -18,6 +18,9 @@ type WatchOptions struct {
 	// Resume lets StartRevision precede the compaction revision while a node still holds that
 	// history. Set it to continue an earlier watch from its cursor.
 	Resume bool
+	// GapEnd is that of the last events of the earlier watch's PollBatch. Without it, a watch cannot
+	// continue after a revision that a restart of the cluster has made uncertain.
+	GapEnd kv.Revision
 	// WithPrevious fills Event.Previous.
 	WithPrevious bool
 	SkipPuts     bool
@@ -58,7 +61,9 @@ type Watch struct {
 
 	events      []kv.Event
 	bufferBytes int
-	err         error
+	// bufferedGapEnd is the kv.WatchEvents.GapEnd of events.
+	bufferedGapEnd kv.Revision
+	err            error
 	// changed signals a change to events, err or caughtUp.
 	changed signal
 }
@@ -84,7 +89,7 @@ func (c *Client) Watch(ctx context.Context, keys kv.KeyRange, options WatchOptio
 		options.StartRevision = revision + 1
 	}
 	keys = kv.KeyRange{Key: bytes.Clone(keys.Key), End: bytes.Clone(keys.End)}
-	w := &Watch{client: c, keys: keys, options: options, cursor: options.StartRevision - 1, accepted: options.Resume}
+	w := &Watch{client: c, keys: keys, options: options, cursor: options.StartRevision - 1, accepted: options.Resume, gapEnd: options.GapEnd}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.closed {
@@ -138,9 +143,17 @@ func (w *Watch) Next(ctx context.Context) ([]kv.Event, error) {
 // Poll is Next without the wait: it returns nil, nil if nothing is buffered.
 // After OnReady, call it until it returns no events.
 func (w *Watch) Poll() ([]kv.Event, error) {
+	batch, err := w.PollBatch()
+	return batch.Events, err
+}
+
+// PollBatch is Poll, but also returns the WatchOptions.GapEnd for a later watch that starts at or after one of the events.
+func (w *Watch) PollBatch() (batch kv.WatchEvents, err error) {
 	w.client.mutex.Lock()
 	defer w.client.mutex.Unlock()
-	return w.takeEvents()
+	batch.GapEnd = w.bufferedGapEnd
+	batch.Events, err = w.takeEvents()
+	return batch, err
 }
 
 // GetCursor returns the revision through which Next and Poll have returned every event.
@@ -185,7 +198,7 @@ func (w *Watch) takeEvents() ([]kv.Event, error) {
 		return nil, w.err
 	}
 	events := w.events
-	w.events, w.bufferBytes = nil, 0
+	w.events, w.bufferBytes, w.bufferedGapEnd = nil, 0, 0
 	if w.paused {
 		w.paused = false
 		w.client.attachWatch(w)

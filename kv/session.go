@@ -145,7 +145,7 @@ type SessionMessage struct {
 type WatchEvents struct {
 	ID     WatchID `field:"1"`
 	Events []Event `field:"2"`
-	// GapEnd is 0 unless the revision of the last event is uncertain. It is then the revision to which this history jumped.
+	// GapEnd is 0 unless the revision of an event is uncertain. It is then the revision to which this history jumped after the last such event.
 	GapEnd Revision `field:"3"`
 }
 

@@ -31,11 +31,16 @@ type sessionWatch struct {
 	element      *list.Element
 }
 
+// getCursor returns 0 if the cursor may be uncertain, because a stock client could not resume after it.
 func (w *sessionWatch) getCursor() kv.Revision {
-	if w.source == nil {
-		return w.request.StartRevision - 1
+	cursor := w.request.StartRevision - 1
+	if w.source != nil {
+		cursor = w.source.GetCursor()
 	}
-	return w.source.GetCursor()
+	if cursor < w.request.GapEnd {
+		return 0
+	}
+	return cursor
 }
 
 // moveTo puts w at the back of destination, or in no list if that is nil.
@@ -85,7 +90,7 @@ func (s *session) openSource(w *sessionWatch) {
 	var err error
 	// With a start revision, Watch does not block and does not use its context.
 	w.source, err = s.library.Watch(context.Background(), w.request.Keys, client.WatchOptions{
-		StartRevision: w.request.StartRevision, Resume: w.request.Resume,
+		StartRevision: w.request.StartRevision, Resume: w.request.Resume, GapEnd: w.request.GapEnd,
 		WithPrevious: w.request.WithPrevious, SkipPuts: w.request.SkipPuts, SkipDeletes: w.request.SkipDeletes,
 		MaxRevisionBytes: int64(max(maxPendingBytes, w.droppedBytes)),
 		OnReady: func(source *client.Watch) {
@@ -105,10 +110,11 @@ func (s *session) openSource(w *sessionWatch) {
 // pollSource takes the events or the end of w's library watch, and reports whether there was either.
 // Events that stayed in the library's buffer would count in no budget.
 func (s *session) pollSource(w *sessionWatch) bool {
-	events, err := w.source.Poll()
+	batch, err := w.source.PollBatch()
 	switch {
-	case len(events) > 0:
-		s.queueEvents(w, events)
+	case len(batch.Events) > 0:
+		w.request.GapEnd = batch.GapEnd
+		s.queueEvents(w, batch.Events)
 	case err == nil:
 		return false
 	case kv.ConvertError(err).Code == kv.CodeLimitExceeded:
@@ -144,7 +150,8 @@ func (s *session) queueEvents(w *sessionWatch, events []kv.Event) {
 	}
 	w.droppedBytes = 0
 	s.pendingBytes += size
-	s.pending.Watches = append(s.pending.Watches, kv.WatchEvents{ID: w.request.ID, Events: events})
+	s.pending.Watches = append(s.pending.Watches, kv.WatchEvents{ID: w.request.ID, Events: events, GapEnd: w.request.GapEnd})
+	s.progressDue = s.progressDue || w.request.GapEnd != 0
 }
 
 // suspendWatch leaves the events of w from startRevision on in the store's history.

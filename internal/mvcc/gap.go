@@ -22,6 +22,7 @@ func (s *Store) Jump(revision, firstUncertain kv.Revision) {
 // addGap publishes gap before its revision, so a reader that sees the revision also sees the gap.
 func (s *Store) addGap(gap replication.Gap) {
 	s.gaps.Store(new(append(slices.Clip(s.GetGaps(0)), gap)))
+	s.announcedGap.Store(nil)
 	s.revision.Store(int64(gap.To))
 }
 
@@ -62,11 +63,31 @@ func (s *Store) CheckCertain(revision kv.Revision) error {
 
 // FindUncertainGapEnd returns the end of the gap after revision if revision is uncertain, or else 0.
 func (s *Store) FindUncertainGapEnd(revision kv.Revision) kv.Revision {
-	gaps := s.GetGaps(revision - 1)
-	if len(gaps) > 0 && gaps[0].FirstUncertain != 0 && gaps[0].FirstUncertain <= revision && revision <= gaps[0].From {
-		return gaps[0].To
+	return s.FindUncertainGap(revision).To
+}
+
+// FindUncertainGap returns the gap after revision if revision is uncertain, or else the zero Gap.
+func (s *Store) FindUncertainGap(revision kv.Revision) replication.Gap {
+	if gaps := s.GetGaps(revision - 1); len(gaps) > 0 && isUncertain(revision, &gaps[0]) {
+		return gaps[0]
 	}
-	return 0
+	return replication.Gap{}
+}
+
+func isUncertain(revision kv.Revision, gap *replication.Gap) bool {
+	return gap.FirstUncertain != 0 && gap.FirstUncertain <= revision && revision <= gap.From
+}
+
+// AnnounceGap records that the history which this store mirrors has gap, which the store has not reached.
+// No checkpoint holds that, so it affects only FindEventGapEnd.
+func (s *Store) AnnounceGap(gap replication.Gap) { s.announcedGap.Store(&gap) }
+
+// FindEventGapEnd is FindUncertainGapEnd, but includes an announced gap.
+func (s *Store) FindEventGapEnd(revision kv.Revision) kv.Revision {
+	if gap := s.announcedGap.Load(); gap != nil && isUncertain(revision, gap) {
+		return gap.To
+	}
+	return s.FindUncertainGapEnd(revision)
 }
 
 // checkCursor returns kv.CodeCompacted if a reader that has every event up to cursor got them from

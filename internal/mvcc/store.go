@@ -35,6 +35,8 @@ type Store struct {
 	generation atomic.Pointer[generation]
 	// gaps holds the gaps that end after the history floor, in order. It is replaced under writeMutex.
 	gaps atomic.Pointer[[]replication.Gap]
+	// announcedGap is that of AnnounceGap until the next jump, or nil.
+	announcedGap atomic.Pointer[replication.Gap]
 
 	revision     atomic.Int64
 	floor        atomic.Int64

@@ -170,6 +170,8 @@ type ChangeBatch struct {
 	Following []ChangeBatch `field:"4"`
 	// Previous is the fingerprint that the first change continues, or zero if the other cluster has acknowledged it.
 	Previous Fingerprint `field:"5"`
+	// NextGap is set if the revision of the last change is uncertain. It affects only watches, and no replicated state.
+	NextGap *Gap `field:"6"`
 }
 
 // Acknowledgement states that a quorum of a cluster holds the changes up to Position.

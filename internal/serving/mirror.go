@@ -66,7 +66,7 @@ func (i *Intake) SelectChanges(now time.Time, v *state.View, term uint64, batch 
 		return nil, true, nil
 	}
 	if proposedCount := i.proposed + 1 - first; proposedCount < replication.Sequence(len(batch.Changes)) {
-		selected = &replication.ChangeBatch{SeedID: batch.SeedID, Changes: batch.Changes[proposedCount:], Previous: batch.GetPrevious(int(proposedCount))}
+		selected = &replication.ChangeBatch{SeedID: batch.SeedID, Changes: batch.Changes[proposedCount:], Previous: batch.GetPrevious(int(proposedCount)), NextGap: batch.NextGap}
 	}
 	return selected, false, nil
 }

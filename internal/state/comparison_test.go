@@ -3,8 +3,10 @@ package state_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/serving"
 	"github.com/zorvanne/cutover/internal/state"
 	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/kv"
@@ -113,4 +115,18 @@ func TestTakeoverMarksOnlyAStandbysOwnRevisionsAsUncertain(t *testing.T) {
 		cluster.requireApply(state.Command{Control: &replication.Command{Transition: &takeover}, UnixMicroseconds: 3e9})
 		requireEqual(t, "the gap's FirstUncertain on "+string(cluster.name), cluster.getView().Keys.GetGaps(0)[0].FirstUncertain, expected)
 	}
+}
+
+func TestStandbyKnowsTheGapEndOfAChangeBeforeTheJump(t *testing.T) {
+	s := newSiteWithUncertainTail(t, 4, false)
+	position := s.target.getView().Position
+	batch, err := s.source.getView().ReadChanges(&replication.ReadChangesRequest{SeedID: 1, After: position.Sequence}, 1)
+	requireEqual(t, "the error of ReadChanges", err, nil)
+	batch, _, err = new(serving.Intake).SelectChanges(time.Time{}, s.target.getView(), 1, batch)
+	requireEqual(t, "the error of SelectChanges", err, nil)
+	s.target.requireApply(state.Command{Mirror: batch})
+	keys := s.target.getView().Keys
+	requireEqual(t, "the target's revision", keys.GetRevision(), position.Revision+1)
+	requireEqual(t, "the gap end of that revision", keys.FindEventGapEnd(position.Revision+1), s.source.getView().Position.Revision)
+	requireEqual(t, "the error of CheckCertain, which must not depend on what a checkpoint lacks", keys.CheckCertain(position.Revision+1), nil)
 }

@@ -37,6 +37,9 @@ func (m *Machine) applyMirror(batch *replication.ChangeBatch) *kv.Error {
 		}
 		m.position = change.Position
 		m.acknowledge(change.Position)
+		if batch.NextGap != nil && i == len(batch.Changes)-1 {
+			m.keys.AnnounceGap(*batch.NextGap)
+		}
 	}
 	return nil
 }

@@ -239,7 +239,13 @@ func (v *View) ReadChanges(request *replication.ReadChangesRequest, maxBytes int
 		return nil, err
 	}
 	previous, _ := v.retained.findFingerprint(request.After)
-	return &replication.ChangeBatch{SeedID: request.SeedID, Changes: v.retained.getPage(request.After, maxBytes), Gated: v.Local.Gated, Previous: previous}, nil
+	batch := &replication.ChangeBatch{SeedID: request.SeedID, Changes: v.retained.getPage(request.After, maxBytes), Gated: v.Local.Gated, Previous: previous}
+	if count := len(batch.Changes); count > 0 {
+		if gap := v.Keys.FindUncertainGap(batch.Changes[count-1].Position.Revision); gap.To != 0 {
+			batch.NextGap = new(gap)
+		}
+	}
+	return batch, nil
 }
 
 // GetReadSequence returns the sequence that must be released here before a

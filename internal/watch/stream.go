@@ -120,7 +120,7 @@ func (s *Stream) advanceProgress() kv.Revision {
 		return 0
 	}
 	// Progress carries no GapEnd, so a watch could not attach again after an uncertain one.
-	if progress > s.lastProgress && current.store.FindUncertainGapEnd(progress) == 0 {
+	if progress > s.lastProgress && current.store.FindEventGapEnd(progress) == 0 {
 		s.lastProgress = progress
 	}
 	return s.lastProgress
@@ -218,7 +218,7 @@ func (s *Stream) appendChanges(w *watch, changes []mvcc.Change) {
 			s.queuedBytes += size
 		}
 	}
-	queued.gapEnd = s.hub.source.Load().store.FindUncertainGapEnd(changes[0].GetRevision())
+	queued.gapEnd = max(queued.gapEnd, s.hub.source.Load().store.FindEventGapEnd(changes[0].GetRevision()))
 }
 
 // getOutput returns w's element of outputs, and adds it if necessary.

@@ -3,6 +3,7 @@ package watch
 import (
 	"testing"
 
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -37,4 +38,20 @@ func TestProgressIsNeverUncertain(t *testing.T) {
 	n.advance()
 	requireEqual(t, "progress during the backlog", n.stream.Poll().Progress, 1)
 	requireEqual(t, "last progress", n.drain().progress, testGapEnd)
+}
+
+func TestEventsCarryTheGapEndBeforeAndAcrossTheJump(t *testing.T) {
+	n := newNode(t)
+	n.store.AnnounceGap(replication.Gap{From: 5, To: testGapEnd, FirstUncertain: 3})
+	n.putThrough("a", 5)
+	n.attach(makeWatch(1, "a", 2, false))
+	update := n.stream.Poll()
+	requireEqual(t, "GapEnd before the jump", update.Watches[0].GapEnd, testGapEnd)
+	requireEqual(t, "progress before the jump", update.Progress, 0)
+
+	n.stream.Cancel([]kv.WatchID{1})
+	n.store.Jump(testGapEnd, 3)
+	n.putThrough("a", testGapEnd+1)
+	n.attach(makeWatch(2, "a", 2, false))
+	requireEqual(t, "GapEnd of events on both sides of the gap", n.stream.Poll().Watches[0].GapEnd, testGapEnd)
 }

@@ -214,7 +214,7 @@ func (t *watchTable) handleUpdate(update *kv.Update) error {
 	for _, batch := range update.Watches {
 		if w, found := t.bySessionID[batch.ID]; found && len(batch.Events) > 0 {
 			t.addEvents(w, batch.Events)
-			if delete(t.uncertainWatches, w); batch.GapEnd != 0 && (w.progressNotify || t.library == replication.LibraryClientv3) {
+			if delete(t.uncertainWatches, w); batch.GapEnd > w.resumeAfter && (w.progressNotify || t.library == replication.LibraryClientv3) {
 				t.uncertainWatches[w] = struct{}{}
 			}
 		}
