@@ -48,7 +48,8 @@ func (t *tick) maintainMode() {
 	epoch, isAsyncPlanned := t.configuration.Epoch, t.settings.AsyncReverseMirror
 	switch {
 	case isAsyncPlanned && !t.record.Operation.isAtTask(taskReturnAuthority):
-		if !t.isDetached() {
+		// A plan that the log has lost may have selected sync mode.
+		if !t.isDetached() && !t.record.MayLackPlan {
 			t.decideTransition(replication.Detach, epoch, t.target, replication.ModeAsync, "the plan sets async_reverse_mirror")
 		}
 	case !t.isDetached() || !t.isVerified():

@@ -86,6 +86,8 @@ type Record struct {
 	IsResumed bool `json:"is_resumed,omitempty"`
 	// IsUnproven is true from a restart of the orchestrator's quorum, whose disks may be old, until the next adoption.
 	IsUnproven bool `json:"is_unproven,omitempty"`
+	// MayLackPlan is true from an adoption that found the log older than the clusters, until a step confirms or replaces its plan.
+	MayLackPlan bool `json:"may_lack_plan,omitempty"`
 	// Ballot accompanies every command. Each adoption raises it.
 	Ballot replication.Ballot `json:"ballot,omitempty"`
 	// MayLackRollback is true if an adoption in this sync epoch found the source without its state.
@@ -248,6 +250,7 @@ func (s SiteState) rebaseDecision(decision Decision) Decision {
 	if decision.Record.countsSteps() {
 		decision.Record.StepSerial += s.Version - decision.Version
 	}
+	decision.Record.MayLackPlan = decision.Record.MayLackPlan && !s.Record.IsResumed
 	decision.Version, decision.Record.IsResumed, decision.Pauses = s.Version, s.Record.IsResumed, false
 	return decision
 }

@@ -58,6 +58,28 @@ func TestRestoredLogDoesNotStartASiteThatWasRefused(t *testing.T) {
 	}
 }
 
+func TestRestoredPlanDetachesNoSourceUntilAStepConfirmsIt(t *testing.T) {
+	for _, step := range []string{"resume", "promote"} {
+		for _, precedesAdoption := range []bool{false, true} {
+			s := newSimulation(t, 1)
+			s.plan.AsyncReverseMirror = true
+			s.runSteps("run")
+			backup := s.state
+			s.plan.AsyncReverseMirror = false
+			s.runSteps("resume", "promote")
+			s.restoreLog(backup)
+			if !precedesAdoption {
+				s.runFor(10 * time.Second)
+			}
+			s.expectTransitions("attach promote detach reattach")
+			s.plan.AsyncReverseMirror = true
+			s.runSteps(step)
+			s.runFor(10 * time.Second)
+			s.expectTransitions("attach promote detach reattach detach")
+		}
+	}
+}
+
 func TestOrdinaryRestartContinuesAStep(t *testing.T) {
 	s := newSimulation(t, 1)
 	s.runSteps("seed", "pause", "resume")

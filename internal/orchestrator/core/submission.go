@@ -197,6 +197,7 @@ func (s State) submit(submission Submission, index int, reason string) (State, S
 			site.Replaced = &IdleState{Site: renamed.Site, Settings: renamed.Settings, Record: renamed.Record}
 		}
 	}
+	site.Record.MayLackPlan = site.Record.MayLackPlan && submission.Step.isStopping()
 	site.countStep(submission.Step)
 	site.startStep(submission, index)
 	if !submission.Step.isImmediate() {
