@@ -12,6 +12,8 @@ another contender with the same lease.
 reads the key, checks that the lease is still valid, deletes that version and starts again. It never adopts the key: after a restore
 its create revision may be a token of the lost history. A release with an unknown outcome deletes the key in the same way.
 
+A [later fix](bug-lock-deletes-foreign-key.md) limits this to keys that the same `Lease` may have written.
+
 **Cost.** None without an unknown outcome. With one, the contender goes to the end of the queue.
 
 **Test.** `TestAcquisitionRepeatsAfterADiscardedReply`, `TestCancelledAcquisitionWithADiscardedReplyIsUndone`,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -11,11 +12,13 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// entry is one key in the queue of contenders. From reserveEntry to release no other acquisition uses
-// that key, so if it exists without a known token, it has no owner and may be deleted.
+// entry is one key in the queue of contenders. From reserveEntry to release no other acquisition with the same Lease uses
+// that key. A stock client that shares the lease may, and so may the holder of a later lease with its ID.
 type entry struct {
 	lease *client.Lease
 	key   kv.KeyRange
+	// index is the argument of formatKey.
+	index int
 	// token is the create revision of key. It is set once, by createKey.
 	token kv.Revision
 
@@ -31,6 +34,8 @@ type entryID struct {
 	key   string
 }
 
+var errForeignKey = errors.New("another user of the lease ID has written the key")
+
 // reservedEntries maps an entryID to its *entry.
 var reservedEntries sync.Map
 
@@ -43,18 +48,18 @@ func formatKey(lease *client.Lease, name string, index int) string {
 	return key
 }
 
-// reserveEntry reserves the first key that no contender uses. It waits for one that is being deleted,
+// reserveEntry reserves the first key from firstIndex on that no contender uses. It waits for one that is being deleted,
 // so repeated attempts during an outage do not accumulate transactions in the background.
-func reserveEntry(ctx context.Context, lease *client.Lease, name string) (*entry, error) {
+func reserveEntry(ctx context.Context, lease *client.Lease, name string, firstIndex int) (*entry, error) {
 	lifetime := lease.GetLifetime()
 	reservation, endReservation := context.WithCancel(lifetime)
 	e := &entry{lease: lease, reservation: reservation}
-	for index := 0; ctx.Err() == nil && lifetime.Err() == nil; {
+	for index := firstIndex; ctx.Err() == nil && lifetime.Err() == nil; {
 		id := entryID{lease, formatKey(lease, name, index)}
 		stored, isTaken := reservedEntries.LoadOrStore(id, e)
 		switch other := stored.(*entry); {
 		case !isTaken:
-			e.key, e.release = kv.SingleKey(id.key), func() {
+			e.key, e.index, e.release = kv.SingleKey(id.key), index, func() {
 				reservedEntries.CompareAndDelete(id, e)
 				endReservation()
 			}
@@ -85,14 +90,23 @@ func (e *entry) createKey(ctx context.Context, absent kv.KeyRange, value []byte,
 		Else: []kv.Op{{Range: &kv.RangeRequest{Keys: e.key, CountOnly: true}}},
 	}
 	for {
+		floor := e.lease.GetClient().GetFloor()
 		outcome := e.executeTxn(txn)
 		if outcome.hasSucceeded() {
 			e.token = outcome.revision
+			getTokenHistory(e.lease).recordToken(e.key.Key, e.token)
 			return outcome
 		}
 		// An existing key is never adopted: after a restore, its create revision may be the token of a lost history.
-		mayExist := errors.Is(outcome.err, kv.ErrUnknownOutcome) || outcome.err == nil && outcome.result.Results[0].Range.Count > 0
-		if !mayExist || e.deleteOwnerlessKey() != nil || ctx.Err() != nil {
+		shouldRepeat := false
+		if errors.Is(outcome.err, kv.ErrUnknownOutcome) {
+			err := e.deleteOwnerlessKey(floor)
+			shouldRepeat = err == nil || errors.Is(err, errForeignKey)
+		} else if outcome.err == nil && outcome.result.Results[0].Range.Count > 0 {
+			err := e.deleteOwnerlessKey(noUnresolvedPut)
+			shouldRepeat, outcome.isKeyForeign = err == nil, errors.Is(err, errForeignKey)
+		}
+		if !shouldRepeat || ctx.Err() != nil {
 			e.release()
 			return outcome
 		}
@@ -119,7 +133,7 @@ func (e *entry) deleteKey() txnOutcome {
 	defer e.release()
 	outcome := e.executeTxn(e.buildDelete(e.token))
 	if errors.Is(outcome.err, kv.ErrUnknownOutcome) {
-		_ = e.deleteOwnerlessKey()
+		_ = e.deleteOwnerlessKey(noUnresolvedPut)
 	}
 	return outcome
 }
@@ -131,18 +145,26 @@ func (e *entry) leaveQueue(ctx context.Context) txnOutcome {
 	return outcome
 }
 
-// deleteOwnerlessKey deletes the key whatever its create revision. It gives up if the lease ends, which deletes the key too.
-func (e *entry) deleteOwnerlessKey() error {
+const noUnresolvedPut kv.Revision = math.MaxInt64
+
+// deleteOwnerlessKey deletes the key if this Lease has written it, or may have with a put after the revision putFloor.
+// Otherwise it returns errForeignKey. It gives up if the lease ends, which deletes the key too.
+func (e *entry) deleteOwnerlessKey(putFloor kv.Revision) error {
 	lifetime := e.lease.GetLifetime()
 	for {
 		stored, _, err := e.lease.GetClient().Get(lifetime, string(e.key.Key), client.KeysOnly())
 		if err != nil || stored == nil {
 			return err
 		}
-		// A lease that is valid after the read existed during it, so the key is not that of a later lease with the same ID.
+		history := getTokenHistory(e.lease)
+		if stored.CreateRevision > history.getLastToken(e.key.Key) && stored.CreateRevision <= putFloor {
+			return errForeignKey
+		}
+		// A lease that is valid after the read had not expired, and so left its ID to no later lease.
 		if err := e.lease.WaitValid(lifetime); err != nil {
 			return err
 		}
+		history.recordToken(e.key.Key, stored.CreateRevision)
 		if err := e.executeTxn(e.buildDelete(stored.CreateRevision)).err; !errors.Is(err, kv.ErrUnknownOutcome) {
 			return err
 		}
@@ -165,6 +187,8 @@ type txnOutcome struct {
 	result   *kv.TxnResponse
 	revision kv.Revision
 	err      error
+	// isKeyForeign is true if createKey failed because of errForeignKey.
+	isKeyForeign bool
 }
 
 func (o txnOutcome) hasSucceeded() bool { return o.err == nil && o.result.Succeeded }

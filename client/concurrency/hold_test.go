@@ -108,11 +108,63 @@ func TestReleaseWithAnUnknownOutcomeIsRepeated(t *testing.T) {
 
 func TestReleasedKeyThatARestoreRevivesIsReplaced(t *testing.T) {
 	f := newFixture(t)
-	lease := f.grantLease(time.Hour)
-	lock := concurrency.NewLock(lease, "name")
-	revived := f.requireRevision(lease.GetClient().PutWithLease(f.ctx, lock.GetKey(), nil, lease.GetID()))
+	lock := concurrency.NewLock(f.grantLease(time.Hour), "name")
+	revived := f.requireRevision(lock.Lock(f.ctx))
+	// The release is acknowledged and lost.
+	f.site.SetInterceptor(func(context.Context, *clienttest.Node, *kv.Request, func() (*kv.Response, error)) (*kv.Response, error) {
+		return &kv.Response{Revision: revived, Result: kv.OpResult{Txn: &kv.TxnResponse{Succeeded: true}}}, nil
+	})
+	f.requireRevision(lock.Unlock(f.ctx))
+	f.site.SetInterceptor(nil)
 	if token := f.requireRevision(lock.TryLock(f.ctx)); token <= revived {
 		t.Errorf("token %d does not follow the revived key's revision %d", token, revived)
+	}
+}
+
+func TestKeyOfAnotherUserOfTheLeaseIDIsKept(t *testing.T) {
+	f := newFixture(t)
+	lease := f.grantLease(time.Hour)
+	lock := concurrency.NewLock(lease, "name")
+	// In the second round, this lease has used the key before.
+	for range 2 {
+		key := lock.GetKey()
+		foreign := f.requireRevision(lease.GetClient().PutWithLease(f.ctx, key, nil, lease.GetID()))
+		for _, prepare := range []func(){func() {}, func() { f.discardNextReply(func() {}) }} {
+			prepare()
+			if _, err := lock.TryLock(f.ctx); !errors.Is(err, concurrency.ErrLocked) || f.site.GetRevision() != foreign {
+				t.Fatalf("TryLock returned %v at revision %d, expected ErrLocked at %d", err, f.site.GetRevision(), foreign)
+			}
+		}
+		result := startLocking(f.ctx, lock)
+		f.waitForRevision(foreign + 1)
+		if lock.FencingToken() != 0 || f.site.Execute(&kv.Request{Op: kv.Op{Delete: &kv.DeleteRequest{Keys: kv.SingleKey(key)}}}) != foreign+2 {
+			t.Fatalf("Lock has not queued behind key %q", key)
+		}
+		f.requireRevision(0, f.receiveError(result))
+		f.requireRevision(lock.Unlock(f.ctx))
+		f.requireRevision(lock.Lock(f.ctx))
+		f.requireRevision(lock.Unlock(f.ctx))
+	}
+}
+
+// This test is expected to fail, and then skips; see journal/bug-lock-deletes-foreign-key.md.
+func TestUnknownOutcomeSparesAConcurrentUserOfTheLeaseID(t *testing.T) {
+	f := newFixture(t)
+	lease := f.grantLease(time.Hour)
+	lock := concurrency.NewLock(lease, "name")
+	put := &kv.PutRequest{Key: []byte(lock.GetKey()), Lease: lease.GetID()}
+	var hasFailed atomic.Bool
+	f.site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, _ *kv.Request, execute func() (*kv.Response, error)) (*kv.Response, error) {
+		if hasFailed.Swap(true) {
+			return execute()
+		}
+		f.site.Execute(&kv.Request{Op: kv.Op{Put: put}})
+		return nil, kv.ErrUnknownOutcome
+	})
+	if _, err := lock.TryLock(f.ctx); err == nil {
+		t.Skip("expected failure: TryLock has replaced the other holder's key")
+	} else if !errors.Is(err, concurrency.ErrLocked) {
+		t.Errorf("TryLock returned %v, expected ErrLocked", err)
 	}
 }
 

@@ -31,7 +31,7 @@ func (l *Lock) TryLock(ctx context.Context) (kv.Revision, error) {
 		revision, err := l.client.GetRevision(ctx)
 		return revision, cmp.Or(err, ErrLocked)
 	}
-	e, err := reserveEntry(ctx, l.lease, l.name)
+	e, err := reserveEntry(ctx, l.lease, l.name, 0)
 	if err != nil {
 		return 0, err
 	}

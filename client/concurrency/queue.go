@@ -23,10 +23,7 @@ func (c *claim) acquireHold(ctx context.Context, value []byte) (kv.Revision, err
 	err := c.waitForRelease(waitCtx, true)
 	var e *entry
 	if err == nil {
-		e, err = reserveEntry(waitCtx, c.lease, c.name)
-	}
-	if err == nil {
-		err = c.joinQueue(waitCtx, e, value)
+		e, err = c.joinWithFreeKey(waitCtx, value)
 	}
 	if err == nil {
 		return e.token, nil
@@ -37,10 +34,27 @@ func (c *claim) acquireHold(ctx context.Context, value []byte) (kv.Revision, err
 	return 0, err
 }
 
+// joinWithFreeKey calls joinQueue with the first key that no other contender with the lease's ID uses.
+func (c *claim) joinWithFreeKey(ctx context.Context, value []byte) (*entry, error) {
+	for index := 0; ; {
+		e, err := reserveEntry(ctx, c.lease, c.name, index)
+		if err != nil {
+			return nil, err
+		}
+		if err = c.joinQueue(ctx, e, value); !errors.Is(err, errForeignKey) {
+			return e, err
+		}
+		index = e.index + 1
+	}
+}
+
 // joinQueue creates the key of e and waits until it is first. After a failure it deletes the key.
 func (c *claim) joinQueue(ctx context.Context, e *entry, value []byte) error {
 	readFirst := kv.Op{Range: &kv.RangeRequest{Keys: c.prefix, SortBy: kv.FieldCreateRevision, Limit: 1, KeysOnly: true, SkipCount: true}}
 	created := e.enterQueue(ctx, e.key, value, readFirst)
+	if created.isKeyForeign {
+		return errForeignKey
+	}
 	if !created.hasSucceeded() {
 		return cmp.Or(created.err, error(kv.NewError(kv.CodeLeaseNotFound, "key %q exists, and its lease ended before it could be replaced", e.key.Key)))
 	}
