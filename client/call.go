@@ -108,7 +108,7 @@ func (k *call) retryUntilDone(ctx context.Context) (*kv.Response, error) {
 			continue
 		}
 		now := time.Now()
-		s := c.findSession(c.router.AcquireSession(now, avoided))
+		s := c.findSession(k.acquireSession(now, avoided))
 		if s == nil {
 			_ = c.changed.wait(ctx, &c.mutex)
 			continue
@@ -162,6 +162,20 @@ func (k *call) retryUntilDone(ctx context.Context) (*kv.Response, error) {
 	}
 }
 
+func (k *call) acquireSession(now time.Time, avoided route.SessionID) route.SessionID {
+	if k.request.Renew != nil {
+		return k.client.router.AcquireRenewalSession(now, avoided)
+	}
+	return k.client.router.AcquireSession(now, avoided)
+}
+
+func (k *call) getRerouted(s *session) chan struct{} {
+	if k.request.Renew != nil {
+		return s.renewalsRerouted
+	}
+	return s.rerouted
+}
+
 // sendAttempt sends the request on a session that was acquired at now, and releases the mutex
 // meanwhile. isCancelled is true if ctx or the router ended the attempt.
 func (k *call) sendAttempt(ctx context.Context, s *session, now time.Time) (_ *kv.Response, isCancelled bool, _ error) {
@@ -178,7 +192,7 @@ func (k *call) sendAttempt(ctx context.Context, s *session, now time.Time) (_ *k
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		k.request.Timeout = max(deadline.Sub(now), 1)
 	}
-	rerouted := s.rerouted
+	rerouted := k.getRerouted(s)
 	if k.timeUntilLapse > 0 {
 		c.router.HandleRenewal(s.id, now, k.timeUntilLapse)
 		if s.attemptCount > 0 {
@@ -209,7 +223,7 @@ func (k *call) sendAttempt(ctx context.Context, s *session, now time.Time) (_ *k
 		c.router.HandlePing(endedAt, s.id)
 		c.stepRouter(time.Now())
 	}
-	return response, err != nil && (ctx.Err() != nil || s.rerouted != rerouted), err
+	return response, err != nil && (ctx.Err() != nil || k.getRerouted(s) != rerouted), err
 }
 
 func (k *call) explainTimeout(err error) error {

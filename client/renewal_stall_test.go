@@ -175,12 +175,21 @@ func TestClientWithoutALeaseLeavesASessionThatOnlyReceives(t *testing.T) {
 }
 
 func TestRenewalsLeaveAServingNodeThatAnswersNone(t *testing.T) {
+	for _, announcedDelay := range []time.Duration{0, 6400 * time.Millisecond} {
+		t.Run(announcedDelay.String(), func(t *testing.T) { requireRenewalOnAnotherNode(t, announcedDelay) })
+	}
+}
+
+func requireRenewalOnAnotherNode(t *testing.T, announcedDelay time.Duration) {
 	ctx, site, c := startSiteAndClient(t)
+	site.SetFaults(clienttest.Source, clienttest.Faults{AnnouncedDelay: announcedDelay})
+	var heldCount atomic.Int64
 	var stuckNode atomic.Pointer[clienttest.Node]
 	var isRenewed atomic.Bool
 	site.SetInterceptor(func(ctx context.Context, node *clienttest.Node, request *kv.Request, execute executeFunc) (*kv.Response, error) {
 		if request.Renew != nil {
 			if stuckNode.CompareAndSwap(nil, node); stuckNode.Load() == node {
+				heldCount.Add(1)
 				<-ctx.Done()
 				return nil, ctx.Err()
 			}
@@ -191,4 +200,7 @@ func TestRenewalsLeaveAServingNodeThatAnswersNone(t *testing.T) {
 	_, err := c.Grant(ctx, time.Second)
 	testsupport.RequireNoError(t, err)
 	clienttest.WaitUntil(t, "a renewal reaches another node", isRenewed.Load)
+	if count := heldCount.Load(); count > 3 {
+		t.Errorf("the node that answers none got %d renewals, expected at most 3", count)
+	}
 }

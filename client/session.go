@@ -34,6 +34,8 @@ type session struct {
 	rerouted     chan struct{}
 	attemptCount int
 	checkTimer   *time.Timer
+	// renewalsRerouted replaces rerouted for renewals.
+	renewalsRerouted chan struct{}
 	// firstUsedAt is when the router first chose the session for a call or for watches, or zero.
 	firstUsedAt       time.Time
 	isHoldingAttaches bool
@@ -125,6 +127,7 @@ func (c *Client) executeAction(action route.Action) {
 		s := &session{id: action.Session, cluster: action.Cluster, address: c.config.Clusters[action.Cluster].Endpoints[action.Endpoint], cancel: cancel}
 		s.rerouted, s.checkTimer = make(chan struct{}), time.AfterFunc(time.Hour, c.handleStepTimer)
 		s.checkTimer.Stop()
+		s.renewalsRerouted = make(chan struct{})
 		c.sessions = append(c.sessions, s)
 		c.goroutines.Go(func() { c.runSession(ctx, s) })
 		return
@@ -150,6 +153,10 @@ func (c *Client) executeAction(action route.Action) {
 	case route.Reroute:
 		close(s.rerouted)
 		s.rerouted = make(chan struct{})
+		fallthrough
+	case route.RerouteRenewals:
+		close(s.renewalsRerouted)
+		s.renewalsRerouted = make(chan struct{})
 	case route.Ping:
 		c.router.HandlePing(time.Now(), s.id)
 		s.connection.SendPing()

@@ -34,6 +34,28 @@ Scale 0.1 on 4 cores lost none in three runs. A fourth, with [another order of a
 Scale 0.2 reached the memory limit of 15 GB, its generator stalled for seconds, and it was stopped after 27 losses. The three that were traced were leases whose grant took about 30 s.
 That run preceded the fix of `Grant`, and was not repeated. The original loss, on 10 cores, was never traced.
 
+## Renewals stayed on the slowest node
+
+Three runs of `flow-half-cpu` at scale 0.2 on 10 cores lost no lease, and needed 14 GB. Nor did one of the previous release on 5 cores. So the original loss is still not traced.
+Lowering one follower's CPU priority, 8 s into the limit, produced the same symptom: single clients without an answered renewal, while the leader's clock ran.
+
+**Cause.** The follower was serving and answered pings, but no renewal within its timeout. A client left it only at the stall timeout: 3 to 6 s, doubled up to three times, plus up to 17 s for the wait for admission that the node announced.
+Renewals do not wait for admission. The latest ones timed out six times in a row, for 20 s, and only the deferral kept their leases. The previous release did not count successive renewals at all, which fits its 42 and 51 s.
+
+**Fix.** After one timeout the next renewal goes to another node, which the client dials if necessary. Renewals stay there for 32 s, or until one times out.
+Other requests do not move: with a short stall timeout for them, [a burst of writes](bug-write-burst-collapses.md) would be copied without end.
+
+| Build | Follower's niceness | Renewals that timed out | Applied past the deadline | Latest, s | Stolen CPU time, s |
+|---|---|---|---|---|---|
+| Before | 7; 10 | 10,198; 2,246 | 1,183; 320 | 9.2; 3.9 | 63; 1 |
+| After | 7 | 834 | 0 | | 1 |
+
+**Failed attempt.** That last run's build returned to the other node after it had timed out too, so some clients lost every second renewal.
+
+**Cost.** When all nodes are slow, a client whose renewal times out dials in vain, with a backoff of up to 8 s plus its margin.
+
+**Tests.** `route` TestOnlyRenewalsLeaveAnOverloadedNodeAfterOneTimeout and TestRenewalsPassTwoOverloadedNodesAndReturn.
+
 ## Still open
 
 The store cannot tell a delayed renewal from a crash. A lease expires if none arrives for 25 s past its deadline, or if the group's other renewals are punctual again first.

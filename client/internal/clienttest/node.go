@@ -37,6 +37,8 @@ type Faults struct {
 	Foreign, Restored bool
 	// Credit, unless 0, replaces kv.MaxCredit.
 	Credit int64
+	// AnnouncedDelay is the kv.Flow.Delay.
+	AnnouncedDelay time.Duration
 }
 
 // Node is one mock node. It implements kv.Service.
@@ -227,7 +229,7 @@ func (s *session) pollUpdate() (*kv.Update, time.Duration) {
 func (s *session) GetFlow(kv.Flow, int64) kv.Flow {
 	s.node.site.mutex.Lock()
 	defer s.node.site.mutex.Unlock()
-	return kv.Flow{Credit: cmp.Or(s.node.faults.Credit, kv.MaxCredit), HeartbeatInterval: kv.ActiveHeartbeatInterval}
+	return kv.Flow{Credit: cmp.Or(s.node.faults.Credit, kv.MaxCredit), HeartbeatInterval: kv.ActiveHeartbeatInterval, Delay: s.node.faults.AnnouncedDelay}
 }
 
 func (s *session) Close() {

@@ -151,6 +151,8 @@ func (r *Router) getDemand(index int) demand {
 			return demandUrgent
 		case bestHealth == healthElecting && overallHealth == healthElecting && r.hasOutlastedElection(best):
 			return demandUrgent
+		case bestHealth == healthServing && r.needsRenewalFallback(best):
+			return demandBackground
 		case bestHealth >= healthElecting:
 			return demandNone
 		case overallHealth < healthElecting || r.hasFailed(r.active):

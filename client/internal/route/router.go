@@ -65,6 +65,8 @@ const (
 	Reroute
 	// Ping sends a ping. The driver answers with HandlePing.
 	Ping
+	// RerouteRenewals is Reroute for the session's renewals alone.
+	RerouteRenewals
 )
 
 // Action is an instruction for the driver.
@@ -96,6 +98,7 @@ type Router struct {
 	electionTimeout, returnDelay, stallTimeout time.Duration
 	stallDoublings                             int
 	deferral                                   deferral
+	renewalRoute                               renewalRoute
 	idleDialAt                                 time.Time
 	// activeServedAt is the last time at which the active session was seen fit for requests.
 	activeServedAt time.Time
@@ -206,6 +209,7 @@ func (r *Router) Step(now time.Time) (actions []Action, stepAt time.Time) {
 	r.switchToCandidate()
 	r.trackDegradation()
 	r.rerouteRequests()
+	r.rerouteRenewals()
 	r.trackLink()
 	for index := range r.clusters {
 		r.maintainCluster(index)

@@ -54,7 +54,8 @@ type simulatedUpdate struct {
 type simulatedRequest struct {
 	startedAt, sentAt, replyAt time.Time
 	// session is 0 between two attempts.
-	session SessionID
+	session   SessionID
+	isRenewal bool
 }
 
 // simulation runs one Router against two simulated clusters, in ticks of 10 ms.
@@ -235,7 +236,11 @@ func (s *simulation) startRequest() {
 func (s *simulation) advanceRequest(request *simulatedRequest) (done bool) {
 	session := s.findSession(request.session)
 	if session == nil {
-		request.session = s.router.AcquireSession(s.now, 0)
+		if request.isRenewal {
+			request.session = s.router.AcquireRenewalSession(s.now, 0)
+		} else {
+			request.session = s.router.AcquireSession(s.now, 0)
+		}
 		if session = s.findSession(request.session); session == nil {
 			return false
 		}
@@ -297,9 +302,9 @@ func (s *simulation) stepRouter() {
 		case Probe:
 			session.probed = true
 			s.probeCount++
-		case Reroute:
+		case Reroute, RerouteRenewals:
 			for _, request := range s.requests {
-				if request.session == session.id {
+				if request.session == session.id && (action.Kind == Reroute || request.isRenewal) {
 					s.endAttempt(session, request)
 				}
 			}
