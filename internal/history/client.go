@@ -15,6 +15,8 @@ type client struct {
 	group            *group
 	crashed, stopped microseconds
 	faults           []clientFault
+	// slowGrants holds the grants that took at least half of their TTL.
+	slowGrants []period
 	// floor is the highest revision that the client has seen so far in the third pass.
 	floor observation
 }

@@ -24,6 +24,9 @@ type lease struct {
 	// missingSent and missingReturned describe a request that did not find the lease.
 	missingSent, missingReturned microseconds
 	abandoned                    microseconds
+	// renewalsSent spans the starts of its renewals. isUsed is true if any other request names the lease.
+	renewalsSent period
+	isUsed       bool
 
 	// keys are the keys attached at the current revision of the replay.
 	keys []*keyHistory
@@ -72,7 +75,7 @@ func (s *shard) getLease(c *client, id kv.LeaseID) *lease {
 		if part.leases == nil {
 			part.leases = map[kv.LeaseID]*lease{}
 		}
-		l = &lease{id: id, owner: c, revokeSent: never, missingSent: never, missingReturned: never, abandoned: never}
+		l = &lease{id: id, owner: c, revokeSent: never, missingSent: never, missingReturned: never, abandoned: never, renewalsSent: period{never, 0}}
 		part.leases[id] = l
 	}
 	return l
@@ -80,6 +83,9 @@ func (s *shard) getLease(c *client, id kv.LeaseID) *lease {
 
 func (s *shard) collectLeaseOperation(op *operation, c *client) {
 	outcome := op.reply.Outcome
+	if op.call.Type == Grant && op.returned-op.invoked >= microseconds(op.call.TTL.Microseconds())/2 {
+		c.slowGrants = append(c.slowGrants, period{op.invoked, op.returned})
+	}
 	switch {
 	case op.call.Type == Grant && outcome == OutcomeOK:
 		l := s.getLease(c, op.reply.Lease)
@@ -96,6 +102,7 @@ func (s *shard) collectLeaseOperation(op *operation, c *client) {
 		}
 	case op.call.Lease != 0:
 		l := s.getLease(c, op.call.Lease)
+		l.isUsed = true
 		if outcome == OutcomeLeaseNotFound {
 			l.addMissingReply(op)
 		} else if op.call.Type == Revoke && outcome != OutcomeRejected {
@@ -105,6 +112,7 @@ func (s *shard) collectLeaseOperation(op *operation, c *client) {
 }
 
 func (l *lease) addRenewal(op *operation, outcome Outcome) {
+	l.renewalsSent = period{min(l.renewalsSent.start, op.invoked), max(l.renewalsSent.end, op.invoked)}
 	switch outcome {
 	case OutcomeOK:
 		l.lastAcknowledgedSend = max(l.lastAcknowledgedSend, op.invoked)
@@ -118,6 +126,14 @@ func (l *lease) addRenewal(op *operation, outcome Outcome) {
 
 func (l *lease) addMissingReply(op *operation) {
 	l.missingSent, l.missingReturned = min(l.missingSent, op.invoked), min(l.missingReturned, op.returned)
+}
+
+// wasDiscardedByGrant reports whether l appears only in unconfirmed renewals during one slow grant of its
+// client. The library's Grant renews a lease whose reply came late, and does not return one that has expired.
+func (l *lease) wasDiscardedByGrant() bool {
+	return l.grantCount == 0 && l.lastAcknowledgedSend == 0 && !l.isUsed && slices.ContainsFunc(l.owner.slowGrants, func(grant period) bool {
+		return grant.start <= l.renewalsSent.start && l.renewalsSent.end <= grant.end
+	})
 }
 
 // mergeLeases gathers the site's leases. Only the shard that granted a lease may use it.
@@ -138,6 +154,9 @@ func (s *site) mergeLeases() {
 func (s *site) verifyLeases(total *meter, result *Result) {
 	for _, id := range slices.Sorted(maps.Keys(s.leases)) {
 		l := s.leases[id]
+		if l.wasDiscardedByGrant() {
+			continue
+		}
 		if l.grantCount != 1 {
 			s.addViolation(RuleLeaseState, subject{client: l.owner, time: s.load.start}, "%v has %d acknowledged grants; expected 1", l, l.grantCount)
 			continue

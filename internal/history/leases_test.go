@@ -1,6 +1,11 @@
 package history
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/zorvanne/cutover/kv"
+)
 
 // grantLeaseKey gives alice lease 1, with leaseKey at revision 2.
 func grantLeaseKey(s *script) Item {
@@ -71,6 +76,12 @@ func TestLeaseRules(t *testing.T) {
 		{"revoke that leaves a key", []Rule{RuleLeaseState}, func(s *script) {
 			grantLeaseKey(s)
 			s.alice.runCall(Invocation{Type: Revoke, Lease: 1}, 0, Reply{Outcome: OutcomeOK, Revision: 2})
+		}},
+		{"expired lease that a slow grant replaces", nil, func(s *script) { renewDuringSlowGrant(s, 2) }},
+		{"confirmed lease that a slow grant replaces", []Rule{RuleLeaseState}, func(s *script) { renewDuringSlowGrant(s) }},
+		{"replaced lease that is renewed after the grant", []Rule{RuleLeaseState}, func(s *script) {
+			renewDuringSlowGrant(s, 2)
+			s.alice.renewLease(2, 2)
 		}},
 		{"lease granted twice", []Rule{RuleLeaseState}, func(s *script) {
 			s.alice.grantLease(1)
@@ -184,4 +195,12 @@ func timeOutFirstRenewal(faultOffsets ...microseconds) func(*script) {
 		s.writers[0].RecordFirstRenewalTimeout(s.alice.id, 1)
 		s.alice.renewLease(1)
 	}
+}
+
+// renewDuringSlowGrant records a renewal of lease 2 within a grant that returns lease 1.
+func renewDuringSlowGrant(s *script, missing ...kv.LeaseID) {
+	id := s.alice.invokeCall(Invocation{Type: Grant, TTL: time.Duration(scriptTTL) * time.Microsecond})
+	s.now += scriptTTL
+	s.alice.renewLease(2, missing...)
+	s.alice.writer.Return(id, &Reply{Outcome: OutcomeOK, Lease: 1})
 }
