@@ -33,11 +33,11 @@ func (t *tick) maintainLink() {
 	if t.checkMirror() != nil {
 		return
 	}
-	if !t.isVerified() && !t.isMismatched() && !t.record.Operation.hasTask(taskVerify) {
+	if !t.isVerified() && !t.isMismatched() && !t.getActiveOperation().hasTask(taskVerify) {
 		t.verifyAutomatically()
 		return
 	}
-	if t.primary == t.target && t.record.Applied && !t.record.Operation.isAtTask(taskRetire) {
+	if t.primary == t.target && t.record.Applied && !t.getActiveOperation().isAtTask(taskRetire) {
 		t.maintainMode()
 	}
 }
@@ -47,7 +47,7 @@ func (t *tick) maintainLink() {
 func (t *tick) maintainMode() {
 	epoch, isAsyncPlanned := t.configuration.Epoch, t.settings.AsyncReverseMirror
 	switch {
-	case isAsyncPlanned && !t.record.Operation.isAtTask(taskReturnAuthority):
+	case isAsyncPlanned && !t.getActiveOperation().isAtTask(taskReturnAuthority):
 		// A plan that the log has lost may have selected sync mode.
 		if !t.isDetached() && !t.record.MayLackPlan {
 			t.decideTransition(replication.Detach, epoch, t.target, replication.ModeAsync, "the plan sets async_reverse_mirror")

@@ -168,6 +168,20 @@ type taskMemory struct {
 	seed           seedProgress
 }
 
+// isOperationPaused reports whether a pause keeps the running operation from starting its task.
+func (t *tick) isOperationPaused() bool {
+	operation := t.record.Operation
+	return t.durable.Paused && operation.Step.isForward() && operation.Failure == "" && !operation.TaskStarted
+}
+
+// getActiveOperation returns the running operation, or nil if there is none or it waits for a resume or another site.
+func (t *tick) getActiveOperation() *Operation {
+	if operation := t.record.Operation; operation != nil && operation.PreviousSite == "" && !t.isOperationPaused() {
+		return operation
+	}
+	return nil
+}
+
 func (t *tick) advanceOperation() {
 	operation := t.record.Operation
 	if operation == nil {
@@ -200,7 +214,7 @@ func (t *tick) advanceOperation() {
 		t.waitForTransition()
 		return
 	}
-	if t.durable.Paused && operation.Step.isForward() && operation.Failure == "" && !operation.TaskStarted {
+	if t.isOperationPaused() {
 		t.reportPause()
 		return
 	}

@@ -242,3 +242,31 @@ func TestEmptyLogDoesNotAdoptOneSideOfSyncMode(t *testing.T) {
 	s.expectOutcome(s.submitStep("rollback all"), OutcomeRefused, "current epoch cannot be determined")
 	s.checkWrites()
 }
+
+func TestHeldStepKeepsNoSourceDetached(t *testing.T) {
+	for _, test := range []struct {
+		step     string
+		isQueued bool
+	}{{"run", false}, {"retire", false}, {"run", true}, {"retire", true}} {
+		s := newSimulation(t, 2)
+		own, other := s.sites[0], s.sites[1]
+		s.waitForOutcome(other.Name, s.submitStep("run"))
+		own.source.eraseDisks()
+		s.runUntil("the source is detached", func() bool { return s.getRecord().Transition.Kind == replication.Detach })
+		if test.isQueued {
+			s.sites = []*fakeSite{other, own}
+		}
+		id := s.submitStep(test.step)
+		sites := s.sites
+		s.sites = sites[:1]
+		s.submitStep("pause")
+		s.sites = sites
+		s.runFor(20 * time.Second)
+		if record := s.getRecord(); record.Transition.Kind != replication.Reattach || !record.Applied {
+			t.Errorf("%+v: the last transition is %+v, expected an applied reattach", test, record.Transition)
+		}
+		if s.runSteps("resume"); test.step == "retire" {
+			s.expectOutcome(id, OutcomeDone)
+		}
+	}
+}
