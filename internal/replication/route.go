@@ -56,6 +56,7 @@ func (r Route) GetDrainState(self kv.ClusterName, isRetired bool) DrainState {
 // RouteUpdate advances the move of Group to Destination. It is idempotent.
 // If the group is moving elsewhere, that move is cancelled and fenced at once.
 type RouteUpdate struct {
+	// Group may be kv.AllGroups from feature version 3 on, and then names Routes.Default.
 	Group string `field:"1"`
 	// ClusterEpoch and GroupEpoch are the epochs that the sender saw. If either
 	// has changed, the update is refused, so a delayed copy cannot undo a later move.
@@ -137,8 +138,13 @@ func (r Routes) Get(group string) Route {
 	return route
 }
 
-// With returns a copy of r that holds route.
+// With returns a copy of r that holds route. The route of kv.AllGroups, which no client has, replaces Default.
 func (r Routes) With(route Route) Routes {
+	if route.Group == kv.AllGroups {
+		route.Group = ""
+		r.Default = route
+		return r
+	}
 	index, found := r.findGroup(route.Group)
 	r.Groups = slices.Clone(r.Groups)
 	if found {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -170,4 +171,13 @@ func (f *siteFacts) listUnplannedGroups() []string {
 	}
 	slices.Sort(groups)
 	return slices.DeleteFunc(slices.Compact(groups), func(group string) bool { return slices.Contains(f.site.ListGroups(), group) })
+}
+
+// listUnplannedRoutes returns listUnplannedGroups, and then the name of the default route if the primary can update it.
+// A takeover points that route at the new primary.
+func (f *siteFacts) listUnplannedRoutes() []string {
+	if f.primary.latest.Control.GetFeatureVersion() < version.Corrections {
+		return f.listUnplannedGroups()
+	}
+	return append(f.listUnplannedGroups(), kv.AllGroups)
 }

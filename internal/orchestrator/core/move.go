@@ -39,7 +39,7 @@ func (t *tick) runMove(group string, destination *clusterFacts) {
 	}
 	failed := t.checkPrimary()
 	// A group that the step has listed or begun to move back may since have lost its clients or left the plan.
-	if operation := t.record.Operation; isForward || operation.Step.Group == group && !operation.HasEffect {
+	if operation := t.record.Operation; isForward || operation.Step.Group == group && group != kv.AllGroups && !operation.HasEffect {
 		failed = cmp.Or(failed, t.checkGroup(group))
 	}
 	if failed != nil {
@@ -236,7 +236,7 @@ func (t *tick) insertUnplannedGroups() {
 	}
 	operation := t.next.Operation
 	var tasks []Task
-	for _, group := range t.listUnplannedGroups() {
+	for _, group := range t.listUnplannedRoutes() {
 		if !t.isRoutedTo(group, t.source) || t.target.sumClients(group).ActiveCount > 0 {
 			tasks = append(tasks, Task{Kind: taskMoveBack, Group: group})
 		}

@@ -71,7 +71,7 @@ func (f *statusFacts) hasChangesToUndo() bool {
 		return !f.isRoutedTo(group, f.source) || f.target.sumClients(group).ActiveCount > 0
 	}
 	return f.primary == f.target || f.isTransitionPending() || orchestration != nil && orchestration.Running != nil ||
-		slices.ContainsFunc(slices.Concat(f.site.ListGroups(), f.listUnplannedGroups()), isMoved)
+		slices.ContainsFunc(slices.Concat(f.site.ListGroups(), f.listUnplannedRoutes()), isMoved)
 }
 
 // describeRollback returns the state, and the reason for RollbackDelayed or RollbackUnavailable.

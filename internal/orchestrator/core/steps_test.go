@@ -349,3 +349,20 @@ func TestFinishedTargetIsTheNextSource(t *testing.T) {
 	s.expectHome("billing", "newer")
 	s.checkWrites()
 }
+
+func TestRollbackAllReturnsTheDefaultRoute(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.runSteps("seed")
+	// A takeover leaves these routes once the plan's groups have moved back.
+	routes := s.source.control.Routes.Reset(s.target.Name, 3)
+	for _, group := range s.ListGroups() {
+		routes = routes.With(routes.Get(group).Advance(replication.RouteUpdate{Destination: s.source.Name, Fence: true}))
+	}
+	s.source.control.Routes, s.target.control.Routes = routes, routes
+	s.runFor(time.Second)
+	s.runSteps("rollback all")
+	s.expectHome("unlisted", s.source.Name)
+	if epoch := s.getRoute("unlisted").Epoch; epoch <= routes.Default.Epoch {
+		t.Errorf("the group epoch is %d, expected more than %d", epoch, routes.Default.Epoch)
+	}
+}

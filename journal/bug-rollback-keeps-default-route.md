@@ -1,0 +1,12 @@
+# `rollback all` left unlisted groups on the target
+
+**Found by** a model tester of the operator's tools. The target took over from a restored source, and `rollback all` succeeded.
+A client of a group that the plan omits then started, and was routed to the target.
+
+**Cause.** A takeover points the default route at the new primary. The rollback moved only groups with a plan entry, a client or a route of their own.
+
+**Fix.** It moves the default route last, under the reserved name `all`, from feature version 3. Resetting all routes in the handover was rejected: every client would move at once, without pacing.
+
+**Cost.** One more task after a takeover.
+
+**Test.** `core` TestRollbackAllReturnsTheDefaultRoute.
