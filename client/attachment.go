@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/zorvanne/cutover/kv"
 )
@@ -67,6 +68,7 @@ func (c *Client) addAttachment(w *Watch, s *session) {
 		s.laggingCount++
 	}
 	s.attachments[a.id] = a
+	c.router.HandleWatchAttach(time.Now(), s.id, a.id)
 	w.attachments = append(w.attachments, a)
 	s.outbox.Attach = append(s.outbox.Attach, kv.WatchRequest{
 		ID: a.id, Keys: w.keys, StartRevision: cursor + 1, Resume: w.accepted, GapEnd: w.gapEnd,
@@ -149,6 +151,7 @@ func (c *Client) applyUpdate(s *session, update *kv.Update, ready []*Watch) ([]*
 	if s.attachments == nil {
 		return ready, nil
 	}
+	c.router.HandleWatchAnswer(s.id, getHighestWatchID(update))
 	for _, batch := range update.Watches {
 		if a := s.attachments[batch.ID]; a != nil && c.bufferEvents(a, batch) {
 			ready = append(ready, a.watch)
@@ -186,6 +189,19 @@ func (c *Client) applyUpdate(s *session, update *kv.Update, ready []*Watch) ([]*
 	s.progress = max(s.progress, update.Progress)
 	c.floor = max(c.floor, s.revision)
 	return ready, sessionErr
+}
+
+func getHighestWatchID(update *kv.Update) (highest kv.WatchID) {
+	for index := range update.Watches {
+		highest = max(highest, update.Watches[index].ID)
+	}
+	for _, id := range update.CaughtUp {
+		highest = max(highest, id)
+	}
+	for index := range update.Ended {
+		highest = max(highest, update.Ended[index].ID)
+	}
+	return highest
 }
 
 // bufferEvents appends the events past the watch's cursor, and reports whether the buffer was empty before.

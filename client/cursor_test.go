@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/zorvanne/cutover/client/internal/route"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -77,7 +78,7 @@ func TestCursorDeliversExactlyOnceAcrossSessions(t *testing.T) {
 
 func checkCursorHistory(t *testing.T, seed uint64) {
 	random := rand.New(rand.NewPCG(seed, 0))
-	c := &Client{watches: map[*Watch]struct{}{}}
+	c := &Client{router: route.New(nil, 0), watches: map[*Watch]struct{}{}}
 	history := make([][]kv.Event, 2)
 	var sessions []*modelSession
 	var watches []*Watch
@@ -173,7 +174,7 @@ func checkCursorHistory(t *testing.T, seed uint64) {
 }
 
 func TestCompactionOnOneSessionDoesNotEndAWatchThatAnotherCarries(t *testing.T) {
-	c := &Client{watches: map[*Watch]struct{}{}}
+	c := &Client{router: route.New(nil, 0), watches: map[*Watch]struct{}{}}
 	for range 2 {
 		c.sessions = append(c.sessions, &session{sending: true, attachments: map[kv.WatchID]*attachment{}})
 	}
@@ -200,7 +201,7 @@ func TestCompactionOnOneSessionDoesNotEndAWatchThatAnotherCarries(t *testing.T) 
 
 func TestEarlierProgressDoesNotApplyToAWatchThatCatchesUpAtALowerRevision(t *testing.T) {
 	s := &session{sending: true, attachments: map[kv.WatchID]*attachment{}}
-	c := &Client{watches: map[*Watch]struct{}{}, sessions: []*session{s}}
+	c := &Client{router: route.New(nil, 0), watches: map[*Watch]struct{}{}, sessions: []*session{s}}
 	first, _ := c.Watch(t.Context(), kv.SingleKey("a"), WatchOptions{StartRevision: 5})
 	second, _ := c.Watch(t.Context(), kv.SingleKey("b"), WatchOptions{StartRevision: 5})
 	_, _ = c.applyUpdate(s, &kv.Update{CaughtUp: []kv.WatchID{1}, Progress: 50}, nil)
@@ -214,7 +215,7 @@ func TestEarlierProgressDoesNotApplyToAWatchThatCatchesUpAtALowerRevision(t *tes
 func TestOutboxSplitsLargeAttachesAndOmitsCancelledWatches(t *testing.T) {
 	const watchCount = 50_000
 	s := &session{sending: true, attachments: map[kv.WatchID]*attachment{}}
-	c := &Client{watches: map[*Watch]struct{}{}, sessions: []*session{s}}
+	c := &Client{router: route.New(nil, 0), watches: map[*Watch]struct{}{}, sessions: []*session{s}}
 	for i := range watchCount {
 		if w, _ := c.Watch(t.Context(), kv.Prefix("/a/long/enough/prefix/"), WatchOptions{StartRevision: 1}); i%2 == 0 {
 			w.Close()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/zorvanne/cutover/client/internal/route"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -19,7 +20,7 @@ func TestWatchDoesNotJoinEventsOfTwoHistories(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			stale, restored := &session{sending: true, attachments: map[kv.WatchID]*attachment{}}, &session{sending: true, attachments: map[kv.WatchID]*attachment{}}
-			c := &Client{watches: map[*Watch]struct{}{}, sessions: []*session{stale, restored}}
+			c := &Client{router: route.New(nil, 0), watches: map[*Watch]struct{}{}, sessions: []*session{stale, restored}}
 			w, _ := c.Watch(t.Context(), kv.SingleKey("a"), WatchOptions{StartRevision: 5})
 			restored.takeMessage()
 			_, _ = c.applyUpdate(stale, &kv.Update{Watches: newEvents(1, 7), CaughtUp: []kv.WatchID{1}, Progress: 7}, nil)

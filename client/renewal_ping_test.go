@@ -49,20 +49,28 @@ func (*heartbeatConnection) LimitUploadDelay(time.Duration)                 {}
 func (*heartbeatConnection) SendPing()                                      {}
 func (*heartbeatConnection) Close()                                         {}
 
+// startHeartbeatClient must run in a synctest bubble.
+func startHeartbeatClient(t *testing.T, ttlSeconds int64) *Client {
+	c := &Client{
+		config: Config{Clusters: []Cluster{{Endpoints: make([]string, 3)}}}, router: route.New([]int{3}, 1), leases: map[kv.LeaseID]*Lease{},
+		watches: map[*Watch]struct{}{},
+		open: func(context.Context, int, string, kv.Hello, func()) (connection, error) {
+			return &heartbeatConnection{ttlSeconds: ttlSeconds}, nil
+		},
+	}
+	c.mutex.Lock()
+	c.stepTimer = time.AfterFunc(0, c.handleStepTimer)
+	c.mutex.Unlock()
+	t.Cleanup(c.Close)
+	synctest.Wait()
+	return c
+}
+
 func TestShortLeaseStaysValidOnAOneWayConnection(t *testing.T) {
 	for ttlSeconds := int64(2); ttlSeconds <= 6; ttlSeconds++ {
 		t.Run(fmt.Sprintf("TTL of %d s", ttlSeconds), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				c := &Client{
-					config: Config{Clusters: []Cluster{{Endpoints: make([]string, 3)}}}, router: route.New([]int{3}, 1), leases: map[kv.LeaseID]*Lease{},
-					open: func(context.Context, int, string, kv.Hello, func()) (connection, error) {
-						return &heartbeatConnection{ttlSeconds: ttlSeconds}, nil
-					},
-				}
-				c.mutex.Lock()
-				c.stepTimer = time.AfterFunc(0, c.handleStepTimer)
-				c.mutex.Unlock()
-				defer c.Close()
+				c := startHeartbeatClient(t, ttlSeconds)
 				lease, err := c.Grant(t.Context(), time.Duration(ttlSeconds)*time.Second)
 				testsupport.RequireNoError(t, err)
 				synctest.Wait()
@@ -76,6 +84,33 @@ func TestShortLeaseStaysValidOnAOneWayConnection(t *testing.T) {
 				case <-time.After(time.Minute):
 				}
 			})
+		})
+	}
+}
+
+func TestClientLeavesAOneWayConnectionWithoutALongRequest(t *testing.T) {
+	for name, useClient := range map[string]func(context.Context, *Client){
+		"short timeouts": func(ctx context.Context, c *Client) { _, _ = c.GetRevision(ctx) },
+		"new watches": func(ctx context.Context, c *Client) {
+			_, _ = c.Watch(ctx, kv.SingleKey("key"), WatchOptions{StartRevision: 2})
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startHeartbeatClient(t, 0)
+			blocked := c.sessions[0]
+			blocked.connection.(*heartbeatConnection).isBlocked.Store(true)
+			// The stall timeout is from 3 to 6 s.
+			for seconds := 1; seconds <= 7; seconds++ {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				useClient(ctx, c)
+				<-ctx.Done()
+				cancel()
+				c.mutex.Lock()
+				if hasLeft := c.router.GetActive().ID != blocked.id; seconds < 3 && hasLeft || seconds == 7 && !hasLeft {
+					t.Errorf("%s: after %d s the client has left the session: %t", name, seconds, hasLeft)
+				}
+				c.mutex.Unlock()
+			}
 		})
 	}
 }

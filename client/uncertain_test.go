@@ -3,6 +3,7 @@ package client
 import (
 	"testing"
 
+	"github.com/zorvanne/cutover/client/internal/route"
 	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -10,7 +11,7 @@ import (
 func TestWatchAttachesAgainWithTheGapEndOfItsLastEvent(t *testing.T) {
 	const gapEnd = 1 << 20
 	s := &session{sending: true, attachments: map[kv.WatchID]*attachment{}}
-	c := &Client{watches: map[*Watch]struct{}{}, sessions: []*session{s}}
+	c := &Client{router: route.New(nil, 0), watches: map[*Watch]struct{}{}, sessions: []*session{s}}
 	w, err := c.Watch(t.Context(), kv.SingleKey("key"), WatchOptions{StartRevision: 2, BufferBytes: 1})
 	testsupport.RequireNoError(t, err)
 	id := s.takeMessage().Attach[0].ID

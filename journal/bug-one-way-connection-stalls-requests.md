@@ -15,6 +15,11 @@ The renewals' timeout of 1 s was not used: the requests are elsewhere meanwhile,
 1.5 s before the lease would lapse, but no sooner than after 300 ms. No timeout is shorter, and a node's read loop answers a ping however long its queues are.
 The cost is one ping for each such renewal. On real nodes, the lapses of 26 leases fell from 26 to 0 with a TTL of 3 s, and from 26 to 1 with 4 s, beside other load.
 
+**Third fix.** Another model tester found that a client without a lease stayed on such a connection for good if its requests had timeouts of 1 or 2 s, or if it only opened a watch:
+no request waited long enough for a stall. A request that ends without a reply, and an attach, are now followed by a ping after 2 s without an answer.
+That ping has the rest of the stall timeout. An answer to an earlier attach restarts the 2 s, so that a backlog of many watches does not cause one move after another.
+The cost is at most one ping for each such request or attach. `TestClientLeavesAOneWayConnectionWithoutALongRequest` and `TestOnlyAnUnansweredAttachIsFollowedByAPing` show it.
+
 **Still open.** A lease with a TTL of 2 s lapses before the ping's timeout, as it does in any stall of 2 s.
 
 **Tests.** `TestClientWithoutALeaseLeavesASessionThatOnlyReceives` and `TestShortLeaseStaysValidOnAOneWayConnection` in `client`, whose case of 2 s is expected to fail.

@@ -156,8 +156,10 @@ func (s *Session) getOldestSendTime() time.Time {
 func (r *Router) pingForRenewal(s *Session, margin time.Duration) {
 	s.renewals = slices.DeleteFunc(s.renewals, func(pending renewal) bool {
 		isDue := r.hasPassed(pending.sentAt.Add(max(pending.timeUntilLapse-failoverDuration-pingTimeout-margin, probeDelay)))
-		if isDue && s.pingedAt.IsZero() {
-			r.emitAction(Ping, s)
+		if isDue {
+			if s.unanswered.pingDeadline = (time.Time{}); s.pingedAt.IsZero() {
+				r.emitAction(Ping, s)
+			}
 		}
 		return isDue
 	})
@@ -180,6 +182,7 @@ func (r *Router) detectFailures() {
 		if s == r.active && s.isLateAlone() {
 			r.compareDelays(s)
 		}
+		r.pingIfUnanswered(s, margin)
 		r.pingForRenewal(s, margin)
 		var deadline time.Time
 		switch {
@@ -192,7 +195,7 @@ func (r *Router) detectFailures() {
 			deadline = s.receivedAt.Add(IdleInterval + kv.IdleHeartbeatInterval + responseTimeout)
 		}
 		// Until stalledUntil the requests use another session, so a congested one has that long to answer.
-		s.isBlocked = !s.pingedAt.IsZero() && r.hasPassed(getLater(s.pingedAt.Add(pingTimeout+margin), s.stalledUntil))
+		s.isBlocked = !s.pingedAt.IsZero() && r.hasPassed(getLater(s.pingedAt.Add(pingTimeout+margin), getLater(s.stalledUntil, s.unanswered.pingDeadline)))
 		if s.isBlocked || r.hasPassed(deadline.Add(margin)) {
 			s.silent, s.silentAt = true, r.now
 		}

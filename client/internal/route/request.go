@@ -34,6 +34,9 @@ func (r *Router) ReleaseSession(now time.Time, id SessionID, acquiredAt time.Tim
 	s.renewals = slices.DeleteFunc(s.renewals, func(pending renewal) bool { return pending.sentAt.Equal(acquiredAt) })
 	if index := slices.IndexFunc(s.sendTimes, acquiredAt.Equal); index >= 0 {
 		s.sendTimes = slices.Delete(s.sendTimes, index, index+1)
+		if s.unanswered.requestAt.IsZero() {
+			s.unanswered.requestAt = acquiredAt
+		}
 	}
 }
 
@@ -50,7 +53,7 @@ func (r *Router) HandleReply(now time.Time, id SessionID, sentAt time.Time) {
 			}
 		}
 		r.HandleMessage(now, id)
-		s.stalledUntil = time.Time{}
+		s.stalledUntil, s.unanswered.requestAt = time.Time{}, time.Time{}
 		// The node takes a request as it does a periodic report.
 		s.reportedAt = getLater(s.reportedAt, sentAt)
 	}
@@ -66,7 +69,7 @@ func (r *Router) HandleRenewal(id SessionID, acquiredAt time.Time, timeUntilLaps
 // HandleRenewalTimeout records that a renewal that was sent at sentAt has timed out. Its wait counts toward the stall timeout until ClearRenewalTimeouts.
 func (r *Router) HandleRenewalTimeout(id SessionID, sentAt time.Time) {
 	if s := r.findSession(id); s != nil && s.timedOutSentAt.IsZero() {
-		s.timedOutSentAt = sentAt
+		s.timedOutSentAt, s.unanswered.pingDeadline = sentAt, time.Time{}
 	}
 }
 

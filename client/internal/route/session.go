@@ -39,7 +39,8 @@ type Session struct {
 	// sendTimes holds the start of each request in progress, oldest first.
 	sendTimes []time.Time
 	// renewals holds those in progress whose ping is not yet due.
-	renewals []renewal
+	renewals   []renewal
+	unanswered unanswered
 	// delay estimates how late the node's messages arrive, and otherDelay those of other nodes. observedDelay is getCorroboratedDelay at the last message.
 	delay, otherDelay peak.Estimate
 	observedDelay     time.Duration

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/zorvanne/cutover/kv"
 )
 
 func TestOnlyASlowTransferProlongsTheSilenceTimeout(t *testing.T) {
@@ -119,5 +121,22 @@ func TestUnansweredRenewalIsFollowedByOnePingInTimeForAFailover(t *testing.T) {
 			}
 		}
 		s.requireTrue(slices.Equal(pingDelays, []time.Duration{expectedDelay}), "pings after %v, expected one after %v", pingDelays, expectedDelay)
+	}
+}
+
+func TestOnlyAnUnansweredAttachIsFollowedByAPing(t *testing.T) {
+	for answeredID, expectedPingCount := range map[kv.WatchID]int{1: 1, 2: 1, 3: 0} {
+		s := startSimulation(t, 1, false)
+		id, pingCount := s.router.GetActive().ID, 0
+		s.router.HandleWatchAttach(s.now, id, 2)
+		s.router.HandleWatchAttach(s.now, id, 3)
+		for now := s.now; now.Sub(s.now) < 3*unansweredPingDelay; now = now.Add(tickInterval) {
+			s.router.HandleMessage(now, id)
+			s.router.HandleWatchAnswer(id, answeredID)
+			if actions, _ := s.router.Step(now); slices.ContainsFunc(actions, func(action Action) bool { return action.Kind == Ping }) {
+				pingCount++
+			}
+		}
+		s.requireTrue(pingCount == expectedPingCount, "%d pings while watch %d has events, expected %d", pingCount, answeredID, expectedPingCount)
 	}
 }
