@@ -92,7 +92,7 @@ func newKVPutCommand(flags *kvFlags) *cobra.Command {
 			"  cutover kv put /config/routes --plan plan.yaml < routes.json",
 		Args: cobra.RangeArgs(1, 2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			value, err := readValue(command.InOrStdin(), arguments[1:])
+			value, err := readValue(command.Context(), command.InOrStdin(), arguments[1:])
 			if err != nil {
 				return err
 			}
@@ -107,11 +107,11 @@ func newKVPutCommand(flags *kvFlags) *cobra.Command {
 	}
 }
 
-func readValue(input io.Reader, arguments []string) ([]byte, error) {
+func readValue(ctx context.Context, input io.Reader, arguments []string) ([]byte, error) {
 	if len(arguments) > 0 {
 		return []byte(arguments[0]), nil
 	}
-	value, err := io.ReadAll(io.LimitReader(input, kv.MaxRequestBytes+1))
+	value, err := readInput(ctx, func() ([]byte, error) { return io.ReadAll(io.LimitReader(input, kv.MaxRequestBytes+1)) })
 	if err == nil && len(value) > kv.MaxRequestBytes {
 		err = fmt.Errorf("standard input exceeds the request limit of %d bytes", kv.MaxRequestBytes)
 	}

@@ -153,18 +153,9 @@ func printIndentedJSON(writer io.Writer, value any) error {
 func confirmRetire(command *cobra.Command, sites []plan.Site) error {
 	fmt.Fprintf(command.ErrOrStderr(), "Retiring the source of %s is irreversible: rollback ends. Type yes to continue: ",
 		quote.EscapeUnprintable(strings.Join(listSiteNames(sites), ", ")))
-	answers := make(chan string, 1)
-	go func() {
-		// A read of standard input cannot be cancelled; it ends with the process.
-		line, _ := bufio.NewReader(command.InOrStdin()).ReadString('\n')
-		answers <- line
-	}()
-	select {
-	case <-command.Context().Done():
-	case answer := <-answers:
-		if strings.TrimSpace(answer) == "yes" {
-			return nil
-		}
+	answer, _ := readInput(command.Context(), func() ([]byte, error) { return bufio.NewReader(command.InOrStdin()).ReadBytes('\n') })
+	if strings.TrimSpace(string(answer)) == "yes" {
+		return nil
 	}
 	fmt.Fprintln(command.ErrOrStderr())
 	return errors.New("retire was not confirmed; nothing changed; scripts pass --yes")
