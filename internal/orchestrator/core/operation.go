@@ -218,6 +218,9 @@ func (t *tick) advanceOperation() {
 		t.reportPause()
 		return
 	}
+	if t.updateMoveTasks() {
+		return
+	}
 	if failed := t.checkFinishedMoves(); failed != nil {
 		t.blockTask(failed)
 		return

@@ -208,6 +208,9 @@ func (s State) submit(submission Submission, index int, reason string) (State, S
 		operation.Changes = cmp.Or(operation.Changes, site.describeChanges(stored))
 		site.Record.Operation = &operation
 	}
+	if submission.ReplacePlan {
+		next = next.interruptOmittedSites(submission.Plan, planned.Name)
+	}
 	return next, site
 }
 

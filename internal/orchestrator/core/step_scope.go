@@ -1,0 +1,66 @@
+package core
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/zorvanne/cutover/internal/plan"
+)
+
+// updateMoveTasks reports whether a replaced plan changes the moves that the operation has yet to start, and then decides on its new tasks.
+func (t *tick) updateMoveTasks() bool {
+	operation := t.next.Operation
+	movesAll := operation.Step.Action == ActionRun || operation.Step == Step{Action: ActionMove, Group: plan.AllGroups}
+	if !movesAll || operation.Failure != "" || operation.TaskStarted && operation.isAtTask(taskRetire) {
+		return false
+	}
+	planned, startedCount := listTasks(operation.Step, t.site.ListGroups(), t.settings), operation.TaskIndex
+	if slices.Equal(planned, operation.Tasks) {
+		return false
+	}
+	if operation.TaskStarted {
+		startedCount++
+	}
+	if startedCount < len(operation.Tasks) && operation.Tasks[startedCount].Kind == taskBake {
+		startedCount++ // It belongs to the task before it.
+	}
+	added := slices.DeleteFunc(slices.Clone(planned), func(task Task) bool { return task.Group == "" || slices.Contains(operation.Tasks, task) })
+	pending := slices.DeleteFunc(slices.Clone(operation.Tasks[startedCount:]), func(task Task) bool { return task.Group != "" && !slices.Contains(planned, task) })
+	if len(added) == 0 && startedCount+len(pending) == len(operation.Tasks) {
+		return false
+	}
+	// The new moves precede the first pending task that the plan puts after one of them.
+	index := slices.IndexFunc(pending, func(task Task) bool {
+		return len(added) > 0 && slices.Index(planned, task) > slices.Index(planned, added[0])
+	})
+	if index < 0 {
+		index = len(pending)
+	}
+	current := operation.Tasks[operation.TaskIndex]
+	operation.Tasks = slices.Concat(operation.Tasks[:startedCount], pending[:index], added, pending[index:])
+	t.decide(DecisionAdvance, "the plan lists other groups")
+	if operation.TaskIndex == len(operation.Tasks) {
+		t.endOperation(OutcomeDone, strings.Join(append(slices.Clip(operation.Notes), "the plan lists no further group"), "; "))
+	} else if operation.Tasks[operation.TaskIndex] != current {
+		t.task.operation = "" // The index is the same, but the task is new.
+	}
+	return true
+}
+
+// interruptOmittedSites ends each forward step that waits for the site called name, on a site that the new plan lacks. No step under that plan could stop it.
+func (s State) interruptOmittedSites(replacement *plan.Plan, name string) State {
+	for _, omittedName := range s.ListActiveSites() {
+		site := s.Sites[omittedName]
+		queued := site.Record.Operation
+		isWaiting := queued != nil && queued.Step.isForward() && (queued.PreviousSite == name || slices.Contains(queued.EarlierSites, name))
+		if _, err := replacement.GetSite(omittedName); err == nil || !isWaiting {
+			continue
+		}
+		site.endOperation(OutcomeInterrupted, "the plan was replaced by one without this site, so it was not started; next: "+commandStatus)
+		if site.Replaced = nil; site.Record.countsSteps() {
+			site.Record.StepSerial++ // A restored log must not continue this operation.
+		}
+		s = s.replaceSite(site)
+	}
+	return s
+}

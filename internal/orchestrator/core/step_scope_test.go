@@ -1,0 +1,49 @@
+package core
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestRunningStepMovesTheGroupsOfAReplacedPlan(t *testing.T) {
+	for _, step := range []string{"run", "move all"} {
+		for _, groups := range [][]string{{"billing", "added"}, {"billing"}, {"added", "billing", "routing"}} {
+			s := newSimulation(t, 1)
+			s.runSteps("seed")
+			id := s.submitStep(step)
+			s.runUntil("the first group moves", func() bool { return s.getRoute("billing").MovingTo != "" })
+			s.plan.Sites[0].Groups = groups
+			s.runSteps("resume")
+			s.expectOutcome(id, OutcomeDone, `"billing" is on new`)
+			for _, group := range []string{"billing", "routing", "added"} {
+				if actual, expected := s.getRoute(group).Home == s.target.Name, slices.Contains(groups, group); actual != expected {
+					t.Errorf("%s with groups %v: group %s has moved: %t, expected %t", step, groups, group, actual, expected)
+				}
+			}
+		}
+	}
+}
+
+func TestGroupThatIsAddedAfterThePromoteMovesBeforeTheRetire(t *testing.T) {
+	s := newSimulation(t, 1)
+	groups := s.plan.Sites[0].Groups
+	s.plan.Sites[0].Groups = groups[:1]
+	id := s.submitStep("run --retire")
+	s.runUntil("the promote is decided", func() bool { return len(s.listTransitions()) > 1 })
+	s.plan.Sites[0].Groups = groups
+	s.runSteps("resume")
+	s.expectOutcome(id, OutcomeDone, `"routing" is on new; cluster old is retired`)
+}
+
+func TestSiteThatAReplacedPlanOmitsIsNotStarted(t *testing.T) {
+	for keepsPlan, expected := range map[bool]Outcome{false: OutcomeInterrupted, true: OutcomeDone} {
+		s := newSimulation(t, 2)
+		sites, id := s.sites, s.submitStep("run")
+		s.sites, s.plan.Sites, s.keepsPlan = sites[:1], s.plan.Sites[:1], keepsPlan
+		s.runSteps("resume")
+		s.sites = sites
+		if progress := s.waitForOutcome("site-2", id); progress.Outcome != expected {
+			t.Errorf("with keepsPlan %t the second site is %+v, expected %s", keepsPlan, progress, expected)
+		}
+	}
+}
