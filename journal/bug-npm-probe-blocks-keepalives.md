@@ -20,7 +20,7 @@ identify a probe, because grpc-js reuses the connection of a closed channel for 
 
 **Cost.** In an outage of the site, the calls of an npm client without leases can use up their retries before their deadline, on a new connection or after a timeout. clientv3 reaches a gateway that was slow to
 start only after its next backoff. With a quorum paused for 4.5 s, a model tester saw 5 of 12 first puts on a host fail with an unknown outcome after 3.1 to 4.1 s;
-with `f45320d` none did.
+with `f45320d` none did. That [remains open](bug-short-outage-fails-first-npm-write.md).
 
 **Left,** by reading. One of two such objects can still hide the other's probe, by opening a stream there at least every 3 s. A server that is paused, or that
 the client cannot reach, blocks a keepalive as it does with etcd.

@@ -34,3 +34,4 @@ although it lists the gateways.
 ## Test
 
 `TestDependentEtcdClients` and `TestAnotherClientDoesNotReplaceARecentCaller`.
+`TestKnownIssueRetireCutsOffAnUndetectedJob` is an expected failure.

@@ -13,3 +13,4 @@ its lease would expire on an isolated node.
 An outage of the site of over 30 s still lasts up to 5 s longer for an npm client.
 
 **Test.** `TestNpmKeepalivesAndCallsLeaveAServerWithAnOutage`.
+`TestKnownIssueLongOutageOpensTheCircuitBreakerOfAnNpmLeaseHolder`, an expected failure, shows the refusals from 30 s.
