@@ -18,5 +18,6 @@ The shared case passed. But a single goroutine then could not resign, and kept t
 
 Both programs make the same calls on the same value: a failed `Proclaim`, a `Campaign` that wins, a `Resign`. One needs the key deleted and the other
 needs it kept. Only a `Campaign` that waits or fails separates them, which is this bug again: a program for `f45320d` would never lead again.
+Nor does the calling goroutine or its context: one candidate may campaign in one goroutine and resign from another at its shutdown. So no fix keeps the released API.
 
 **Tests.** `TestCampaignAfterAFailedProclaimWinsAgain`. `TestFormerLeadersResignSparesASharedElection` is expected to fail.

@@ -24,8 +24,18 @@ A second run with the mask took up to 8.4 s. What remains is a cache miss for ea
 **Cost.** The slowest accepted write among old deletes takes about three times as long as among none; the weight had refused it. The mask takes half of a node's key count, which now ends at 2³².
 More than four overlapping ranges at an earlier revision are still refused if they meet about 300,000 changed keys in all.
 
-**Still open.** A model tester of this fix measured 9 to 15 s on a real node for 195 ranges over 50,000 keys among 1,550,000 deleted ones, and up to 23 s with a sort by value beside other load.
+**Second fix.** A model tester of this fix measured 9 to 15 s on a real node for 195 ranges over 50,000 keys among 1,550,000 deleted ones, and up to 23 s with a sort by value beside other load.
 `f45320d` took 23 to 26 s beside that load. The weight had refused this write together with the quick ones, and a lower limit would refuse writes that `f45320d` serves.
-`knownissues` TestWriteAtTheScanLimitTakesAtMostTwoSeconds shows it.
+Most of that time went into reaching the same leaves again. After its first 1,024 keys, a write now lists the live records of each small subtree that it scans, and its later ranges use those lists.
+That costs 8 bytes for each scanned key until the write ends, and changes no result. Seconds for a sort by value at the limit, in the store alone, one run each on a busy machine:
 
-**Tests.** `TestScanLimitChargesRepeatedScansAndComparisons` and `TestScanDoesNotVisitOldDeletes` in `internal/mvcc`.
+| Keys | Before | After |
+|---|---|---|
+| 1 of 32 live, inserted in order, empty values | 8.3 | 0.6 |
+| 1 of 32 live, inserted at random, 100 bytes | 21.6 | 5.9 |
+| 1 of 4 live, likewise | 10.2 | 5.5 |
+| all live, likewise, 8,000,000 examined | 5.6 | 4.4 |
+
+**Still open.** Each examined record still misses the cache, with or without deletes. `knownissues` TestWriteAtTheScanLimitTakesAtMostTwoSeconds had the first row's keys, and now shows the second row.
+
+**Tests.** `TestScanLimitChargesRepeatedScansAndComparisons`, `TestRepeatedScansOfAWriteUseItsLists` and `TestScanDoesNotVisitOldDeletes` in `internal/mvcc`.

@@ -4,6 +4,7 @@ package knownissues_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -21,8 +22,8 @@ func TestWriteAtTheScanLimitTakesAtMostTwoSeconds(t *testing.T) {
 		testsupport.RequireNoError(t, err)
 	}
 	formatKey := func(index int) []byte { return fmt.Appendf(nil, "/k/%07d", index) }
-	for index := range recordCount {
-		execute(kv.Op{Put: &kv.PutRequest{Key: formatKey(index)}})
+	for _, index := range rand.New(rand.NewPCG(1, 1)).Perm(recordCount) {
+		execute(kv.Op{Put: &kv.PutRequest{Key: formatKey(index), Value: make([]byte, 100)}})
 	}
 	for index := 0; index < recordCount; index += stride {
 		execute(kv.Op{Delete: &kv.DeleteRequest{Keys: kv.KeyRange{Key: formatKey(index + 1), End: formatKey(index + stride)}}})

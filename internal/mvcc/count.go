@@ -41,8 +41,9 @@ func (s emptySubtrees) findCount(subtree *node, revision kv.Revision) (count *ke
 // whether visit accepted all of them. It skips subtrees that are known to hold none.
 func (e *execution) visitKeys(keys kv.KeyRange, revision kv.Revision, descending bool, visit func(*record) bool) bool {
 	return e.store.index.traverse(keys, &traversal{
-		descending: descending,
-		liveAt:     revision,
+		descending:  descending,
+		liveAt:      revision,
+		listRecords: func(subtree *node) []*record { return e.listLiveRecords(subtree, revision) },
 		skip: func(subtree *node, _ bool) bool {
 			if count, known := subtree.getCountAt(revision); known {
 				return count == 0
@@ -52,6 +53,7 @@ func (e *execution) visitKeys(keys kv.KeyRange, revision kv.Revision, descending
 		},
 		visit: func(latest *record) bool {
 			e.countStep(0)
+			e.visitCount++
 			version := e.store.log.findVersion(latest, revision)
 			return e.interruption == nil && (!version.isLive() || visit(version))
 		},

@@ -83,6 +83,9 @@ type execution struct {
 
 	emptySubtrees emptySubtrees
 	valueOrders   map[[2]*record]int
+	// liveRecords holds the results of listLiveRecords, and visitCount counts the records that visitKeys has examined.
+	liveRecords map[*node][]*record
+	visitCount  int
 }
 
 func (e *execution) prepare(op *kv.Op) (err error) {

@@ -11,6 +11,8 @@ type traversal struct {
 	skip func(subtree *node, contained bool) bool
 	// visit returns false to end the traversal.
 	visit func(latest *record) bool
+	// listRecords, if set, may return the records to visit in place of an inner node that is wholly in the range.
+	listRecords func(subtree *node) []*record
 }
 
 // traverse runs t over keys, and reports whether it reached the end.
@@ -30,6 +32,11 @@ func (x *keyIndex) traverse(keys kv.KeyRange, t *traversal) bool {
 func (t *traversal) walk(n *node, low, high []byte) bool {
 	if t.skip(n, low == nil && high == nil) {
 		return true
+	}
+	if t.listRecords != nil && low == nil && high == nil && !n.isLeaf() {
+		if records := t.listRecords(n); records != nil {
+			return t.visitRecords(records)
+		}
 	}
 	first, last := n.findSpan(low, high)
 	mask := n.getMaskAt(t.liveAt)
@@ -55,6 +62,18 @@ func (t *traversal) walk(n *node, low, high []byte) bool {
 			childHigh = high
 		}
 		if !t.walk(n.getChild(index), childLow, childHigh) {
+			return false
+		}
+	}
+	return true
+}
+
+func (t *traversal) visitRecords(records []*record) bool {
+	for index := range records {
+		if t.descending {
+			index = len(records) - 1 - index
+		}
+		if !t.visit(records[index]) {
 			return false
 		}
 	}
