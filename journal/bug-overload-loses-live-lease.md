@@ -48,13 +48,21 @@ Other requests do not move: with a short stall timeout for them, [a burst of wri
 | Build | Follower's niceness | Renewals that timed out | Applied past the deadline | Latest, s | Stolen CPU time, s |
 |---|---|---|---|---|---|
 | Before | 7; 10 | 10,198; 2,246 | 1,183; 320 | 9.2; 3.9 | 63; 1 |
-| After | 7 | 834 | 0 | | 1 |
+| First attempt | 7 | 834 | 0 | | 1 |
+| After | 7 | 1,043 | 0 | | 97 |
 
-**Failed attempt.** That last run's build returned to the other node after it had timed out too, so some clients lost every second renewal.
+**The first attempt** returned to the other node after it had timed out too, so some clients lost every second renewal.
 
 **Cost.** When all nodes are slow, a client whose renewal times out dials in vain, with a backoff of up to 8 s plus its margin.
 
 **Tests.** `route` TestOnlyRenewalsLeaveAnOverloadedNodeAfterOneTimeout and TestRenewalsPassTwoOverloadedNodesAndReturn.
+
+**Runs of `3c63fa5`.** None lost a lease or broke an invariant.
+
+| Scenario | Cores | Seeds | Stolen CPU time of 32 cores, s |
+|---|---|---|---|
+| `flow-half-cpu` at 0.2; four [missed the read limit](bug-overload-starves-reads.md) | 10 | 20270108 twice, 1, 2, 3 | 148, 65, 20, 5, 0 |
+| `flow-saturated-network` at 0.04 | 5, and 10 in the last | 1, 2, 3, 4, 20270108 | 21, 21, 33, 29, 57 |
 
 ## Still open
 

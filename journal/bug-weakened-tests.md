@@ -56,4 +56,4 @@ All ran on 4 cores of a machine with load averages of 100 to 500.
 | Audit, default lossy cases | 3 each | passed |
 
 The new expiry limits have not been run at full size, nor at all in the scenarios outside CI. `flow-large-move-starved` has no valid run: at scale 0.2
-those cores could not carry its load even before the CPU limit.
+those cores could not carry its load even before the CPU limit. [A later run](bug-overload-starves-reads.md) on 10 cores kept the invariants and missed the limits.
