@@ -7,6 +7,7 @@ The site was still promoted, and `pause` did not cover it. The removed group mov
 
 **Fix.** The leader adjusts the moves that have not begun. A submission with `--replace-plan` interrupts a forward step that waits for one of its sites on a site that the plan lacks.
 Interrupting the whole `run` was rejected, because the manual says that a running step continues.
+A second tester found that the first version moved all added groups together, and refused the sites after a removed one.
 
 **Limit.** A removed site that has already started continues. Plans with different sites may share an orchestrator, so its absence from a file proves nothing.
 

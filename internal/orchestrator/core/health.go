@@ -160,6 +160,7 @@ func (t *tick) pauseIfUnhealthy(group string) bool {
 	}
 	failure := fmt.Sprintf("%s, and that persisted for gates.rollback_after %s", problem, *t.settings.Gates.RollbackAfter)
 	if group == "" {
+		t.next.HasFailedBake, t.next.FailedBakeBaseline = true, t.record.Operation.Baseline
 		t.endOperation(OutcomeInterrupted, fmt.Sprintf("%s; cluster %s is still the primary; next: cutover rollback all, or cutover run", failure, t.primary.Name))
 		return true
 	}
@@ -190,6 +191,9 @@ func (t *tick) runBake(group string) {
 		t.reportActivity("observing %s for bake_time %s", change, *t.settings.BakeTime)
 		t.output.Progress.Remaining = remaining
 		return
+	}
+	if group == "" {
+		t.next.HasFailedBake, t.next.FailedBakeBaseline = false, nil
 	}
 	t.finishTask("")
 }

@@ -97,6 +97,17 @@ func (o *Operation) isAtTask(kind TaskKind) bool {
 	return o != nil && o.TaskIndex < len(o.Tasks) && o.Tasks[o.TaskIndex].Kind == kind
 }
 
+func (o *Operation) listPredecessors() []string {
+	return append(slices.Clone(o.EarlierSites), o.PreviousSite)
+}
+
+func (o *Operation) removePredecessor(name string) {
+	names := slices.DeleteFunc(o.listPredecessors(), func(other string) bool { return other == name })
+	if o.PreviousSite, o.EarlierSites = "", nil; len(names) > 0 {
+		o.PreviousSite, o.EarlierSites = names[len(names)-1], names[:len(names)-1]
+	}
+}
+
 // listTasks expands step. groups are the plan's groups.
 func listTasks(step Step, groups []string, settings plan.Settings) []Task {
 	listGroupTasks := func(kinds ...TaskKind) []Task {
@@ -284,7 +295,7 @@ func (t *tick) runTask(task Task) {
 func (t *tick) waitForPreviousSite() {
 	operation := t.next.Operation
 	// The previous site may have finished as the follower of another command, without waiting for its own predecessors.
-	names := append(slices.Clone(operation.EarlierSites), operation.PreviousSite)
+	names := operation.listPredecessors()
 	getOutcome := func(name string) Outcome {
 		progress, _ := t.state.Sites[name].FindProgress(operation.ID)
 		return progress.Outcome
@@ -292,10 +303,7 @@ func (t *tick) waitForPreviousSite() {
 	switch index := slices.IndexFunc(names, func(name string) bool { return getOutcome(name) == OutcomeDone }); {
 	case index >= 0:
 		t.decide(DecisionAdvance, "site %s is done", names[index])
-		operation.PreviousSite, operation.EarlierSites = "", nil
-		if names = slices.Delete(names, index, index+1); len(names) > 0 {
-			operation.PreviousSite, operation.EarlierSites = names[len(names)-1], names[:len(names)-1]
-		}
+		operation.removePredecessor(names[index])
 	case getOutcome(names[0]) == OutcomeRunning:
 		t.reportActivity("waiting for site %s", names[0])
 	default:
@@ -326,7 +334,11 @@ func (t *tick) finishTask(format string, arguments ...any) {
 	}
 	t.decide(DecisionAdvance, "%s: %s", operation.Tasks[operation.TaskIndex], cmp.Or(note, "finished"))
 	operation.TaskIndex++
-	if !operation.TaskStarted && operation.isAtTask(taskBake) {
+	switch {
+	case operation.TaskStarted || !operation.isAtTask(taskBake):
+	case t.record.HasFailedBake && operation.Tasks[operation.TaskIndex].Group == "" && !t.isRetired():
+		operation.Baseline = t.record.FailedBakeBaseline
+	default:
 		operation.TaskIndex++ // Nothing changed, so there is nothing to observe.
 	}
 	operation.TaskStarted = false

@@ -20,6 +20,8 @@ type seedProgress struct {
 	id replication.SeedID
 	// highWaterMark is the most bytes that were staged, so a copy that fails and starts again is no progress.
 	highWaterMark uint64
+	// sequence is the standby's when both clusters last reached each other. Without that, no mirrored change brings the step's end closer.
+	sequence      replication.Sequence
 	hasOverflowed bool
 	// overflowCount counts the task's seeds whose link broke at the retention limit.
 	overflowCount int
@@ -56,7 +58,10 @@ func (t *tick) waitForSeed(failed *refusal) {
 	}
 	progress := t.trackSeed()
 	progress.highWaterMark = max(progress.highWaterMark, uint64(total))
-	if t.measureCondition("seed progress", progress.highWaterMark+uint64(t.standby.latest.Position.Sequence)) >= seedStallTimeout {
+	if t.checkContact() == nil {
+		progress.sequence = t.standby.latest.Position.Sequence
+	}
+	if t.measureCondition("seed progress", progress.highWaterMark+uint64(progress.sequence)) >= seedStallTimeout {
 		t.endOperation(OutcomeInterrupted, fmt.Sprintf("seed %d made no progress for %s: %s%s; check that a bridge is running; next: %s",
 			seed, seedStallTimeout, failed.reason, t.linkSender.describeError(), commandSeed))
 		return

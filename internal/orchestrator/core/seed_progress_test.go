@@ -32,3 +32,9 @@ func TestReseedCountsTheSpaceOfTheCopyThatItErases(t *testing.T) {
 	s.runFor(maxStatusAge)
 	s.runSteps("seed")
 }
+
+func TestSeedWithoutAWayBackEndsUnderWrites(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.target.losesRelays = true
+	s.expectOutcome(s.submitStep("seed"), OutcomeInterrupted, "no progress", "the way back")
+}

@@ -29,15 +29,15 @@ func (t *tick) updateMoveTasks() bool {
 	if len(added) == 0 && startedCount+len(pending) == len(operation.Tasks) {
 		return false
 	}
-	// The new moves precede the first pending task that the plan puts after one of them.
-	index := slices.IndexFunc(pending, func(task Task) bool {
-		return len(added) > 0 && slices.Index(planned, task) > slices.Index(planned, added[0])
-	})
-	if index < 0 {
-		index = len(pending)
+	for _, task := range added {
+		index := slices.IndexFunc(pending, func(other Task) bool { return slices.Index(planned, other) > slices.Index(planned, task) })
+		if index < 0 {
+			index = len(pending)
+		}
+		pending = slices.Insert(pending, index, task)
 	}
 	current := operation.Tasks[operation.TaskIndex]
-	operation.Tasks = slices.Concat(operation.Tasks[:startedCount], pending[:index], added, pending[index:])
+	operation.Tasks = slices.Concat(operation.Tasks[:startedCount], pending)
 	t.decide(DecisionAdvance, "the plan lists other groups")
 	if operation.TaskIndex == len(operation.Tasks) {
 		t.endOperation(OutcomeDone, strings.Join(append(slices.Clip(operation.Notes), "the plan lists no further group"), "; "))
@@ -60,7 +60,21 @@ func (s State) interruptOmittedSites(replacement *plan.Plan, name string) State 
 		if site.Replaced = nil; site.Record.countsSteps() {
 			site.Record.StepSerial++ // A restored log must not continue this operation.
 		}
-		s = s.replaceSite(site)
+		s = s.replaceSite(site).removePredecessor(omittedName, append(slices.Clip(queued.Followers), queued.ID))
+	}
+	return s
+}
+
+// removePredecessor makes the operations with one of ids stop waiting for the site called name, if they also wait for another.
+func (s State) removePredecessor(name string, ids []OperationID) State {
+	for _, laterName := range s.ListActiveSites() {
+		site := s.Sites[laterName]
+		queued := site.Record.Operation
+		if queued != nil && slices.Contains(ids, queued.ID) && len(queued.EarlierSites) > 0 && slices.Contains(queued.listPredecessors(), name) {
+			site.Record.Operation = new(*queued)
+			site.Record.Operation.removePredecessor(name)
+			s = s.replaceSite(site)
+		}
 	}
 	return s
 }

@@ -47,3 +47,22 @@ func TestSiteThatAReplacedPlanOmitsIsNotStarted(t *testing.T) {
 		}
 	}
 }
+
+func TestAddedGroupsMoveInThePlansOrder(t *testing.T) {
+	s := newSimulation(t, 1)
+	id := s.submitStep("run")
+	s.runUntil("the first group moves", func() bool { return s.getRoute("billing").MovingTo != "" })
+	s.plan.Sites[0].Groups = []string{"billing", "second", "routing", "last"}
+	s.runSteps("resume")
+	s.expectOutcome(id, OutcomeDone, `"second" is on new; "routing" is on new; "last" is on new`)
+}
+
+func TestOmittedSiteHaltsNoLaterSite(t *testing.T) {
+	s := newSimulation(t, 3)
+	sites, id := s.sites, s.submitStep("run")
+	s.sites, s.plan.Sites = []*fakeSite{sites[0], sites[2]}, slices.Delete(s.plan.Sites, 1, 2)
+	s.runSteps("resume")
+	if progress := s.waitForOutcome("site-3", id); progress.Outcome != OutcomeDone || s.getRecord().Operation != nil {
+		t.Errorf("the third site is %+v, expected it to be done after the first", progress)
+	}
+}
