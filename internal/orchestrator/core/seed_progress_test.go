@@ -35,6 +35,6 @@ func TestReseedCountsTheSpaceOfTheCopyThatItErases(t *testing.T) {
 
 func TestSeedWithoutAWayBackEndsUnderWrites(t *testing.T) {
 	s := newSimulation(t, 1)
-	s.target.losesRelays = true
+	s.target.modifyStatus = func(status *replication.Status) { status.PeerContactAge = 2 * maxContactAge }
 	s.expectOutcome(s.submitStep("seed"), OutcomeInterrupted, "no progress", "the way back")
 }
