@@ -212,7 +212,9 @@ func (l *Lease) Abandon() {
 // checkValidity returns the value of Err, and ends the validity context unless that is nil.
 func (l *Lease) checkValidity(now time.Time) error {
 	err := l.err
-	if err == nil && l.clockSample.GetAge(now) >= l.deadline.Sub(l.clockSample.SentAt) {
+	// The age falls if the wall clock steps back, but a context that has ended stays so until a renewal.
+	hasValidityEnded := l.validity != nil && l.validity.Err() != nil
+	if err == nil && (hasValidityEnded || l.clockSample.GetAge(now) >= l.deadline.Sub(l.clockSample.SentAt)) {
 		err = ErrLeaseLapsed
 	}
 	if err != nil && l.validity != nil {

@@ -29,3 +29,17 @@ func TestLeaseLapsesDuringASuspend(t *testing.T) {
 		}
 	}
 }
+
+func TestLapseOutlastsAWallClockThatStepsBack(t *testing.T) {
+	lease, sentAt := &Lease{client: &Client{}, ttl: time.Minute}, time.Now()
+	lease.extendValidity(&kv.Response{}, sentAt, sentAt)
+	lease.GetValidity()
+	_ = lease.checkValidity(addSuspension(t, sentAt, time.Hour))
+	if err := lease.Err(); !errors.Is(err, ErrLeaseLapsed) {
+		t.Errorf("Err is %v although the validity context has ended, expected %v", err, ErrLeaseLapsed)
+	}
+	lease.extendValidity(&kv.Response{}, time.Now(), time.Now())
+	if err := lease.GetValidity().Err(); err != nil {
+		t.Errorf("the validity context has the error %v after a renewal", err)
+	}
+}
