@@ -11,21 +11,20 @@
 during the step do not count, or a host that keeps starting clients would never pass. A node now also reports the stream of a connection that the drain has just closed,
 which it forgot for the 0.5 s before the stream reopened.
 
-An exchange moves ages between clients but creates none. Servers therefore also report the dial times of ended connections and of redials. A host passes if each dial of
-the node has its own on the gateway, and the reverse. A redial now prefers a drained connection to a later exit, which did create an age.
+A redial now prefers a drained connection to a later exit.
 
-**Failed and rejected.** The first half alone retired at scale 0.03, and was refused in both runs at 0.1. Exempting every young connection would again
-[cut off a source-only lease holder](bug-retire-misses-source-only-client.md). Pairing the dials in one direction only would let a gateway-only script cover a source-only client.
+**Failed and rejected.** Pairing the dial times of ended connections and redials too removed the second cause, and was
+[reverted because it passed a source-only client](bug-retire-pairs-unrelated-dials.md). Exempting every young connection would again
+[cut off a source-only lease holder](bug-retire-misses-source-only-client.md).
 [The gate's entry](etcd-retire-gate.md#client-churn) has the earlier options.
 
 **Cost.** A refusal for a stream takes 12 s, not 2 s. A source-only client that is paired with a gateway-only one is now also missed if it starts, or opens its first stream, while the
-`retire` waits for other hosts. The status grows by up to 256 ages for a host.
+`retire` waits for other hosts.
 
-**Left open.** The dials are kept for 5 minutes, and a gateway-only client makes the two lists differ. An exchanged age then still causes a refusal, which `--abandon-etcd-hosts` overrides.
+**Left open.** An exchanged age still causes a refusal, which `--abandon-etcd-hosts` overrides.
 The source retires after about 6 s, and the step then waits up to 5 s for idle sessions to close, so it can exceed the scenario's `timeout_s` of 10.
 
-On five cores the source retired in 2 of 2 runs at scale 0.03, 6 of 7 at 0.1 and 1 of 1 at 0.15, and no lease was lost. Only two of those steps ended within 10 s. The refused run
-named one host and had writes of 1.7 s; its reports were not recorded, and a redial of over 2 s would explain it. Five cores do not carry scale 0.2.
+On five cores the source retired at scale 0.03, and was refused in both runs at 0.1. With the reverted pairing it retired in 6 of 7 runs at 0.1.
 
-**Test.** `TestRetireWaitsForStreamsToLeaveOnce`, `TestDependentEtcdClients`, `TestDialsOutlastAnExchangeOfAges`, `TestRedialReplacesTheDrainedConnectionDespiteALaterExit` and
-`TestStreamOfADrainedConnectionIsReportedUntilItCanHaveReopened`. `TestKnownIssueExchangedAgeBesideAGatewayClientBlocksRetire` is an expected failure.
+**Test.** `TestRetireWaitsForStreamsToLeaveOnce`, `TestDependentEtcdClients`, `TestRedialReplacesTheDrainedConnectionDespiteALaterExit` and
+`TestStreamOfADrainedConnectionIsReportedUntilItCanHaveReopened`. `TestKnownIssueExchangedAgeBlocksRetire` is an expected failure.

@@ -56,11 +56,6 @@ type HostClients struct {
 	LastDialAge time.Duration `field:"11" json:"last_dial_age_ns"`
 	// ServerAge tells when the server began to accept connections.
 	ServerAge time.Duration `field:"12" json:"server_age_ns"`
-
-	// EndedDialAges holds the Age of each connection that ended in the last RecentCallerPeriod, unless another inherited it.
-	// RedialAges tells when, in that period, connections were opened that inherited an Age. Both are empty if Connections is.
-	EndedDialAges []time.Duration `field:"14" json:"ended_dial_ages_ns"`
-	RedialAges    []time.Duration `field:"15" json:"redial_ages_ns"`
 }
 
 // EtcdConnection describes one connection of a stock etcd client.

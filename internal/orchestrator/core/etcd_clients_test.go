@@ -53,23 +53,6 @@ func TestDependentEtcdClients(t *testing.T) {
 		{"later dial and equal calls", func(node, gateway *hostClients) {
 			*gateway, node.RecentCallCount, gateway.RecentCallCount = newClients(500), 100, 95
 		}, ""},
-		{"age of a client that exited", exchangeAges, ""},
-		{"age of a client that exited before its redial", func(node, gateway *hostClients) {
-			*gateway = newClients(50)
-			node.RedialAges, gateway.EndedDialAges = []time.Duration{50 * time.Second}, []time.Duration{1000 * time.Second}
-		}, ""},
-		{"exchanged age and different calls", func(node, gateway *hostClients) { exchangeAges(node, gateway); node.RecentCallCount = 100 }, unpaired},
-		{"started with a gateway client that exited", func(_, gateway *hostClients) {
-			*gateway = newClients(50)
-			gateway.EndedDialAges = []time.Duration{1000 * time.Second}
-		}, unpaired},
-		{"drained as a gateway client started", func(node, gateway *hostClients) {
-			*gateway, node.RedialAges = newClients(50), []time.Duration{50 * time.Second}
-		}, unpaired},
-		{"drained as a gateway client started, and started with a client of both that exited", func(node, gateway *hostClients) {
-			*gateway, node.RedialAges = newClients(50), []time.Duration{50 * time.Second}
-			node.EndedDialAges, gateway.EndedDialAges = []time.Duration{1000 * time.Second}, []time.Duration{1000 * time.Second}
-		}, unpaired},
 		{"redial after a reset", func(node, _ *hostClients) { node.Connections[0].Age = time.Second }, ""},
 		{"gateway that started later", func(_, gateway *hostClients) { *gateway, gateway.ServerAge = newClients(400), 500*time.Second }, ""},
 		{"gateway client long after its start", func(_, gateway *hostClients) { *gateway, gateway.ServerAge = newClients(300), 500*time.Second }, unpaired},
@@ -135,16 +118,9 @@ func TestRetireAbandonsOnlyTheNamedHosts(t *testing.T) {
 	}
 }
 
-// exchangeAges gives the running client, on node, the age of another that started 50 s ago and has exited.
-func exchangeAges(node, gateway *hostClients) {
-	*node = newClients(50)
-	node.EndedDialAges, node.RedialAges = []time.Duration{1000 * time.Second}, []time.Duration{50 * time.Second}
-	gateway.EndedDialAges = []time.Duration{50 * time.Second}
-}
-
-func TestKnownIssueExchangedAgeBesideAGatewayClientBlocksRetire(t *testing.T) {
-	node, gateway := newClients(1000), newClients(200, 1000)
-	exchangeAges(&node, &gateway)
+// The node has given the running client the Age of another that started 50 s ago and has exited. See journal/bug-retire-refused-under-churn.md.
+func TestKnownIssueExchangedAgeBlocksRetire(t *testing.T) {
+	node, gateway := newClients(50), newClients(1000)
 	clients := newEtcdFacts([]hostClients{node}, []hostClients{gateway}).describeDependentEtcdClients()
 	if len(clients) == 0 {
 		t.Fatal("no client is dependent, expected the known issue that one with an exchanged age is")

@@ -60,9 +60,6 @@ func (r etcdReports) countUnpairedOnGateway(gateway etcdReport) int64 {
 			continue
 		}
 		unpaired, isContradicted := pairConnections(node, gateway)
-		if len(unpaired) > 0 && haveSameDials(node, gateway) {
-			continue
-		}
 		if unpairedCount = max(unpairedCount, int64(len(unpaired))); isContradicted {
 			return max(1, countConnections(r.nodes)-gateway.ConnectionCount)
 		}
@@ -136,37 +133,6 @@ func pairConnections(node, gateway etcdReport) (unpaired []replication.EtcdConne
 		return false
 	})
 	return unpaired, false
-}
-
-// haveSameDials reports whether every client, running or exited, dialed both node and gateway. That holds also if
-// node has given the Age of a drained connection to another client, whose start it then lists in RedialAges.
-func haveSameDials(node, gateway etcdReport) bool {
-	nodeAges, gatewayAges := node.listDialAges(nil), gateway.listDialAges(nil)
-	return canPairAll(nodeAges, gatewayAges) && canPairAll(gatewayAges, node.listDialAges(node.RedialAges)) &&
-		!areCallCountsDifferent(node.RecentCallCount, gateway.RecentCallCount)
-}
-
-// listDialAges returns the ages of the open and the ended connections, and extraAges, sorted.
-func (r etcdReport) listDialAges(extraAges []time.Duration) []time.Duration {
-	ages := slices.Concat(r.EndedDialAges, extraAges)
-	for _, connection := range r.Connections {
-		ages = append(ages, connection.Age)
-	}
-	for index := range ages {
-		ages[index] += r.statusAge
-	}
-	slices.Sort(ages)
-	return ages
-}
-
-// canPairAll reports whether each of ages has a simultaneous element of availableAges to itself. Both must be sorted.
-func canPairAll(ages, availableAges []time.Duration) bool {
-	for _, availableAge := range availableAges {
-		if len(ages) > 0 && areSimultaneous(ages[0], availableAge) {
-			ages = ages[1:]
-		}
-	}
-	return len(ages) == 0
 }
 
 func areSimultaneous(age, otherAge time.Duration) bool {

@@ -26,10 +26,13 @@ type departure struct {
 	isDrained, isReplaced bool
 	// isVoluntary is true if the client closed the connection. Only a prompt dial replaces it, as after a proxy's close.
 	isVoluntary bool
+	// isClosedByClient is true also on a gateway, and for a connection without a call.
+	isClosedByClient bool
 }
 
-func (d *departure) getDial(host string, now time.Time) pastDial {
-	return pastDial{key: hostKey{host, d.getLibrary()}, dialedAt: d.dialedAt, recordedAt: now}
+// isExitedJob reports whether the client closed a short connection and has not promptly redialed.
+func (d *departure) isExitedJob(now time.Time) bool {
+	return d.isClosedByClient && d.time.Sub(d.dialedAt) < redialPeriod && now.Sub(d.time) >= promptRedialPeriod
 }
 
 // departureLog remembers the connections that ended in the last replication.RecentCallerPeriod, because
@@ -39,7 +42,6 @@ type departureLog struct {
 	byHost    map[string][]departure
 	count     int
 	expiredAt time.Time
-	dials     dialLog
 }
 
 func (l *departureLog) addDeparture(host string, entry departure) {
@@ -50,9 +52,7 @@ func (l *departureLog) addDeparture(host string, entry departure) {
 		l.byHost = map[string][]departure{}
 	}
 	l.byHost[host] = append(l.byHost[host], entry)
-	if l.count++; !entry.isDrained {
-		l.dials.addDial(entry.getDial(host, entry.time))
-	}
+	l.count++
 }
 
 // findReplacedIndex returns the index of the entry that a connection replaces if it is opened now, or -1.
@@ -85,13 +85,13 @@ func (l *departureLog) takeUsage(host string, now time.Time) usage {
 	}
 	entry := &entries[index]
 	initial.firstDialedAt, initial.calledAt, initial.wasRedirected = entry.firstDialedAt, entry.calledAt, entry.wasRedirected
-	if entry.isDrained {
-		dial := entry.getDial(host, now)
-		if now.Sub(entry.time) < redialPeriod {
-			initial = entry.usage
-			initial.library, dial.dialedAt, dial.isRedial = "", now, true
-		}
-		l.dials.addDial(dial)
+	if entry.isExitedJob(now) {
+		// A series of jobs would otherwise pass the first one's dial time to an unrelated client.
+		initial.firstDialedAt = now
+	}
+	if entry.isDrained && now.Sub(entry.time) < redialPeriod {
+		initial = entry.usage
+		initial.library = ""
 	}
 	entry.isReplaced = true
 	// One replaced entry a second is enough for a gateway's CloseAges, and keeps this search short.
@@ -133,12 +133,8 @@ func (l *departureLog) expireDepartures(now time.Time) {
 // summarizeDepartures adds the departures to summary. It omits those that did no call or were replaced, unless includesAll is true.
 func (l *departureLog) summarizeDepartures(summary hostSummary, includesAll bool, now time.Time) {
 	l.expireDepartures(now)
-	l.dials.summarizeDials(summary, now)
 	for host, entries := range l.byHost {
 		for _, entry := range slices.Backward(entries) {
-			if entry.isDrained && !entry.isReplaced {
-				summary.addDial(entry.getDial(host, now), now)
-			}
 			if !includesAll && (entry.isReplaced || entry.calledAt.IsZero()) {
 				continue
 			}

@@ -263,7 +263,7 @@ func (t *Table) remove(c *connection) {
 		used := c.getUsage()
 		// A gateway reports replaced departures too, and a node none without a call.
 		isVoluntary := c.isClosedByClient.Load() && !t.IsGateway && !used.calledAt.IsZero()
-		t.departures.addDeparture(c.host, departure{usage: used, time: time.Now(), isVoluntary: isVoluntary})
+		t.departures.addDeparture(c.host, departure{usage: used, time: time.Now(), isVoluntary: isVoluntary, isClosedByClient: c.isClosedByClient.Load()})
 	} else if now := time.Now(); c.mayReopenStream(now) {
 		t.expireReopeningConnections(now)
 		t.reopeningConnections = append(t.reopeningConnections, c)

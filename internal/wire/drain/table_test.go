@@ -322,21 +322,30 @@ func TestStreamOfADrainedConnectionIsReportedUntilItCanHaveReopened(t *testing.T
 	})
 }
 
-func TestDialsOutlastAnExchangeOfAges(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var table Table
-		drained := addConnection(t, &table)
-		time.Sleep(time.Minute)
-		table.SetState(fullDrain)
-		table.remove(drained)
-		// Another client starts and exits before the drained one redials.
-		table.remove(addConnection(t, &table))
-		addConnection(t, &table)
-		clients, ages := listHosts(&table)[0], []time.Duration{summaryLifetime, time.Minute + summaryLifetime}
-		if clients.Connections[0].Age != ages[0] || !slices.Equal(clients.RedialAges, ages[:1]) || !slices.Equal(clients.EndedDialAges, ages[1:]) {
-			t.Errorf("the clients are %+v, expected a connection and a redial of age %s, and an ended dial of age %s", clients, ages[0], ages[1])
-		}
-	})
+func TestOriginalAgeIsNotInheritedFromAnExitedJob(t *testing.T) {
+	for _, test := range []struct {
+		name                          string
+		lifetime, dialDelay           time.Duration
+		isClosedByClient, isInherited bool
+	}{
+		{"exited job", time.Second, time.Second, true, false},
+		{"prompt redial", time.Second, 0, true, true},
+		{"restarted proxy", time.Minute, time.Second, true, true},
+		{"broken connection", time.Second, time.Second, false, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			table := Table{IsGateway: true}
+			c := addConnection(t, &table)
+			time.Sleep(test.lifetime)
+			c.isClosedByClient.Store(test.isClosedByClient)
+			table.remove(c)
+			time.Sleep(test.dialDelay)
+			addConnection(t, &table)
+			if actual := listHosts(&table)[0].Connections[0]; (actual.OriginalAge > actual.Age) != test.isInherited {
+				t.Errorf("%s: the connection is %+v, expected an inherited OriginalAge: %t", test.name, actual, test.isInherited)
+			}
+		})
+	}
 }
 
 func TestRedialReplacesTheDrainedConnectionDespiteALaterExit(t *testing.T) {
