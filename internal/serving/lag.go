@@ -26,7 +26,8 @@ func (t *lagTracker) recordSample(now time.Time, head, tail replication.Sequence
 		t.samples = t.samples[:0]
 		return
 	}
-	t.samples = slices.DeleteFunc(t.samples, func(sample lagSample) bool { return sample.head <= tail })
+	// A restore of the leading cluster lowers head.
+	t.samples = slices.DeleteFunc(t.samples, func(sample lagSample) bool { return sample.head <= tail || sample.head > head })
 	if last := len(t.samples) - 1; last >= 0 && t.samples[last].head == head {
 		return
 	}

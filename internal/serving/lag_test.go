@@ -25,3 +25,14 @@ func TestLagStaysAccurateThroughALongBacklog(t *testing.T) {
 		}
 	}
 }
+
+func TestLagIgnoresAHeadThatARestoreLost(t *testing.T) {
+	var tracker lagTracker
+	now := time.Unix(1000, 0)
+	tracker.recordSample(now.Add(-time.Minute), 100, 5)
+	tracker.recordSample(now.Add(-time.Second), 10, 9)
+	tracker.recordSample(now, 11, 10)
+	if lag := tracker.getLag(now); lag != 0 {
+		t.Errorf("the lag is %v, expected 0", lag)
+	}
+}

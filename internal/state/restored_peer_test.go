@@ -8,14 +8,13 @@ import (
 )
 
 // See journal/bug-sequential-restore-false-lag.md.
-func TestKnownIssueStandbyKeepsThePositionOfALostHistory(t *testing.T) {
+func TestStandbyDropsThePositionOfALostHistory(t *testing.T) {
 	var peer state.PeerState
 	confirmation := replication.Confirmation{Phase: replication.PhaseReady, LinkState: replication.LinkFollowing, SeedID: 1, Position: replication.Position{Sequence: 100}}
 	peer.RecordConfirmation(confirmation)
 	confirmation.Branch.ID, confirmation.Position.Sequence = 1, 10
 	peer.RecordConfirmation(confirmation)
-	if peer.Acknowledgement.Position.Sequence == 100 {
-		t.Skip("expected failure: the lag is measured against the primary's position before its restore")
-	}
-	t.Error("the known issue no longer occurs")
+	confirmation.Position.Sequence = 9
+	peer.RecordConfirmation(confirmation)
+	requireEqual(t, "the highest sequence of the current branch", peer.Acknowledgement.Position.Sequence, 10)
 }

@@ -38,7 +38,7 @@ type View struct {
 type PeerState struct {
 	// Confirmation is the latest reply to Confirm.
 	Confirmation replication.Confirmation
-	// Acknowledgement is the highest position that the other cluster has reported.
+	// Acknowledgement is the highest position that the other cluster has reported since Confirmation.Branch changed.
 	Acknowledgement replication.Acknowledgement
 	// matched is the highest acknowledgement whose digest equals that of this cluster's own change.
 	// After a restore from a backup, the other cluster holds a different change at the same sequence.
@@ -60,6 +60,10 @@ func (p *PeerState) RecordAcknowledgement(next replication.Acknowledgement) {
 
 // RecordConfirmation notes a reply to Confirm.
 func (p *PeerState) RecordConfirmation(confirmation replication.Confirmation) {
+	// A restored cluster continues on a new branch, from a lower sequence. p.matched stays, because it has been released.
+	if confirmation.Branch.ID != p.Confirmation.Branch.ID {
+		p.Acknowledgement, p.deferred = replication.Acknowledgement{}, replication.Acknowledgement{}
+	}
 	p.Confirmation = confirmation
 	if holdsStream(&confirmation) {
 		p.RecordAcknowledgement(replication.Acknowledgement{
