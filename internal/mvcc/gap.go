@@ -79,7 +79,7 @@ func isUncertain(revision kv.Revision, gap *replication.Gap) bool {
 }
 
 // AnnounceGap records that the history which this store mirrors has gap, which the store has not reached.
-// No checkpoint holds that, so it affects only FindEventGapEnd.
+// No checkpoint holds that, so it affects only FindEventGapEnd and CheckGapEnd.
 func (s *Store) AnnounceGap(gap replication.Gap) { s.announcedGap.Store(&gap) }
 
 // FindEventGapEnd is FindUncertainGapEnd, but includes an announced gap.
@@ -88,6 +88,14 @@ func (s *Store) FindEventGapEnd(revision kv.Revision) kv.Revision {
 		return gap.To
 	}
 	return s.FindUncertainGapEnd(revision)
+}
+
+// CheckGapEnd returns kv.CodeCompacted if the cursor that a watch names is uncertain, unless its gapEnd shows that it is of this history.
+func (s *Store) CheckGapEnd(cursor, gapEnd kv.Revision) error {
+	if end := s.FindEventGapEnd(cursor); end != 0 && end != gapEnd {
+		return newGapError(cursor, end)
+	}
+	return nil
 }
 
 // checkCursor returns kv.CodeCompacted if a reader that has every event up to cursor got them from

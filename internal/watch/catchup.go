@@ -99,8 +99,8 @@ func (c *catchUpWorker) runTurn() bool {
 func (c *catchUpWorker) runScan(next scan) {
 	w := next.watch
 	changes, last, err := next.source.store.ScanChanges(c.buffer, w.group.keys, next.after, next.through, next.maxBytes)
-	if err == nil && next.after == w.firstCursor && next.source.store.FindUncertainGapEnd(next.after) != w.gapEnd {
-		err = next.source.store.CheckCertain(next.after)
+	if err == nil && next.after == w.firstCursor {
+		err = next.source.store.CheckGapEnd(w.firstCursor, w.gapEnd)
 	}
 	if err == nil {
 		err = w.stream.finishScan(next, changes, last)

@@ -67,6 +67,8 @@ type Hub struct {
 	watchCount uint64
 	// totalWeight sums GetWeight over the attached watches.
 	totalWeight, maxTotalWeight int
+	// loadedRevision is the first dispatched revision of a source until the next dispatch, and otherwise 0.
+	loadedRevision kv.Revision
 
 	// The dispatcher reuses these between batches.
 	batch         []mvcc.Change
@@ -184,6 +186,12 @@ func (h *Hub) dispatchBatch() bool {
 	if last <= after {
 		return false
 	}
+	if h.loadedRevision != 0 && current.store.FindEventGapEnd(h.loadedRevision) != 0 {
+		h.endUncertainWatches(current.store)
+	}
+	if h.loadedRevision = 0; after == 0 {
+		h.loadedRevision = last
+	}
 	if after > 0 && !h.index.isEmpty() {
 		var err error
 		if h.batch, last, err = current.store.ScanChanges(h.batch, kv.Prefix(""), after, last, maxBatchBytes); err != nil {
@@ -199,6 +207,21 @@ func (h *Hub) dispatchBatch() bool {
 	h.readyStreams = resetBuffer(h.readyStreams)
 	h.releaseWaiting(last)
 	return true
+}
+
+// endUncertainWatches repeats the check of each first cursor, because a store that was loaded from a checkpoint
+// knows of no announced gap until its next change. The caller holds mutex.
+func (h *Hub) endUncertainWatches(store *mvcc.Store) {
+	for stream := range h.streams {
+		stream.mutex.Lock()
+		for _, w := range stream.watches {
+			if err := store.CheckGapEnd(w.firstCursor, w.gapEnd); err != nil {
+				stream.removeWatch(w)
+				stream.reportEnd(w.id, kv.ConvertError(err))
+			}
+		}
+		stream.mutex.Unlock()
+	}
 }
 
 func (h *Hub) deliverBatch(after kv.Revision) {

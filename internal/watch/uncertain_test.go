@@ -55,3 +55,31 @@ func TestEventsCarryTheGapEndBeforeAndAcrossTheJump(t *testing.T) {
 	n.attach(makeWatch(2, "a", 2, false))
 	requireEqual(t, "GapEnd of events on both sides of the gap", n.stream.Poll().Watches[0].GapEnd, testGapEnd)
 }
+
+func TestUncertainCursorIsCheckedBeforeTheJump(t *testing.T) {
+	gap := replication.Gap{From: 7, To: testGapEnd, FirstUncertain: 3}
+	// A store that was loaded from a checkpoint learns of the gap only with its next change.
+	for name, isAnnounced := range map[string]bool{"announced gap": true, "loaded checkpoint": false} {
+		t.Run(name, func(t *testing.T) {
+			n := newNode(t)
+			if isAnnounced {
+				n.store.AnnounceGap(gap)
+			}
+			if n.putThrough("a", 4); !isAnnounced {
+				n.hub.ReplaceStore(n.store)
+				n.advance()
+			}
+			proven := makeWatch(2, "a", 5, true)
+			proven.GapEnd = testGapEnd
+			n.attach(makeWatch(1, "a", 5, true), proven, makeWatch(3, "a", 3, true))
+			before := n.drain()
+			n.store.AnnounceGap(gap)
+			n.putThrough("a", 5)
+			after := n.drain()
+			requireEqual(t, "ends of the watch without GapEnd", len(before.ended[1])+len(after.ended[1]), 1)
+			requireEqual(t, "events of the watch without GapEnd", len(after.revisions[1]), 0)
+			requireEqual(t, "events of the watch with GapEnd", len(after.revisions[2]), 1)
+			requireEqual(t, "events of the watch with a certain cursor", len(after.revisions[3]), 1)
+		})
+	}
+}
