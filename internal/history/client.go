@@ -16,7 +16,7 @@ type client struct {
 	crashed, stopped microseconds
 	faults           []clientFault
 	// slowGrants holds the grants that took at least half of their TTL.
-	slowGrants []period
+	slowGrants []slowGrant
 	// floor is the highest revision that the client has seen so far in the third pass.
 	floor observation
 }

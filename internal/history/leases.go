@@ -83,8 +83,8 @@ func (s *shard) getLease(c *client, id kv.LeaseID) *lease {
 
 func (s *shard) collectLeaseOperation(op *operation, c *client) {
 	outcome := op.reply.Outcome
-	if op.call.Type == Grant && op.returned-op.invoked >= microseconds(op.call.TTL.Microseconds())/2 {
-		c.slowGrants = append(c.slowGrants, period{op.invoked, op.returned})
+	if ttl := microseconds(op.call.TTL.Microseconds()); op.call.Type == Grant && op.returned-op.invoked >= ttl/2 {
+		c.slowGrants = append(c.slowGrants, slowGrant{period{op.invoked, op.returned}, ttl})
 	}
 	switch {
 	case op.call.Type == Grant && outcome == OutcomeOK:
@@ -128,11 +128,16 @@ func (l *lease) addMissingReply(op *operation) {
 	l.missingSent, l.missingReturned = min(l.missingSent, op.invoked), min(l.missingReturned, op.returned)
 }
 
+type slowGrant struct {
+	period
+	ttl microseconds
+}
+
 // wasDiscardedByGrant reports whether l appears only in unconfirmed renewals during one slow grant of its
-// client. The library's Grant renews a lease whose reply came late, and does not return one that has expired.
+// client, and lasted its TTL. The library's Grant renews a lease whose reply came late, and does not return one that has expired.
 func (l *lease) wasDiscardedByGrant() bool {
-	return l.grantCount == 0 && l.lastAcknowledgedSend == 0 && !l.isUsed && slices.ContainsFunc(l.owner.slowGrants, func(grant period) bool {
-		return grant.start <= l.renewalsSent.start && l.renewalsSent.end <= grant.end
+	return l.grantCount == 0 && l.lastAcknowledgedSend == 0 && !l.isUsed && slices.ContainsFunc(l.owner.slowGrants, func(grant slowGrant) bool {
+		return grant.start <= l.renewalsSent.start && l.renewalsSent.end <= grant.end && grant.start+grant.ttl <= l.missingReturned
 	})
 }
 

@@ -77,10 +77,11 @@ func TestLeaseRules(t *testing.T) {
 			grantLeaseKey(s)
 			s.alice.runCall(Invocation{Type: Revoke, Lease: 1}, 0, Reply{Outcome: OutcomeOK, Revision: 2})
 		}},
-		{"expired lease that a slow grant replaces", nil, func(s *script) { renewDuringSlowGrant(s, 2) }},
-		{"confirmed lease that a slow grant replaces", []Rule{RuleLeaseState}, func(s *script) { renewDuringSlowGrant(s) }},
+		{"expired lease that a slow grant replaces", nil, func(s *script) { renewDuringSlowGrant(s, scriptTTL, 2) }},
+		{"replaced lease that ends before its TTL", []Rule{RuleLeaseState}, func(s *script) { renewDuringSlowGrant(s, scriptTTL*3/5, 2) }},
+		{"confirmed lease that a slow grant replaces", []Rule{RuleLeaseState}, func(s *script) { renewDuringSlowGrant(s, scriptTTL) }},
 		{"replaced lease that is renewed after the grant", []Rule{RuleLeaseState}, func(s *script) {
-			renewDuringSlowGrant(s, 2)
+			renewDuringSlowGrant(s, scriptTTL, 2)
 			s.alice.renewLease(2, 2)
 		}},
 		{"lease granted twice", []Rule{RuleLeaseState}, func(s *script) {
@@ -198,9 +199,9 @@ func timeOutFirstRenewal(faultOffsets ...microseconds) func(*script) {
 }
 
 // renewDuringSlowGrant records a renewal of lease 2 within a grant that returns lease 1.
-func renewDuringSlowGrant(s *script, missing ...kv.LeaseID) {
+func renewDuringSlowGrant(s *script, delay microseconds, missing ...kv.LeaseID) {
 	id := s.alice.invokeCall(Invocation{Type: Grant, TTL: time.Duration(scriptTTL) * time.Microsecond})
-	s.now += scriptTTL
+	s.now += delay
 	s.alice.renewLease(2, missing...)
 	s.alice.writer.Return(id, &Reply{Outcome: OutcomeOK, Lease: 1})
 }
