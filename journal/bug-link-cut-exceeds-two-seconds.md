@@ -1,8 +1,8 @@
-# A cut link in sync mode delayed requests by over 2 s
+# A cut link in sync mode delayed requests by over 2 s (open)
 
 **Found by** [the fault matrix](fault-matrix.md): `split-ownership.yaml --scale 0.1` on 8 cores missed its limit in four runs of ten, at step 13.
 
-**Cause.** Not traced, because it no longer reproduces. The likeliest is that [late statuses prolonged the recovery](bug-late-status-delays-link-recovery.md), which is fixed.
+**Cause.** Not traced. The likeliest is that [late statuses prolonged the recovery](bug-late-status-delays-link-recovery.md), which is fixed.
 
 **Test.** The unchanged scenario, on 8 cores of a shared machine. Every run passed. The previous release was not run beside them.
 
@@ -13,3 +13,15 @@
 
 **What remains.** The margin is only 0.2 s. The full size, at which requests waited 2.9 s, is not covered by these runs.
 The expected-failure script ran at scale 0.04, never showed the bug, and is deleted.
+
+## It still occurs
+
+Ten more runs, of `0ac5cbe` on 8 cores of a busy machine. **Two missed the limit**, each with two requests. All kept the invariants.
+
+| Seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Longest wait in a fault, ms | 1,707 | 1,807 | 1,479 | 1,829 | 1,839 | **2,195** | 1,782 | 1,827 | **2,125** | 1,728 |
+| Stolen CPU time, s of about 3,500 | 2 | 6 | 12 | 36 | 38 | 27 | 16 | 18 | 43 | 50 |
+
+All four were from clients on the target. With seed 6 they were sent just after the cut of step 13, and the forced rollback came after 0.75 s, so the clients took another 1.4 s to use the source.
+From reading, not traced: a target node stops serving 1.2 s after the cut, and a client that then has no confirmed session on the source waits another 0.7 to 1.15 s. No fix was tried.
