@@ -213,7 +213,14 @@ func isAwaitingRelease(status *replication.Status) bool {
 }
 
 func (t *tick) endAdoption() {
-	t.next.IsUnproven, t.next.Ballot, t.next.Keyspace = false, t.ballot, t.getKeyspace()
+	t.next.IsUnproven, t.next.Ballot = false, t.ballot
+	t.recordKeyspace()
+}
+
+func (t *tick) recordKeyspace() {
+	if t.next.Keyspace = t.getKeyspace(); t.record.Keyspace != 0 && t.next.Keyspace != t.record.Keyspace {
+		t.next.OriginalSource = 0
+	}
 }
 
 // holdOverride reports whether a takeover by the cluster called name must wait. Its gates need the site's

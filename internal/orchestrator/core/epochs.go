@@ -19,7 +19,8 @@ func (t *tick) confirmTransition() {
 // decideTransition decides the next epoch. No cluster hears of it until it is committed.
 func (t *tick) decideTransition(kind replication.TransitionKind, from replication.Epoch, primary *clusterFacts, mode replication.Mode, reason string) {
 	to := replication.Configuration{Epoch: t.record.Transition.To.Epoch + 1, Primary: primary.Name, Mode: mode}
-	t.next.Transition, t.next.Applied, t.next.Keyspace = replication.Transition{Kind: kind, From: from, To: to}, false, t.getKeyspace()
+	t.next.Transition, t.next.Applied = replication.Transition{Kind: kind, From: from, To: to}, false
+	t.recordKeyspace()
 	t.next.MayLackRollback = false
 	t.decide(DecisionKind(GetTransitionName(kind)), "%s", reason)
 }

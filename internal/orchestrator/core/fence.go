@@ -63,7 +63,8 @@ func (f *siteFacts) hasEpochEnded(cluster *clusterFacts) bool {
 
 // recordSourceInstance completes a record whose seed an earlier release has decided.
 func (t *tick) recordSourceInstance() {
-	if instance := t.source.latest.Instance; instance != 0 && t.record.Instances[RoleSource] == 0 && !t.state.HasEarlierRules &&
+	isIncomplete := t.record.Instances[RoleSource] == 0 || t.record.OriginalSource == 0
+	if instance := t.source.latest.Instance; instance != 0 && isIncomplete && !t.state.HasEarlierRules &&
 		!t.needsAdoption() && t.source.getLink().SeedID != 0 && t.holdsCopy(t.source, t.source.latest) {
 		t.next.Instances[RoleSource], t.next.OriginalSource = instance, cmp.Or(t.record.OriginalSource, instance)
 		t.decide(DecisionAdvance, "cluster %s is instance %d", t.source.Name, instance)

@@ -130,6 +130,23 @@ func TestOnlyTheOriginalSourceIsFencedByItsInstance(t *testing.T) {
 			s.retireReseededSource(s.source.instance + 1)
 			s.source.instance--
 		}, true},
+		"v0.1.0 backup after a cancelled migration of another keyspace": {RoleSource, func(s *simulation) {
+			initial := s.source.control
+			s.runSteps("seed", "cancel")
+			s.source.eraseDisks()
+			s.target.eraseDisks()
+			initial.Link.Keyspace = 9
+			s.source.control, s.source.instance = initial, 9
+			s.runUntil("the keyspace is adopted", func() bool { return s.getRecord().Keyspace == 9 })
+			s.runSteps("run --retire")
+		}, true},
+		"v0.1.0 backup and a record without OriginalSource": {RoleSource, func(s *simulation) {
+			s.runSteps("run")
+			site := s.state.Sites[s.Name]
+			site.Record.OriginalSource = 0
+			s.state.Sites[s.Name] = site
+			s.runSteps("retire")
+		}, true},
 		"unseeded target": {RoleTarget, func(s *simulation) {
 			s.linkDown = true
 			s.submitStep("seed")
