@@ -25,3 +25,48 @@ func TestRepeatedRunRepeatsTheFailedBakeOfThePromote(t *testing.T) {
 	s.runFor(time.Minute)
 	s.runSteps("run --retire")
 }
+
+func TestRepeatedRunRepeatsTheInterruptedBakeOfThePromote(t *testing.T) {
+	for _, restoresLog := range []bool{false, true} {
+		s := newSimulation(t, 1)
+		s.startStrictRun("run --retire")
+		s.runUntil("a group bakes", func() bool { return s.getRecord().Operation.isAtTask(taskBake) })
+		backup := s.state
+		s.runUntil("the promote is decided", func() bool { return s.getRecord().Transition.Kind == replication.Promote })
+		s.runFor(time.Second)
+		if restoresLog {
+			s.restoreLog(backup)
+			s.runFor(time.Second)
+		} else {
+			s.runSteps("rollback billing", "move billing")
+		}
+		id := s.submitStep("run --retire")
+		s.runFor(*s.plan.BakeTime - time.Second)
+		if s.getRecord().Transition.Kind == replication.Retire {
+			t.Errorf("restoresLog=%t: the source was retired before bake_time", restoresLog)
+		}
+		s.expectOutcome(id, OutcomeDone, "retired")
+	}
+}
+
+func TestFailingGateMovesAGroupBackDuringAPause(t *testing.T) {
+	for _, kind := range []TaskKind{taskMove, taskBake} {
+		t.Run(string(kind), func(t *testing.T) {
+			s := newSimulation(t, 1)
+			id := s.startStrictRun("run")
+			s.runUntil("the task has begun", func() bool {
+				return s.getRecord().Operation.isAtTask(kind) && (kind == taskBake || s.getRoute("billing").Admitted > 0)
+			})
+			s.runSteps("pause")
+			s.runFor(2 * *s.plan.BakeTime)
+			if !s.getRecord().Operation.isAtTask(kind) {
+				t.Fatal("the task ended during the pause")
+			}
+			s.source.expiredLeaseCount++
+			s.expectOutcome(id, OutcomeInterrupted, "gates.max_lease_expiry_rate 0")
+			if home := s.getRoute("billing").Home; home != s.source.Name {
+				t.Errorf("home = %s, expected %s", home, s.source.Name)
+			}
+		})
+	}
+}

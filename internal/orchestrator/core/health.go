@@ -160,7 +160,7 @@ func (t *tick) pauseIfUnhealthy(group string) bool {
 	}
 	failure := fmt.Sprintf("%s, and that persisted for gates.rollback_after %s", problem, *t.settings.Gates.RollbackAfter)
 	if group == "" {
-		t.next.HasFailedBake, t.next.FailedBakeBaseline = true, t.record.Operation.Baseline
+		t.recordPendingBake() // A leader of feature version 2 may have decided the promote.
 		t.endOperation(OutcomeInterrupted, fmt.Sprintf("%s; cluster %s is still the primary; next: cutover rollback all, or cutover run", failure, t.primary.Name))
 		return true
 	}
@@ -174,6 +174,21 @@ func (t *tick) pauseIfUnhealthy(group string) bool {
 	t.next.LastRecovery = fmt.Sprintf("decided to move group %q back: %s", group, failure)
 	t.decide(DecisionAdvance, "%s", t.next.LastRecovery)
 	return true
+}
+
+func (t *tick) recordPendingBake() {
+	t.next.HasPendingBake, t.next.PendingBakeBaseline = true, t.next.Operation.Baseline
+}
+
+// requireBakeAfterPromote adds the pending bake to the decision that makes the target the primary, so that no interruption skips it.
+func (t *tick) requireBakeAfterPromote() {
+	switch {
+	case t.record.Transition.To.Primary == t.target.Name || t.next.Transition.To.Primary != t.target.Name:
+	case t.decision.Kind == DecisionAdopt: // The log has lost the promote, and the outcome of its bake.
+		t.next.HasPendingBake, t.next.PendingBakeBaseline = true, nil
+	case t.record.Operation.hasTask(taskBake):
+		t.recordPendingBake()
+	}
 }
 
 // runBake waits until the site has been healthy for the bake time. group is the
@@ -193,7 +208,7 @@ func (t *tick) runBake(group string) {
 		return
 	}
 	if group == "" {
-		t.next.HasFailedBake, t.next.FailedBakeBaseline = false, nil
+		t.next.HasPendingBake, t.next.PendingBakeBaseline = false, nil
 	}
 	t.finishTask("")
 }

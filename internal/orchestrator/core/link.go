@@ -45,7 +45,9 @@ func (t *tick) maintainLink() {
 // maintainMode keeps a promoted site with a working mirror in the mode that its plan selects.
 // Every handover is to or from sync mode, so that a forced rollback can complete or undo it without loss.
 func (t *tick) maintainMode() {
-	epoch, isAsyncPlanned := t.configuration.Epoch, t.settings.AsyncReverseMirror
+	// An unconfirmed plan detaches nothing, and an adopted epoch is no Detach, so a failure has ended sync mode.
+	hasLostSync := t.record.MayLackPlan && t.record.Transition.Kind == replication.Detach
+	epoch, isAsyncPlanned := t.configuration.Epoch, t.settings.AsyncReverseMirror && !hasLostSync
 	switch {
 	case isAsyncPlanned && !t.getActiveOperation().isAtTask(taskReturnAuthority):
 		// A plan that the log has lost may have selected sync mode.

@@ -139,6 +139,7 @@ func (m *Machine) Tick(input Input) Output {
 		}
 	}
 	maps.DeleteFunc(m.timers, func(_ timerKey, entry timer) bool { return !entry.measured.Equal(t.now) })
+	t.requireBakeAfterPromote()
 	t.proposeDecision()
 	return t.output
 }

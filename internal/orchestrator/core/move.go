@@ -82,6 +82,7 @@ func (t *tick) runMove(group string, destination *clusterFacts) {
 	switch {
 	case isForward && t.durable.Paused:
 		t.reportPause()
+		t.pauseIfUnhealthy(group)
 	case isForward && t.pauseIfUnhealthy(group):
 	case !isForward && t.checkMove(destination) != nil:
 		t.blockTask(t.checkMove(destination))

@@ -177,6 +177,7 @@ type taskMemory struct {
 	firstCountTime time.Time
 	etcdHosts      hostRecords
 	seed           seedProgress
+	wasPaused      bool
 }
 
 // isOperationPaused reports whether a pause keeps the running operation from starting its task.
@@ -227,7 +228,14 @@ func (t *tick) advanceOperation() {
 	}
 	if t.isOperationPaused() {
 		t.reportPause()
+		t.task.wasPaused = true
+		if task.Kind == taskBake {
+			t.pauseIfUnhealthy(task.Group) // A pause delays the end of a bake, but not its move back.
+		}
 		return
+	}
+	if t.task.wasPaused && task.Kind == taskVerify {
+		t.resetTaskMemory(task) // A comparison from before the resume may be arbitrarily old.
 	}
 	if t.updateMoveTasks() {
 		return
@@ -336,8 +344,8 @@ func (t *tick) finishTask(format string, arguments ...any) {
 	operation.TaskIndex++
 	switch {
 	case operation.TaskStarted || !operation.isAtTask(taskBake):
-	case t.record.HasFailedBake && operation.Tasks[operation.TaskIndex].Group == "" && !t.isRetired():
-		operation.Baseline = t.record.FailedBakeBaseline
+	case t.record.HasPendingBake && operation.Tasks[operation.TaskIndex].Group == "" && !t.isRetired():
+		operation.Baseline = t.record.PendingBakeBaseline
 	default:
 		operation.TaskIndex++ // Nothing changed, so there is nothing to observe.
 	}

@@ -93,9 +93,9 @@ type Record struct {
 	// MayLackRollback is true if an adoption in this sync epoch found the source without its state.
 	// The source may have executed a forced rollback that the log has forgotten.
 	MayLackRollback bool `json:"may_lack_rollback,omitempty"`
-	// HasFailedBake is true from a gate's failure in the bake of a promote until such a bake passes. FailedBakeBaseline is what it compared with.
-	HasFailedBake      bool          `json:"has_failed_bake,omitempty"`
-	FailedBakeBaseline *HealthLevels `json:"failed_bake_baseline,omitempty"`
+	// HasPendingBake is true from a run's promote, or an adopted one, until a promote's bake passes. PendingBakeBaseline, if known, precedes that promote.
+	HasPendingBake      bool          `json:"has_pending_bake,omitempty"`
+	PendingBakeBaseline *HealthLevels `json:"pending_bake_baseline,omitempty"`
 	// LastRecovery describes the latest automatic action.
 	LastRecovery string     `json:"last_recovery,omitempty"`
 	Operation    *Operation `json:"operation,omitempty"`

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -45,6 +46,30 @@ func (t *tick) updateMoveTasks() bool {
 		t.task.operation = "" // The index is the same, but the task is new.
 	}
 	return true
+}
+
+// findOrderConflict says why submission is refused on all of its sites, or returns "".
+// A queued operation keeps its predecessors, so a submission that follows it cannot add one.
+func (s State) findOrderConflict(submission Submission) string {
+	for index, name := range submission.Sites {
+		queued := s.Sites[name].Record.Operation
+		if queued == nil || queued.Step != submission.Step || !queued.Step.isForward() || queued.PreviousSite == "" {
+			continue
+		}
+		for _, earlierName := range submission.Sites[:index] {
+			earlier := s.Sites[earlierName]
+			_, hasOperation := earlier.FindProgress(queued.ID)
+			// The bounded history of a promoted site may have dropped the operation.
+			isPromoted := earlier.Record.Transition.To.Epoch > 0 && earlier.Record.Transition.To.Primary == earlier.Site.Target.Name
+			isInserted := !hasOperation && !isPromoted
+			isReordered := earlier.Record.Operation != nil && slices.Contains(earlier.Record.Operation.listPredecessors(), name)
+			if isInserted || isReordered {
+				return fmt.Sprintf("%q is already queued on site %s, where it does not wait for site %s; nothing changed; "+
+					"next: list site %[3]s after site %[2]s, or repeat the command when that step has ended", queued.Step, name, earlierName)
+			}
+		}
+	}
+	return ""
 }
 
 // interruptOmittedSites ends each forward step that waits for the site called name, on a site that the new plan lacks. No step under that plan could stop it.

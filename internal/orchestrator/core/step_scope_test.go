@@ -66,3 +66,27 @@ func TestOmittedSiteHaltsNoLaterSite(t *testing.T) {
 		t.Errorf("the third site is %+v, expected it to be done after the first", progress)
 	}
 }
+
+func TestRunIsRefusedIfAQueuedSiteGainsAPredecessor(t *testing.T) {
+	for name, indexes := range map[string][]int{"inserted": {0, 2}, "reordered": {0, 2, 1}} {
+		t.Run(name, func(t *testing.T) {
+			s := newSimulation(t, 3)
+			sites := s.sites
+			s.sites = nil
+			for _, index := range indexes {
+				s.sites = append(s.sites, sites[index])
+			}
+			first := s.submitStep("run")
+			s.sites = sites
+			second := s.submitStep("run")
+			for _, site := range []string{"site-1", "site-2", "site-3"} {
+				if outcome := s.waitForOutcome(site, second).Outcome; outcome != OutcomeRefused {
+					t.Errorf("%s: the second run is %s, expected refused", site, outcome)
+				}
+			}
+			if outcome := s.waitForOutcome("site-3", first).Outcome; outcome != OutcomeDone {
+				t.Errorf("the first run is %s, expected done", outcome)
+			}
+		})
+	}
+}

@@ -366,3 +366,14 @@ func TestRollbackAllReturnsTheDefaultRoute(t *testing.T) {
 		t.Errorf("the group epoch is %d, expected more than %d", epoch, routes.Default.Epoch)
 	}
 }
+
+func TestResumedRunComparesTheClustersAgain(t *testing.T) {
+	s := newSimulation(t, 1)
+	id := s.submitStep("run")
+	s.runUntil("the comparison is next", func() bool { return s.getRecord().Operation.isAtTask(taskVerify) })
+	s.runSteps("pause")
+	s.runFor(5 * time.Second)
+	s.target.corruptKey = "/orders/7"
+	s.runSteps("resume")
+	s.expectOutcome(id, OutcomeInterrupted, "/orders/7")
+}

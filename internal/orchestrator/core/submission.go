@@ -125,6 +125,9 @@ func (s State) applySubmission(entry Entry) (State, error) {
 	}
 	s, submission = s.resolveRenamedSites(submission)
 	conflict := s.findPlanConflict(submission)
+	if !s.HasEarlierRules {
+		conflict = cmp.Or(conflict, s.findOrderConflict(submission))
+	}
 	for index, name := range submission.Sites {
 		if _, found := s.Sites[name].FindProgress(submission.ID); found {
 			continue
