@@ -16,9 +16,10 @@ import (
 
 // heartbeatConnection sends heartbeats, and confirms a lease of ttlSeconds until isBlocked is set. It answers no ping.
 type heartbeatConnection struct {
-	ttlSeconds int64
-	isOpen     bool
-	isBlocked  atomic.Bool
+	ttlSeconds     int64
+	isOpen         bool
+	isBlocked      atomic.Bool
+	maxUploadDelay time.Duration
 }
 
 func (c *heartbeatConnection) Receive(ctx context.Context) (*kv.Update, error) {
@@ -45,7 +46,7 @@ func (*heartbeatConnection) GetArrivals() (_, _ time.Time, _ time.Duration) { re
 func (*heartbeatConnection) GetLastPong() time.Time                         { return time.Time{} }
 func (*heartbeatConnection) Send(*kv.SessionMessage) error                  { return nil }
 func (*heartbeatConnection) Done() <-chan struct{}                          { return nil }
-func (*heartbeatConnection) LimitUploadDelay(time.Duration)                 {}
+func (c *heartbeatConnection) LimitUploadDelay(maxDelay time.Duration)      { c.maxUploadDelay = maxDelay }
 func (*heartbeatConnection) SendPing()                                      {}
 func (*heartbeatConnection) Close()                                         {}
 
@@ -110,6 +111,21 @@ func TestClientLeavesAOneWayConnectionWithoutALongRequest(t *testing.T) {
 					t.Errorf("%s: after %d s the client has left the session: %t", name, seconds, hasLeft)
 				}
 				c.mutex.Unlock()
+			}
+		})
+	}
+}
+
+func TestOnlyAShortLeaseLimitsUploads(t *testing.T) {
+	for ttlSeconds, expectedDelay := range map[int64]time.Duration{3: 375 * time.Millisecond, 9: 1125 * time.Millisecond, 10: 0, 60: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startHeartbeatClient(t, ttlSeconds)
+			_, err := c.Grant(t.Context(), time.Duration(ttlSeconds)*time.Second)
+			testsupport.RequireNoError(t, err)
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			if delay := c.sessions[0].connection.(*heartbeatConnection).maxUploadDelay; delay != expectedDelay {
+				t.Errorf("maxUploadDelay is %v with a TTL of %d s, expected %v", delay, ttlSeconds, expectedDelay)
 			}
 		})
 	}

@@ -27,6 +27,14 @@ It is now computed from the rate during each marker's round trip.
 **Cost.** A system call for each 8 KiB of an upload, and an echo for each 16 KiB. Through an unthrottled proxy, 100 puts of 1.4 MB took 4.6, 4.9 and 5.9 s, against 6.6, 3.1 and 4.5 s, alternately on a shared machine.
 After 1 s without an upload the window starts again at 64 KiB, and at most doubles in a round trip. One frame type and one field of Accept are new, so the window needs upgraded nodes: with older ones no put failed, but every lease lapsed.
 
-**What remains** belongs to the known issue of too little network: the link must carry 64 KiB within about a third of the TTL.
+**Regression (partly fixed).** A model tester of this fix found that a put of 1.4 MB after a pause took five or six round trips with any TTL:
+2.87 s against 1.12 s, at a round trip of 400 ms and a TTL of 60 s. A TTL of 10 s or more now starts no window, and that put took 0.55 s.
+On the buffered uplink such a renewal times out and uses another node, as before the window: ten clients with a TTL of 10 s had no lapse and no failed put,
+and 10 dials against 0 with the window. That does not help if all connections share one buffer.
 
-**Tests.** `TestPathBuffersLittleAheadOfARenewal` and `TestUploadIsWrittenInSmallBatches` in `client`, and `upload_window_test.go` in `internal/wire/mux`.
+**Still open.** With a shorter TTL the put takes up to 4.7 s. A larger initial window, or one that outlasts a pause, was not tried:
+the link may be slow by then, and a renewal cannot overtake what has been sent. `TestKnownIssueUploadWindowDelaysAPutOnADistantLink` is expected to fail.
+
+**What remains** of the lapses belongs to the known issue of too little network: the link must carry 64 KiB within about a third of the TTL.
+
+**Tests.** `TestPathBuffersLittleAheadOfARenewal`, `TestOnlyAShortLeaseLimitsUploads` and `TestUploadIsWrittenInSmallBatches` in `client`, and `upload_window_test.go` in `internal/wire/mux`.

@@ -84,3 +84,12 @@ func TestMarkersBeyondTheWindowAreMalformed(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownIssueUploadWindowDelaysAPutOnADistantLink(t *testing.T) {
+	start := time.Unix(0, 0)
+	end, _ := simulateUpload(t, &uploadWindow{maxDelay: 375 * time.Millisecond}, start, 1_400_000, 100_000_000, 400*time.Millisecond)
+	if duration := end.Sub(start); duration > 2*time.Second {
+		t.Skipf("expected failure: the upload takes %v on a link with spare capacity", duration)
+	}
+	t.Error("the known issue no longer occurs")
+}
