@@ -216,6 +216,9 @@ func (c *Client) receiveUpdates(ctx context.Context, s *session, resume func()) 
 			return ErrClosed
 		}
 		c.router.HandleMessage(now, s.id)
+		if update.SessionAge > 0 {
+			c.router.HandleSessionAge(s.id, update.SessionAge)
+		}
 		if update.Flow != nil {
 			c.router.HandleFlow(s.id, *update.Flow)
 			for index := range c.windows {

@@ -174,6 +174,8 @@ type Update struct {
 	IsPeriodic bool `field:"21"`
 	// Flow replaces the previous one. The transport sets it.
 	Flow *Flow `field:"22"`
+	// SessionAge, unless 0, is the time from the session's start until the node sent this Update. The transport sets it after each 8 KiB of events.
+	SessionAge time.Duration `field:"23"`
 }
 
 // Flow tells a client what a node can take, and how long to wait before it counts the node as failed.

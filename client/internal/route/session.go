@@ -41,6 +41,8 @@ type Session struct {
 	// renewals holds those in progress whose ping is not yet due.
 	renewals   []renewal
 	unanswered unanswered
+	// nodeAge is the latest kv.Update.SessionAge. Without a backlog, that update would have arrived undelayedAge after dialedAt.
+	nodeAge, undelayedAge time.Duration
 	// delay estimates how late the node's messages arrive, and otherDelay those of other nodes. observedDelay is getCorroboratedDelay at the last message.
 	delay, otherDelay peak.Estimate
 	observedDelay     time.Duration

@@ -140,3 +140,27 @@ func TestOnlyAnUnansweredAttachIsFollowedByAPing(t *testing.T) {
 		s.requireTrue(pingCount == expectedPingCount, "%d pings while watch %d has events, expected %d", pingCount, answeredID, expectedPingCount)
 	}
 }
+
+func TestOnlyEventsThatPrecedeAPingRestartItsTimeout(t *testing.T) {
+	// After a day, the node's clock is 40 s behind the client's, or ahead of it.
+	for _, initialAge := range []time.Duration{24*time.Hour - 40*time.Second, 24*time.Hour + 40*time.Second} {
+		for _, hasBacklog := range []bool{false, true} {
+			s := startSimulation(t, 1, false)
+			session := s.router.findSession(s.router.GetActive().ID)
+			start := session.dialedAt.Add(24 * time.Hour)
+			s.router.HandleWatchAttach(start, session.ID, 1)
+			for elapsed := time.Duration(0); elapsed < 2*minStallTimeout+pingTimeout && !session.isBlocked; elapsed += tickInterval {
+				now, age := start.Add(elapsed), initialAge+elapsed
+				if hasBacklog {
+					age = initialAge + elapsed/8
+				}
+				s.router.HandleMessage(now, session.ID)
+				s.router.HandleSessionAge(session.ID, age)
+				if actions, _ := s.router.Step(now); slices.ContainsFunc(actions, func(action Action) bool { return action.Kind == Ping }) {
+					s.router.HandlePing(now, session.ID)
+				}
+			}
+			s.requireTrue(session.isBlocked != hasBacklog, "isBlocked is %t with hasBacklog %t and initialAge %v", session.isBlocked, hasBacklog, initialAge)
+		}
+	}
+}

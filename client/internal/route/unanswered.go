@@ -9,6 +9,9 @@ import (
 // unansweredPingDelay leaves a ping at least pingTimeout until the stall timeout.
 const unansweredPingDelay = minStallTimeout - pingTimeout
 
+// A node's clock may be slower than the client's by this fraction.
+const clockDriftDivisor = 1000
+
 // unanswered is what a session has not answered although no request waits for it, so that no stall would reveal
 // a connection that delivers nothing to the node. See journal/bug-one-way-connection-stalls-requests.md.
 type unanswered struct {
@@ -41,10 +44,28 @@ func (r *Router) HandleWatchAnswer(id SessionID, watchID kv.WatchID) {
 	}
 }
 
+// HandleSessionAge records the kv.Update.SessionAge of the session's last message. If the node sent it before it could
+// answer a ping of pingIfUnanswered, that answer is behind a backlog, and its timeout starts again.
+func (r *Router) HandleSessionAge(id SessionID, age time.Duration) {
+	s := r.findSession(id)
+	if s == nil {
+		return
+	}
+	elapsed := age - s.nodeAge
+	s.nodeAge, s.undelayedAge = age, min(s.undelayedAge+elapsed+elapsed/clockDriftDivisor, s.receivedAt.Sub(s.dialedAt))
+	if !s.unanswered.pingDeadline.IsZero() && s.dialedAt.Add(s.undelayedAge).Before(s.pingedAt.Add(responseTimeout)) {
+		s.unanswered.pingDeadline = r.getPingDeadline(r.getMargin(s))
+	}
+}
+
+func (r *Router) getPingDeadline(margin time.Duration) time.Time {
+	return r.now.Add(r.stallTimeout - unansweredPingDelay + 2*margin)
+}
+
 func (r *Router) pingIfUnanswered(s *Session, margin time.Duration) {
 	for _, since := range [...]time.Time{s.unanswered.requestAt, s.unanswered.attachAt} {
 		if !since.IsZero() && s.pingedAt.IsZero() && r.hasPassed(since.Add(unansweredPingDelay)) {
-			s.unanswered = unanswered{pingDeadline: r.now.Add(r.stallTimeout - unansweredPingDelay + 2*margin)}
+			s.unanswered = unanswered{pingDeadline: r.getPingDeadline(margin)}
 			r.emitAction(Ping, s)
 			return
 		}

@@ -5,11 +5,15 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/zorvanne/cutover/internal/budget"
 	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
+
+// sessionAgeIntervalBytes is the size of the updates between two with a kv.Update.SessionAge.
+const sessionAgeIntervalBytes = 8 << 10
 
 // ParkingSession is a kv.Session whose receiver can wait without a goroutine.
 type ParkingSession interface {
@@ -64,12 +68,16 @@ type serverSession struct {
 	// isProbed is true from a request for progress until the backend's next update. It
 	// stops the heartbeats, which would otherwise hide a backend that has hung.
 	isProbed atomic.Bool
+	// startedAt is the origin of kv.Update.SessionAge. Only sendUpdate uses bytesSinceSessionAge.
+	startedAt            time.Time
+	bytesSinceSessionAge int
 }
 
 func newServerSession(connection *serverConnection, backend kv.Session) *serverSession {
 	s := &serverSession{
 		connection: connection,
 		backend:    backend,
+		startedAt:  time.Now(),
 		messages:   inbox{format: connection.server.format, outbox: &connection.outbox, windowBytes: messageWindowBytes},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -121,8 +129,12 @@ func (s *serverSession) sendUpdates(resume func()) (isParked bool) {
 }
 
 func (s *serverSession) sendUpdate(update *kv.Update) {
+	size := estimateSize(update)
+	if s.bytesSinceSessionAge += size; s.bytesSinceSessionAge >= sessionAgeIntervalBytes {
+		update.SessionAge, s.bytesSinceSessionAge = time.Since(s.startedAt), 0
+	}
 	var large message
-	if estimateSize(update) > blockBytes {
+	if size > blockBytes {
 		// Its encoding can outlast the client's silence timeout, so heartbeats must continue. A later update carries the Flow.
 		large = encodeMessage(s.connection.server.format, Header{Type: FrameSession}, update)
 	}
