@@ -35,6 +35,8 @@ type session struct {
 	mutex  sync.Mutex
 	notice kv.Notice
 	active bool
+	// requestedAt is the time of the last updateTally that found hasRequest true.
+	requestedAt time.Time
 	// heardAt is the time of the last message or request, and unansweredSince that of the first notice after the last message.
 	heardAt, unansweredSince time.Time
 	watchCount               int
@@ -79,6 +81,11 @@ func (s *session) CheckWatchLimits(keys kv.KeyRange) *kv.Error {
 
 // RecordRequest implements mux.RequestRecorder.
 func (s *session) RecordRequest() { s.hasRequest.Store(true) }
+
+// hasRecentRequest reports whether a request has arrived within recentRequestAge. The caller holds s.mutex.
+func (s *session) hasRecentRequest() bool {
+	return s.hasRequest.Load() || time.Since(s.requestedAt) < recentRequestAge
+}
 
 func (s *session) wake() { s.ready.Send() }
 
@@ -199,7 +206,7 @@ func (s *session) Close() {
 // updateTally brings the counts of the session's group up to date. The caller holds s.mutex.
 func (s *session) updateTally(now time.Time) {
 	if s.hasRequest.Swap(false) {
-		s.heardAt = now
+		s.heardAt, s.requestedAt = now, now
 	}
 	next := tally{tallyWatches: int64(s.watchCount)}
 	switch {

@@ -24,6 +24,8 @@ const (
 	sweepInterval = 500 * time.Millisecond
 	// wakesPerCheck spreads the news of a migration or of a node that has become usable, which goes to every client of the site.
 	wakesPerCheck = 100
+	// recentRequestAge exceeds the time from a fault that blocks a request until the node stops serving.
+	recentRequestAge = 5 * time.Second
 )
 
 // noticeInputs is the node state that notices are computed from.
@@ -163,10 +165,12 @@ func (t *sessionTable) wakeAffected(previous, inputs noticeInputs) {
 	t.visitSessions(isAffected, func(s *session) {
 		notice := inputs.getNotice(&s.hello)
 		moved := notice.Assignment.Cluster != s.notice.Assignment.Cluster
-		// A client hears that an idle session has stopped serving as soon as it tries to use it.
+		// Requests in progress stay on a session that their client has left, until it reports that it is not Serving.
+		// A client hears that any other idle session has stopped serving as soon as it tries to use it.
+		mustReroute := s.notice.Serving && !notice.Serving && s.hasRecentRequest()
 		isUsable := notice.Serving && !s.notice.Serving || notice.Assignment.Epoch != 0 && s.notice.Assignment.Epoch == 0
 		shouldQueue := isUsable && (notice.Serving || notice.Assignment.Cluster == notice.Cluster) || s.active && notice.Linked && !s.notice.Linked
-		if s.active && (isUsable || moved || notice.Serving != s.notice.Serving || notice.Disconnected && !s.notice.Disconnected) {
+		if mustReroute || s.active && (isUsable || moved || notice.Serving != s.notice.Serving || notice.Disconnected && !s.notice.Disconnected) {
 			s.wake()
 		} else if shouldQueue && !s.isWakeQueued {
 			s.isWakeQueued = true

@@ -2,6 +2,7 @@ package store
 
 import (
 	"testing"
+	"time"
 
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
@@ -45,6 +46,35 @@ func TestNoticeChangeWakesOnlyAffectedSessions(t *testing.T) {
 			if actual != expected {
 				t.Errorf("%s: a session with active=%v is woken %s, expected %s", test.name, isActive, actual, expected)
 			}
+		}
+	}
+}
+
+// After a forced rollback, a client can leave the target before that stops serving. Its blocked requests need the notice.
+func TestIdleSessionWithRecentRequestIsWokenWhenNodeStopsServing(t *testing.T) {
+	for _, test := range []struct {
+		name string
+		// tallyAge is the time since the updateTally that followed the request, or 0 if none has.
+		tallyAge     time.Duration
+		expectedWake bool
+	}{
+		{"request since the last sweep", 0, true},
+		{"request blocked since the link was cut", 1200 * time.Millisecond, true},
+		{"request older than recentRequestAge", recentRequestAge, false},
+	} {
+		previous, next := noticeInputs{cluster: "target", serving: true}, noticeInputs{cluster: "target", disconnected: true}
+		s := &session{}
+		s.ready.Initialize()
+		s.notice = previous.getNotice(&s.hello)
+		var table sessionTable
+		table.add(s)
+		if s.RecordRequest(); test.tallyAge > 0 {
+			s.updateTally(time.Now().Add(-test.tallyAge))
+		}
+
+		table.wakeAffected(previous, next)
+		if isWoken := len(s.ready.GetChannel()) > 0; isWoken != test.expectedWake {
+			t.Errorf("%s: isWoken is %t, expected %t", test.name, isWoken, test.expectedWake)
 		}
 	}
 }
