@@ -38,3 +38,12 @@ In the histories, three of the four clients had later requests answered by the s
 A node that stops serving also sends the notice at once to each idle session that has had a request within 5 s. Other idle sessions still wait for their timer. No timeout changed.
 
 **Test.** `TestIdleSessionWithRecentRequestIsWokenWhenNodeStopsServing` fails without the fix.
+
+**Cost.** One more message to each such session when its node stops serving.
+
+**Runs with the fix**, on 8 cores of a busy machine. No read or write missed the limit. Seed 9 failed with [a stale watch in another step](bug-paused-leader-delays-watch.md).
+
+| Seed | 1 | 2 | 3 | 4 | 6 | 9 |
+|---|---|---|---|---|---|---|
+| Longest write in step 13, ms | 1,387 | 1,373 | 1,686 | 1,351 | 1,411 | 1,396 |
+| Longest wait in any fault, ms | 1,854 | 1,803 | 1,855 | 1,703 | 1,452 | **2,066** |
