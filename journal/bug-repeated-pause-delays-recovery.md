@@ -14,8 +14,7 @@ Keeping `Version`, as a refused step does, was rejected: a pause must invalidate
 
 **Cost.** Two fields in log format 3.
 
-**What remains.** A forward step's decisions still go stale. A cluster also refuses a route update of an earlier serial, and a move ends only once the primary has the latest.
-That [keeps a delayed admission from undoing a rollback](bug-clusters-know-no-steps.md), so it was left as it is. Clients are served meanwhile.
+The same loop [starved steps](bug-repeated-pause-starves-steps.md).
 
 **Test.** `simulation` TestRepeatedPausesAndResumesDelayNoRecovery; `core` TestDecisionThatIgnoresPausesIsOrderedBeforeThem, TestPauseInvalidatesAProposedPromote
-and TestResumeWithAnotherPlanInvalidatesEveryDecision. TestKnownIssueRepeatedPauseDelaysAMoveBack is an expected failure.
+and TestResumeWithAnotherPlanInvalidatesEveryDecision.

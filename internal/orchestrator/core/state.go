@@ -238,9 +238,12 @@ func (s State) applyDecision(decision Decision, origin Origin) (State, error) {
 // getBaseVersion returns the latest version that did more than pause or resume the site.
 func (s SiteState) getBaseVersion() uint64 { return s.Version - s.ImmediateStepCount }
 
-// IsCommandCurrent reports whether command, which followed from the site at version, still does. A pause can only hold a route update.
+// getBaseSerial returns the StepSerial of getBaseVersion. It requires Record.countsSteps, so that each later version took one serial.
+func (s SiteState) getBaseSerial() uint64 { return s.Record.StepSerial - s.ImmediateStepCount }
+
+// IsCommandCurrent reports whether command, which followed from the site at version, still does. A pause can only hold a route update, and none toward the source.
 func (s SiteState) IsCommandCurrent(command *replication.Command, version uint64) bool {
-	return version == s.Version || command.Route == nil && s.hasOnlyPausedSince(version)
+	return version == s.Version || (command.Route == nil || command.Route.Destination == s.Site.Source.Name) && s.hasOnlyPausedSince(version)
 }
 
 // hasOnlyPausedSince reports whether version has been superseded, but only by pauses and resumes.

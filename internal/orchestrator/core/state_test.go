@@ -95,20 +95,37 @@ func TestResumeWithAnotherPlanInvalidatesEveryDecision(t *testing.T) {
 	}
 }
 
-// See journal/bug-repeated-pause-delays-recovery.md.
-func TestKnownIssueRepeatedPauseDelaysAMoveBack(t *testing.T) {
+func TestRepeatedPausesAndResumesStarveNoStep(t *testing.T) {
+	for _, test := range []struct{ setup, step, repeatedSteps string }{
+		{"seed", "run", "resume"},
+		{"run", "rollback all", "pause"},
+		{"run", "rollback all", "resume"},
+		{"run", "rollback all", "pause resume"},
+	} {
+		t.Run(test.step+" with "+test.repeatedSteps, func(t *testing.T) {
+			s := newSimulation(t, 1)
+			s.runSteps(test.setup)
+			id, steps := s.submitStep(test.step), strings.Fields(test.repeatedSteps)
+			s.runUntil("the step ends", func() bool {
+				s.submitStep(steps[s.tickCount%len(steps)])
+				return s.getRecord().Operation == nil
+			})
+			s.expectOutcome(id, OutcomeDone)
+		})
+	}
+}
+
+func TestPauseSupersedesOnlyARouteUpdateTowardTheTarget(t *testing.T) {
 	s := newSimulation(t, 1)
-	s.runSteps("run")
-	s.submitStep("rollback all")
-	for range 150 {
-		s.submitStep("pause")
-		s.runTick()
+	s.runSteps("seed", "resume", "resume")
+	version := s.state.Sites[s.Name].Version
+	s.runSteps("pause")
+	for _, destination := range []*fakeCluster{s.source, s.target} {
+		command := &replication.Command{Route: &replication.RouteUpdate{Destination: destination.Name}}
+		if isCurrent := s.state.Sites[s.Name].IsCommandCurrent(command, version); isCurrent != (destination == s.source) {
+			t.Errorf("IsCommandCurrent = %t for destination %s", isCurrent, destination.Name)
+		}
 	}
-	s.expectTransitions("attach promote rollback")
-	if s.getRoute("routing").Home != s.source.Name {
-		t.Skip("expected failure: the second group does not move back while pause is repeated")
-	}
-	t.Error("both groups have moved back; remove the known issue")
 }
 
 func TestApplyRejectsAForcedRollbackAfterDetach(t *testing.T) {

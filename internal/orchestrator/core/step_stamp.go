@@ -50,8 +50,12 @@ func (f *siteFacts) canStoreStep(cluster *clusterFacts) bool {
 }
 
 func (f *siteFacts) lacksLastStep(cluster *clusterFacts) bool {
+	return f.lacksStep(cluster, f.record.StepSerial)
+}
+
+func (f *siteFacts) lacksStep(cluster *clusterFacts, serial uint64) bool {
 	control := &cluster.latest.Control
-	return f.canStoreStep(cluster) && control.Ballot <= f.record.Ballot && control.LastStep.Serial < f.record.StepSerial
+	return f.canStoreStep(cluster) && control.Ballot <= f.record.Ballot && control.LastStep.Serial < serial
 }
 
 func (t *tick) sendLastStep() {

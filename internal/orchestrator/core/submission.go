@@ -145,12 +145,16 @@ func (s State) applySubmission(entry Entry) (State, error) {
 			conflict = cmp.Or(conflict, describeHaltedSequence(name))
 		}
 		site.appendAudit(entry.Origin, submission.Step.String(), progress.Outcome, progress.Message)
-		// A script that repeats a refused step, a pause or a resume must not hold up a recovery.
+		// A script that repeats a refused step, a pause or a resume must not hold up a recovery or another step.
 		switch {
 		case changesOnlyHistory:
 			s = s.storeSite(site)
 		case submission.Step.isImmediate() && !s.HasEarlierRules && site.differsOnlyInPause(before):
-			site.Version, site.ImmediateStepCount = site.Version+1, site.ImmediateStepCount+1
+			if site.repeatsImmediateStep(before) {
+				site.Record = before.Record
+			} else {
+				site.Version, site.ImmediateStepCount = site.Version+1, site.ImmediateStepCount+1
+			}
 			s = s.storeSite(site)
 		default:
 			s = s.replaceSite(site)
@@ -163,6 +167,11 @@ func (s State) applySubmission(entry Entry) (State, error) {
 func (s SiteState) differsOnlyInPause(before SiteState) bool {
 	before.Record.StepSerial, before.Record.IsResumed = s.Record.StepSerial, s.Record.IsResumed
 	return s.Record == before.Record && s.IsInactive == before.IsInactive && s.Replaced == before.Replaced && len(before.getPlan().ListDifferences(s.getPlan())) == 0
+}
+
+// repeatsImmediateStep reports whether the pause or resume that followed before is the same as the one that made before.Version.
+func (s SiteState) repeatsImmediateStep(before SiteState) bool {
+	return before.ImmediateStepCount > 0 && s.Paused == before.Paused && s.Record.IsResumed == before.Record.IsResumed
 }
 
 func describeHaltedSequence(site string) string {
