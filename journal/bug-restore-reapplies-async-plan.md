@@ -7,7 +7,7 @@ After the restore the site left sync mode within 5 s, and so could not survive t
 
 **Fix.** An adoption of a later epoch marks the plan as unconfirmed, and such a plan detaches nothing. Any accepted step that is checked against the running plan confirms it.
 
-**Cost.** A site that should be async can stay in sync mode until the next step. The clusters store no plan, so the other settings still return with the log, and a source that was
-[already detached](bug-restored-plan-blocks-reattach.md) stays so under the restored plan. `status` shows `plan_differs`.
+**Cost.** A site that should be async can stay in sync mode until the next step. The clusters store no plan, so the other settings still return with the log, and `status` shows `plan_differs`.
+A source that was already detached needed [another fix](bug-restored-plan-keeps-site-async.md).
 
 **Test.** `core` TestRestoredPlanDetachesNoSourceUntilAStepConfirmsIt.

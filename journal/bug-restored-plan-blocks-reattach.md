@@ -6,6 +6,6 @@
 
 **Fix.** Under such a plan, a detach that this log has decided is undone. An adopted async epoch stays async, so no site changes its mode through a restore.
 
-**Limit.** A source that was already detached at the restore waits for `resume --replace-plan`, because the clusters store no plan.
+A source that was already detached at the restore needed [another fix](bug-restored-plan-keeps-site-async.md).
 
 **Test.** `core` TestRestoredPlanKeepsTheModeAcrossASourceFailure.

@@ -134,11 +134,13 @@ type Ballot uint64
 
 // StepStamp is the clusters' copy of what the operator has ordered, which outlasts a loss of the orchestrator's log.
 type StepStamp struct {
-	// Serial increases with each adoption, and each step that holds, resumes or undoes others.
+	// Serial increases with each adoption, each change of IsSyncPlanned, and each step that holds, resumes or undoes others.
 	Serial   uint64 `field:"1" json:"serial"`
 	IsPaused bool   `field:"2" json:"is_paused,omitempty"`
 	// PausedAt, in Unix microseconds, is 0 without IsPaused. No step that the pausing log knows has a later time.
 	PausedAt int64 `field:"3" json:"paused_at,omitempty"`
+	// IsSyncPlanned is true unless the running plan sets async_reverse_mirror.
+	IsSyncPlanned bool `field:"4" json:"is_sync_planned,omitempty"`
 }
 
 // IsUnproven reports whether the cluster waits for another party to vouch for its disks.

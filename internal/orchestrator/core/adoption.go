@@ -196,12 +196,10 @@ func (t *tick) adoptConfiguration(newest replication.Configuration, source, targ
 	t.endAdoption()
 	t.decide(DecisionAdopt, "the clusters are at epoch %d (%s, %s)", newest.Epoch, newest.Primary, newest.Mode)
 	lacksStep, lacksEpoch := t.adoptLastStep(source, target, t.source.latest, t.target.latest), decided.Epoch != 0 && newest.Epoch > decided.Epoch
-	operation := t.record.Operation
-	isPlanConfirmed := t.record.IsResumed || operation != nil && !operation.PredatesRestart && !operation.Step.isStopping()
-	if lacksEpoch && !isPlanConfirmed && !t.state.HasEarlierRules {
+	if lacksEpoch && !t.record.isPlanConfirmed() && !t.state.HasEarlierRules {
 		t.next.MayLackPlan = true
 	}
-	if operation != nil &&
+	if operation := t.record.Operation; operation != nil &&
 		(operation.PredatesRestart && (lacksStep || lacksEpoch) || lacksEpoch && (operation.TaskStarted || operation.TaskIndex > 0)) {
 		t.endOperation(OutcomeInterrupted, olderLogMessage)
 	}

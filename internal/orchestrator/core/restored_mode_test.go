@@ -24,3 +24,28 @@ func TestRestoredPlanKeepsTheModeAcrossASourceFailure(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoredLogLearnsThePlannedModeFromTheClusters(t *testing.T) {
+	for _, step := range []string{"resume", "move billing"} {
+		for _, expected := range []replication.Mode{replication.ModeSync, replication.ModeAsync} {
+			s := newSimulation(t, 1)
+			s.plan.AsyncReverseMirror = true
+			s.runSteps("run")
+			backup := s.state
+			s.source.down = true
+			s.runFor(5 * time.Second)
+			s.plan.AsyncReverseMirror = expected == replication.ModeAsync
+			s.runSteps(step)
+			// The second restore meets the stamp of the first one's adoption.
+			for range 2 {
+				s.runFor(time.Second)
+				s.restoreLog(backup)
+			}
+			s.source.down = false
+			s.runFor(10 * time.Second)
+			if mode := s.getRecord().Transition.To.Mode; mode != expected {
+				t.Errorf("mode = %s after %s, expected %s", mode, step, expected)
+			}
+		}
+	}
+}

@@ -153,6 +153,8 @@ type Decision struct {
 	IgnoresPause bool `json:"ignores_pause,omitempty"`
 	// Pauses restores a pause that the log has lost.
 	Pauses bool `json:"pauses,omitempty"`
+	// PlansSync clears Settings.AsyncReverseMirror, as a plan that the log has lost did.
+	PlansSync bool `json:"plans_sync,omitempty"`
 	// Outcome, if set, ends the running operation with Message.
 	Outcome Outcome `json:"outcome,omitempty"`
 	Message string  `json:"message,omitempty"`
@@ -226,6 +228,7 @@ func (s State) applyDecision(decision Decision, origin Origin) (State, error) {
 		decision.Record.Operation = nil
 	}
 	site.Record, site.Paused = decision.Record, site.Paused || decision.Pauses
+	site.Settings.AsyncReverseMirror = site.Settings.AsyncReverseMirror && !decision.PlansSync
 	if site.Replaced != nil && decision.Outcome != "" {
 		if decision.Outcome == OutcomeRefused && running != nil {
 			s, site = s.undoRefusedStep(site, running.PredatesRestart)
@@ -257,6 +260,7 @@ func (s SiteState) rebaseDecision(decision Decision) Decision {
 		decision.Record.StepSerial += s.Version - decision.Version
 	}
 	decision.Record.MayLackPlan = decision.Record.MayLackPlan && !s.Record.IsResumed
+	decision.PlansSync = decision.PlansSync && !s.Record.IsResumed
 	decision.Version, decision.Record.IsResumed, decision.Pauses = s.Version, s.Record.IsResumed, false
 	return decision
 }

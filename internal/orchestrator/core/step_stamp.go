@@ -7,14 +7,14 @@ import (
 	"github.com/zorvanne/cutover/internal/version"
 )
 
-// countStep counts an accepted step that holds, resumes or undoes others, and a record's first step. It precedes startStep.
+// countStep counts an accepted step that holds, resumes or undoes others or changes the planned mode, and a record's first step. It precedes startStep.
 // Until an adoption the serial stays, so that a cluster with a higher one shows that the log is old.
-func (s *SiteState) countStep(step Step) {
+func (s *SiteState) countStep(step Step, changesMode bool) {
 	isRepeated := false
 	if count := len(s.History); count > 0 && s.Record.Operation == nil && !step.isImmediate() {
 		isRepeated = s.History[count-1].Step == step && s.History[count-1].Outcome == OutcomeDone
 	}
-	if s.Record.countsSteps() && !isRepeated && (step.isStopping() || step.isImmediate() || s.Record.StepSerial == 0) {
+	if s.Record.countsSteps() && (changesMode || !isRepeated && (step.isStopping() || step.isImmediate() || s.Record.StepSerial == 0)) {
 		s.Record.StepSerial++
 	}
 	if step.isImmediate() {
@@ -25,7 +25,7 @@ func (s *SiteState) countStep(step Step) {
 func (r Record) countsSteps() bool { return r.Transition.To.Epoch > 0 && !r.IsUnproven }
 
 func (s SiteState) getStepStamp() replication.StepStamp {
-	stamp := replication.StepStamp{Serial: s.Record.StepSerial, IsPaused: s.Paused}
+	stamp := replication.StepStamp{Serial: s.Record.StepSerial, IsPaused: s.Paused, IsSyncPlanned: !s.Settings.AsyncReverseMirror}
 	if s.Paused {
 		stamp.PausedAt = int64(s.Record.Ballot) // A pause that an adoption has restored is in no audit record.
 		for _, record := range s.Audit {
@@ -78,7 +78,13 @@ func (t *tick) adoptLastStep(statuses ...*replication.Status) (isLogOlder bool) 
 		}
 	}
 	t.next.StepSerial, t.next.IsResumed, t.decision.Pauses = last.Serial+1, false, last.IsPaused && !t.record.IsResumed && !t.durable.hasResumeAfter(last)
+	t.decision.PlansSync = last.IsSyncPlanned && t.settings.AsyncReverseMirror && !t.record.isPlanConfirmed()
 	return last.Serial > t.record.StepSerial
+}
+
+// isPlanConfirmed reports whether a step since the orchestrator's restart was checked against the running plan.
+func (r Record) isPlanConfirmed() bool {
+	return r.IsResumed || r.Operation != nil && !r.Operation.PredatesRestart && !r.Operation.Step.isStopping()
 }
 
 // adoptLateStep continues after a step that the adoption missed, because its cluster was down or the log had the earlier rules.

@@ -210,7 +210,7 @@ func (s State) submit(submission Submission, index int, reason string) (State, S
 		}
 	}
 	site.Record.MayLackPlan = site.Record.MayLackPlan && submission.Step.isStopping()
-	site.countStep(submission.Step)
+	site.countStep(submission.Step, site.Settings.AsyncReverseMirror != stored.Settings.AsyncReverseMirror)
 	site.startStep(submission, index)
 	if !submission.Step.isImmediate() {
 		operation := *site.Record.Operation
