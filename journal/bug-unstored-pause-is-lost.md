@@ -11,5 +11,8 @@
 | Pause after each restart of the orchestrator's quorum | A restore looks like a restart, after which a run must continue unaided. |
 | Store it on the bridges too | They have no disks, and a restore of the site restarts them. |
 | Refuse a pause that no cluster stores | The operator could not hold a migration during an outage. |
+| Exit 1, and keep the pause | The pause is in effect and on a quorum's disks. A script that pauses and then rolls back would stop halfway, in an outage. |
 
-**Test.** `internal/knownissues/testdata/site/unstored-pause-is-lost.sh`, expected to fail.
+The result of such a `pause` was the same as that of a stored one. It now has a warning. That comes from the leader's view of the primary, so it is not in the log.
+
+**Test.** `internal/knownissues/testdata/site/unstored-pause-is-lost.sh`, expected to fail; `core` TestPauseWarnsUntilThePrimaryStoresIt.

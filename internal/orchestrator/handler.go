@@ -105,12 +105,14 @@ func (s *server) handleProgress(writer http.ResponseWriter, request *http.Reques
 		writeError(writer, http.StatusNotFound, "the orchestrator has no operation %q on site %q; repeat the command", id, site)
 		return
 	}
-	if driver, found := s.getDriver(site); found && !hasEnded {
-		if latest := *driver.progress.Load(); latest.ID == runningID {
+	var observation core.Observation
+	if driver, found := s.getDriver(site); found {
+		observation = driver.observer.GetObservation()
+		if latest := *driver.progress.Load(); !hasEnded && latest.ID == runningID {
 			progress, progress.ID = latest, id
 		}
 	}
-	writeJSON(writer, http.StatusOK, progress)
+	writeJSON(writer, http.StatusOK, s.log.getSnapshot().Sites[site].AddPauseWarning(progress, observation))
 }
 
 func (s *server) handleSubmission(writer http.ResponseWriter, request *http.Request) {

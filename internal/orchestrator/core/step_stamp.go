@@ -2,6 +2,7 @@ package core
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/version"
@@ -127,7 +128,23 @@ func (t *tick) reconcilePause() {
 func (s SiteState) IsPauseStored(observation Observation) bool {
 	f := newSiteFacts(s.Site, s.Settings, s.Record, observation)
 	lacksPause := func(cluster *clusterFacts) bool {
-		return f.canStoreStep(cluster) && (!cluster.latest.Control.LastStep.IsPaused || f.lacksLastStep(cluster))
+		return f.canStoreStep(cluster) && !f.holdsPause(cluster)
 	}
 	return !s.Paused || !lacksPause(f.source) && !lacksPause(f.target)
+}
+
+func (f *siteFacts) holdsPause(cluster *clusterFacts) bool {
+	return f.canStoreStep(cluster) && cluster.latest.Control.LastStep.IsPaused && !f.lacksLastStep(cluster)
+}
+
+// AddPauseWarning returns progress, with a warning if it is the result of a pause that the primary is not known to store.
+func (s SiteState) AddPauseWarning(progress Progress, observation Observation) Progress {
+	if progress.Step.Action != ActionPause || progress.Outcome != OutcomeDone || !s.Paused {
+		return progress
+	}
+	if f := newSiteFacts(s.Site, s.Settings, s.Record, observation); !f.isRetired() && (f.needsAdoption() || !f.holdsPause(f.primary)) {
+		const warning = "; warning: the primary has not confirmed this pause, so repeat it if the orchestrator is restored"
+		progress.Message = strings.Replace(progress.Message, "; next: ", warning+"; next: ", 1)
+	}
+	return progress
 }

@@ -2,6 +2,7 @@ package core
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -121,4 +122,18 @@ func TestLogWithTheEarlierRulesCatchesUpOnceItIsRaised(t *testing.T) {
 	s.runFor(time.Second)
 	s.expectOutcome(s.submitStep("move billing"), OutcomeRefused, "paused")
 	s.runSteps("resume", "move billing")
+}
+
+func TestPauseWarnsUntilThePrimaryStoresIt(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.runSteps("seed")
+	id := s.submitStep("pause")
+	for _, isPrimaryDown := range []bool{true, false} {
+		s.source.down = isPrimaryDown
+		s.runFor(5 * time.Second)
+		progress := s.state.Sites[s.Name].AddPauseWarning(s.waitForOutcome(s.Name, id), s.views)
+		if progress.Outcome != OutcomeDone || strings.Contains(progress.Message, "warning: ") != isPrimaryDown {
+			t.Errorf("the pause is %s with message %q; isPrimaryDown = %t", progress.Outcome, progress.Message, isPrimaryDown)
+		}
+	}
 }
