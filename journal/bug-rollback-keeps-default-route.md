@@ -10,6 +10,6 @@ A client of a group that the plan omits then started, and was routed to the targ
 **Cost.** One more task after a takeover.
 
 **Limit.** By reading, an orchestrator replica of feature version 2 that becomes the leader before this task ends stops there with `group "all" has no clients`. Repeat `rollback all` under an upgraded leader.
-Omitting the task while such a replica remains was rejected: the step would succeed with the wrong route.
+Omitting the task while such a replica remains was rejected: the step would succeed with the wrong route. So it would if the move were part of a task that such a replica accepts, because that build cannot move the default route.
 
-**Test.** `core` TestRollbackAllReturnsTheDefaultRoute.
+**Test.** `core` TestRollbackAllReturnsTheDefaultRoute. TestKnownIssueOlderLeaderRefusesTheDefaultRoute is an expected failure: it applies that build's check to each logged task.

@@ -350,16 +350,42 @@ func TestFinishedTargetIsTheNextSource(t *testing.T) {
 	s.checkWrites()
 }
 
-func TestRollbackAllReturnsTheDefaultRoute(t *testing.T) {
-	s := newSimulation(t, 1)
-	s.runSteps("seed")
-	// A takeover leaves these routes once the plan's groups have moved back.
+// setTakeoverRoutes sets and returns the routes that a takeover leaves once the plan's groups have moved back.
+func (s *simulation) setTakeoverRoutes() replication.Routes {
 	routes := s.source.control.Routes.Reset(s.target.Name, 3)
 	for _, group := range s.ListGroups() {
 		routes = routes.With(routes.Get(group).Advance(replication.RouteUpdate{Destination: s.source.Name, Fence: true}))
 	}
 	s.source.control.Routes, s.target.control.Routes = routes, routes
 	s.runFor(time.Second)
+	return routes
+}
+
+// A leader of feature version 2 applies checkGroup to every task that moves a group. See journal/bug-rollback-keeps-default-route.md.
+func TestKnownIssueOlderLeaderRefusesTheDefaultRoute(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.state.HasEarlierRules = true
+	s.runSteps("seed")
+	s.setTakeoverRoutes()
+	var failed *refusal
+	s.onDecision = func(Decision) {
+		if site := s.state.Sites[s.Name]; failed == nil && site.Record.Operation.isAtTask(taskMoveBack) {
+			task := site.Record.Operation.Tasks[site.Record.Operation.TaskIndex]
+			failed = newSiteFacts(site.Site, site.Settings, site.Record, s.views).checkGroup(task.Group)
+		}
+	}
+	s.runSteps("rollback all")
+	s.expectHome("unlisted", s.source.Name)
+	if failed != nil {
+		t.Skipf("expected failure: an older leader would stop with %q", failed.reason)
+	}
+	t.Error("an older leader accepts every task; remove the known issue")
+}
+
+func TestRollbackAllReturnsTheDefaultRoute(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.runSteps("seed")
+	routes := s.setTakeoverRoutes()
 	s.runSteps("rollback all")
 	s.expectHome("unlisted", s.source.Name)
 	if epoch := s.getRoute("unlisted").Epoch; epoch <= routes.Default.Epoch {
