@@ -54,13 +54,25 @@ func summarizeStatus(sites []core.SiteStatus) string {
 // waitForAgreement waits until the summary of "cutover status" matches pattern, and the page shows the same.
 func (b browser) waitForAgreement(p topology, pattern string) {
 	b.t.Helper()
+	b.waitForSummary(p, pattern, summaryExpression, summarizeStatus)
+}
+
+// waitForNextCommand is waitForAgreement for the command that the first site suggests.
+func (b browser) waitForNextCommand(p topology, pattern string) {
+	b.t.Helper()
+	b.waitForSummary(p, pattern, `document.querySelector("#site-0 .next code")?.textContent ?? ""`, func(sites []core.SiteStatus) string { return sites[0].Next })
+}
+
+// waitForSummary waits until summarize, given the sites of "cutover status", matches pattern and equals the page's value of expression.
+func (b browser) waitForSummary(p topology, pattern, expression string, summarize func([]core.SiteStatus) string) {
+	b.t.Helper()
 	testsupport.RequireNoError(b.t, testbed.WaitUntil(b.ctx, waitTimeout, func(context.Context) error {
 		output, err := exec.CommandContext(b.ctx, os.Args[0], "status", "--json", "--plan", filepath.Join(p.directory, testbed.PlanFile)).Output()
 		testsupport.RequireNoError(b.t, err)
 		var report struct{ Sites []core.SiteStatus }
 		testsupport.RequireNoError(b.t, json.Unmarshal(output, &report))
-		expected := summarizeStatus(report.Sites)
-		actual, err := chromedp.Run(b.ctx, chromedp.Evaluate[string](summaryExpression))
+		expected := summarize(report.Sites)
+		actual, err := chromedp.Run(b.ctx, chromedp.Evaluate[string](expression))
 		if err == nil && (actual != expected || !regexp.MustCompile(pattern).MatchString(expected)) {
 			err = fmt.Errorf("the page shows %q and status %q, expected both to match %q", actual, expected, pattern)
 		}
@@ -86,6 +98,7 @@ func TestOverviewAgreesWithStatus(t *testing.T) {
 	p.runStep("site-1", core.Step{Action: core.ActionPromote}, true)
 	p.Select(0, testbed.RoleTarget)[2:].Terminate()
 	b.waitForAgreement(p, "^source,nothing to undo,unknown,ready,5/5,no quorum,2/5,mirror_unknown,")
+	b.waitForNextCommand(p, "cutover")
 	b.waitForText(".overview .bad", "promote: undone")
 	b.waitForText("#site-0 .step.bad", "cluster source is the primary again")
 	b.saveScreenshot("forced-rollback")
@@ -107,6 +120,9 @@ func TestReplicaWithoutAQuorumAgreesWithStatus(t *testing.T) {
 	p.runStep("site-1", core.Step{Action: core.ActionPromote}, true)
 	b.waitForText(".writes.target", "sync")
 	b.waitForText(".rollback.bad", "no orchestrator leader")
+	b.waitForSummary(p, "^target,unavailable,following,ready,5/5,ready,5/5$", summaryExpression, func(sites []core.SiteStatus) string {
+		return strings.Replace(summarizeStatus(sites), ",available,", ",unavailable,", 1)
+	})
 
 	replicas[1:].Terminate()
 	b.waitForAgreement(p, "^target,unavailable,following,ready,5/5,ready,5/5$")

@@ -187,6 +187,7 @@ func TestDashboardFollowsAMigration(t *testing.T) {
 
 	bed.Select(0, testbed.RoleSource).Terminate()
 	b.waitForText(".rollback.bad", "unavailable", "the source is detached")
+	b.requireTrue(`!document.querySelector(".step").textContent.includes("rollback is available")`)
 	b.waitForText(".tile.bad", "unknown")
 	b.waitForText(".notice.bad", "cluster source has 0 of 5 nodes ready", "cutover preflight")
 	b.waitForText("svg .mark.bad", "detach")
