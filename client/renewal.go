@@ -22,8 +22,6 @@ const (
 	minRenewalTimeout = 2 * time.Second
 	// Other requests may delay a renewal by this fraction of the shortest TTL.
 	uploadDelayDivisor = 8
-	// From minUnpacedTTL, a renewal that times out behind an upload has time to use another node, and the round trips of an upload window are saved.
-	minUnpacedTTL = 10 * time.Second
 	// unreachedSendClock backdates nothing, but like any send clock it tells the store that the holder renews every third of the TTL.
 	unreachedSendClock = time.Duration(math.MaxInt64)
 )
@@ -42,9 +40,6 @@ type Renewal struct {
 
 // limitUploads precedes a grant of ttl, because its renewals cannot overtake what has been sent by then.
 func (c *Client) limitUploads(ttl time.Duration) {
-	if ttl >= minUnpacedTTL {
-		return
-	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if delay := max(ttl, time.Second) / uploadDelayDivisor; c.maxUploadDelay == 0 || delay < c.maxUploadDelay {

@@ -116,8 +116,8 @@ func TestClientLeavesAOneWayConnectionWithoutALongRequest(t *testing.T) {
 	}
 }
 
-func TestOnlyAShortLeaseLimitsUploads(t *testing.T) {
-	for ttlSeconds, expectedDelay := range map[int64]time.Duration{3: 375 * time.Millisecond, 9: 1125 * time.Millisecond, 10: 0, 60: 0} {
+func TestEveryLeaseLimitsUploads(t *testing.T) {
+	for ttlSeconds, expectedDelay := range map[int64]time.Duration{3: 375 * time.Millisecond, 9: 1125 * time.Millisecond, 10: 1250 * time.Millisecond, 60: 7500 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			c := startHeartbeatClient(t, ttlSeconds)
 			_, err := c.Grant(t.Context(), time.Duration(ttlSeconds)*time.Second)

@@ -28,13 +28,30 @@ It is now computed from the rate during each marker's round trip.
 After 1 s without an upload the window starts again at 64 KiB, and at most doubles in a round trip. One frame type and one field of Accept are new, so the window needs upgraded nodes: with older ones no put failed, but every lease lapsed.
 
 **Regression (partly fixed).** A model tester of this fix found that a put of 1.4 MB after a pause took five or six round trips with any TTL:
-2.87 s against 1.12 s, at a round trip of 400 ms and a TTL of 60 s. A TTL of 10 s or more now starts no window, and that put took 0.55 s.
-On the buffered uplink such a renewal times out and uses another node, as before the window: ten clients with a TTL of 10 s had no lapse and no failed put,
-and 10 dials against 0 with the window. That does not help if all connections share one buffer.
+2.87 s against 1.12 s, at a round trip of 400 ms and a TTL of 60 s. A TTL of 10 s or more then started no window, and that put took 0.55 s.
+On the buffered uplink such a renewal timed out and used another node, as before the window: ten clients with a TTL of 10 s had no lapse and no failed put,
+and 10 dials against 0 with the window.
 
-**Still open.** With a shorter TTL the put takes up to 4.7 s. A larger initial window, or one that outlasts a pause, was not tried:
-the link may be slow by then, and a renewal cannot overtake what has been sent. `TestKnownIssueUploadWindowDelaysAPutOnADistantLink` is expected to fail.
+**Second regression.** A model developer then gave all connections one buffer, as a router does. At 100 kB/s, leases of 10 and 20 s lapsed behind two such puts, as with `f45320d`.
+Every TTL has a window again, and from 10 s it starts at 24 KiB for each second of the TTL. None of ten such leases lapsed, and no client dialed.
+With 52 KiB for each second, the lease of 10 s still lapsed. The cost is in the longest put of 1.4 MB after a pause:
 
-**What remains** of the lapses belongs to the known issue of too little network: the link must carry 64 KiB within about a third of the TTL.
+| Link, through a proxy that terminates TCP | `f45320d` | TTL of 10 s | TTL of 3 s |
+|---|---|---|---|
+| round trip of 400 ms | 0.6 s | 1.3 s | 2.1 s |
+| round trip of 100 ms, and up to 250 ms of jitter each way | 0.8 s | 1.8 s | 3.2 s |
+| saturated downlink | 0.9 s | 1.6 s | 4.8 s |
 
-**Tests.** `TestPathBuffersLittleAheadOfARenewal`, `TestOnlyAShortLeaseLimitsUploads` and `TestUploadIsWrittenInSmallBatches` in `client`, and `upload_window_test.go` in `internal/wire/mux`.
+**Still open.** The last column. `TestKnownIssueUploadWindowDelaysAPutOnADistantLink` is expected to fail.
+With packets delayed in a TUN device instead, for a round trip of 400 ms, the longest put of `f45320d` also took 3.0 to 3.2 s, against 3.1 to 3.4 s.
+But it completed 8 or 9 puts in 20 s, against 5 with a TTL of 3 or 6 s.
+
+**Failed attempts.** Both traded the put's delay for a lost lease.
+
+- On a path of over 150 ms, we estimated the rate from each burst's queueing and let the window grow fivefold in a round trip. The column became 1.4, 2.7 and 3.5 s.
+  But a shaper's burst allowance looks like a fast link: behind one of 1 s, at 100 and 250 kB/s, both leases of 3 s lapsed, and neither did before.
+- We kept the window across pauses. In the model of `upload_window_test.go`, a renewal then waited 3.8 s on a link that had slowed meanwhile.
+
+**What remains** of the lapses belongs to the known issue of too little network: the link must carry the initial window within about a third of the TTL.
+
+**Tests.** `TestPathBuffersLittleAheadOfARenewal`, `TestEveryLeaseLimitsUploads` and `TestUploadIsWrittenInSmallBatches` in `client`, and `upload_window_test.go` in `internal/wire/mux`.

@@ -11,6 +11,10 @@ const (
 	maxQueuedMarkers = 2 * maxWindowMarkers
 	// windowIdleTimeout is the time without a marker in flight after which the measurements of the path are discarded.
 	windowIdleTimeout = time.Second
+	// From a maxDelay of minLongDelay, which is that of a TTL of 10 s, the window starts with initialMarkersPerSecond
+	// for each second of it. The largest request then needs at most three round trips.
+	minLongDelay            = 1250 * time.Millisecond
+	initialMarkersPerSecond = 12
 )
 
 // uploadWindow bounds the time for which a priority message waits behind the bytes that a proxy or a router has buffered.
@@ -39,10 +43,17 @@ func (w *uploadWindow) isOpen() bool {
 	return w == nil || len(w.markers) < minWindowMarkers+w.extraMarkerCount
 }
 
+func (w *uploadWindow) getInitialExtraCount() int {
+	if w.maxDelay < minLongDelay {
+		return 0
+	}
+	return int(min(w.maxDelay.Seconds()*initialMarkersPerSecond, maxWindowMarkers)) - minWindowMarkers
+}
+
 // recordFrame returns the number of markers that must follow a frame of size bytes.
 func (w *uploadWindow) recordFrame(now time.Time, size int) (markerCount int) {
 	if len(w.markers) == 0 && now.Sub(w.echoedAt) > windowIdleTimeout {
-		w.extraMarkerCount, w.minRoundTrip = 0, 0
+		w.extraMarkerCount, w.minRoundTrip = w.getInitialExtraCount(), 0
 	}
 	for w.unmarkedBytes += size; w.unmarkedBytes >= markerBytes; w.unmarkedBytes -= markerBytes {
 		w.markers = append(w.markers, sentMarker{now, len(w.markers) + 1})
@@ -73,7 +84,7 @@ func (w *uploadWindow) recordEcho(now time.Time) error {
 }
 
 // LimitUploadDelay keeps other messages from delaying a renewal by much more than maxDelay, which must be positive,
-// or than the transfer of 64 KiB. It has no effect if the server does not echo markers.
+// or than the transfer of the initial window. It has no effect if the server does not echo markers.
 func (c *Client) LimitUploadDelay(maxDelay time.Duration) {
 	if c.serverEchoesMarkers {
 		c.outbox.limitUploadDelay(maxDelay)
@@ -86,7 +97,9 @@ func (o *outbox) limitUploadDelay(maxDelay time.Duration) {
 	if o.scheduler.window == nil {
 		o.scheduler.window = &uploadWindow{}
 	}
-	o.scheduler.window.maxDelay = maxDelay
+	w := o.scheduler.window
+	w.maxDelay = maxDelay
+	w.extraMarkerCount = min(w.extraMarkerCount, w.getInitialExtraCount())
 }
 
 func (o *outbox) handleEcho() (err error) {

@@ -85,6 +85,21 @@ func TestMarkersBeyondTheWindowAreMalformed(t *testing.T) {
 	}
 }
 
+func TestUploadWindowOfALongLeaseStartsLarger(t *testing.T) {
+	const roundTrip = 400 * time.Millisecond
+	for ttl, expectedCount := range map[time.Duration]int{10 * time.Second: 3, time.Minute: 2, time.Hour: 1} {
+		start := time.Unix(0, 0)
+		end, _ := simulateUpload(t, &uploadWindow{maxDelay: ttl / 8}, start, 1536<<10, 100_000_000, roundTrip)
+		if count := int(end.Sub(start) / roundTrip); count != expectedCount {
+			t.Errorf("the largest request takes %d round trips with a TTL of %v, expected %d", count, ttl, expectedCount)
+		}
+		// A renewal times out after a third of the TTL.
+		if _, maxWait := simulateUpload(t, &uploadWindow{maxDelay: ttl / 8}, start, 20_000_000, 100_000, roundTrip); maxWait+roundTrip > ttl/3 {
+			t.Errorf("a renewal waits %v at 100 kB/s with a TTL of %v, expected at most %v", maxWait, ttl, ttl/3-roundTrip)
+		}
+	}
+}
+
 func TestKnownIssueUploadWindowDelaysAPutOnADistantLink(t *testing.T) {
 	start := time.Unix(0, 0)
 	end, _ := simulateUpload(t, &uploadWindow{maxDelay: 375 * time.Millisecond}, start, 1_400_000, 100_000_000, 400*time.Millisecond)
