@@ -57,11 +57,15 @@ type call struct {
 // Do executes request, retrying until ctx ends. It ignores the request's ID,
 // OldestPending, FloorSequence, Group, GroupEpoch and Timeout, and does not modify it.
 // Floor counts only in a Monotonic read, and only if it exceeds GetFloor.
+// A renewal whose reply shows that a [Lease] of this client is gone ends that Lease.
 //
 // A write takes effect at most once. If it fails and may have taken effect, the
 // error matches kv.ErrUnknownOutcome, and also ctx's error or ErrClosed if that
 // was the cause. Any other error means that it had no effect.
 func (c *Client) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
+	if request.Renew != nil {
+		return c.executeCallerRenewal(ctx, request)
+	}
 	return c.executeCall(ctx, request, 0)
 }
 
@@ -88,7 +92,7 @@ func (c *Client) executeCall(ctx context.Context, request *kv.Request, timeUntil
 	}
 	response, err := k.retryUntilDone(ctx)
 	if request.Grant != nil && (err == nil || errors.Is(err, kv.ErrUnknownOutcome)) {
-		c.supersedeGrant(request.Grant.ID)
+		c.supersedeGrant(&k.request, response)
 	}
 	return response, err
 }

@@ -1,34 +1,55 @@
 package client
 
-import "github.com/zorvanne/cutover/kv"
+import (
+	"slices"
 
-// minEndedGrantCount is how many ids of ended leases a client remembers at least. It remembers at most twice as many.
-const minEndedGrantCount = 16384
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
+)
 
-// endedGrants holds the latest grant of each id whose lease a client has stopped renewing. The zero value is empty.
+const (
+	// minEndedGrantCount is how many ids of ended leases a client remembers at least. It remembers at most twice as many.
+	minEndedGrantCount = 16384
+	// maxUnresolvedGrantCount is how many of the latest grants with an unknown outcome it remembers for each.
+	maxUnresolvedGrantCount = 16
+)
+
+// endedGrants holds, for each id whose lease a client has stopped renewing, its latest confirmed grant and then
+// the later ones with an unknown outcome. A stored slice is never modified. The zero value is empty.
 type endedGrants struct {
-	newer, older map[kv.LeaseID]kv.GrantID
+	newer, older map[kv.LeaseID][]kv.GrantID
 }
 
-func (g *endedGrants) recordGrant(id kv.LeaseID, grantID kv.GrantID) {
+func (g *endedGrants) recordGrant(id kv.LeaseID, grantIDs ...kv.GrantID) {
 	if g.newer == nil || len(g.newer) == minEndedGrantCount {
-		g.newer, g.older = map[kv.LeaseID]kv.GrantID{}, g.newer
+		g.newer, g.older = map[kv.LeaseID][]kv.GrantID{}, g.newer
 	}
-	g.newer[id] = grantID
+	g.newer[id] = grantIDs
 }
 
-// supersedeGrant follows a grant of id that may have taken effect. A Revoke that named an earlier grant would leave that lease until its expiry.
-func (c *Client) supersedeGrant(id kv.LeaseID) {
-	delete(c.endedGrants.newer, id)
-	delete(c.endedGrants.older, id)
-	if l := c.leases[id]; l != nil {
-		l.isSuperseded = true
+// supersedeGrant follows a grant that may have taken effect; response is nil if that is unknown.
+// A Revoke that named only an earlier grant of the id would leave that lease until its expiry.
+func (c *Client) supersedeGrant(request *kv.Request, response *kv.Response) {
+	id := request.Grant.ID
+	grantIDs := c.endedGrants.findGrants(id)
+	if l := c.leases[id]; l != nil && !l.isSuperseded {
+		l.isSuperseded, grantIDs = true, []kv.GrantID{l.grantID}
+	}
+	switch {
+	case grantIDs == nil:
+	case response != nil:
+		c.endedGrants.recordGrant(id, response.Leases[0].GrantID)
+	default:
+		// Before feature version 3 the grant has GrantID 0, and so has the confirmed one.
+		retained := grantIDs[max(1, len(grantIDs)-maxUnresolvedGrantCount+1):]
+		c.endedGrants.recordGrant(id, slices.Concat(grantIDs[:1], retained, []kv.GrantID{replication.ComputeGrantID(request.ID)})...)
 	}
 }
 
-func (g *endedGrants) findGrant(id kv.LeaseID) (grantID kv.GrantID, found bool) {
-	if grantID, found = g.newer[id]; !found {
-		grantID, found = g.older[id]
+// findGrants returns nil for an unknown id.
+func (g *endedGrants) findGrants(id kv.LeaseID) []kv.GrantID {
+	if grantIDs := g.newer[id]; grantIDs != nil {
+		return grantIDs
 	}
-	return grantID, found
+	return g.older[id]
 }

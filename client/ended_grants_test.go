@@ -15,8 +15,8 @@ func TestEndedGrantsKeepTheLatestWithinTheirBound(t *testing.T) {
 	}
 	const oldestID = lastID - minEndedGrantCount + 2
 	for id, expected := range map[kv.LeaseID]kv.GrantID{reusedID: lastID, lastID: lastID, oldestID: oldestID} {
-		if grantID, found := grants.findGrant(id); !found || grantID != expected {
-			t.Errorf("findGrant(%d) returned %d and %t, expected %d", id, grantID, found, expected)
+		if grantIDs := grants.findGrants(id); len(grantIDs) != 1 || grantIDs[0] != expected {
+			t.Errorf("findGrants(%d) returned %d, expected %d", id, grantIDs, expected)
 		}
 	}
 	if count := len(grants.newer) + len(grants.older); count > 2*minEndedGrantCount {

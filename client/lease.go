@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/zorvanne/cutover/kv"
@@ -102,22 +103,31 @@ func (c *Client) grantOnce(ctx context.Context, id kv.LeaseID, ttl time.Duration
 }
 
 // Revoke ends a lease and deletes its keys in one revision, which it returns.
-// If id is that of one of this client's leases, also of one of the last 16,384 that have ended, it is [Lease.Revoke] of the latest.
-// Otherwise, or if the client has since been granted id through [Client.Do] or sent a grant of it whose outcome is unknown,
-// it revokes whichever lease has the id now, as a kv.RevokeRequest passed to [Client.Do] always does.
-func (c *Client) Revoke(ctx context.Context, id kv.LeaseID) (kv.Revision, error) {
+// If id is that of a [Lease] of this client, also of one of the last 16,384 that have ended, it revokes only this client's latest grant
+// of id, which may be one through [Client.Do] or one of the last 16 with an unknown outcome. To name one Lease, use [Lease.Revoke].
+// For any other id it revokes whichever lease has it now, as a kv.RevokeRequest passed to [Client.Do] always does.
+func (c *Client) Revoke(ctx context.Context, id kv.LeaseID) (revision kv.Revision, err error) {
 	c.mutex.Lock()
 	l := c.leases[id]
 	isSuperseded := l != nil && l.isSuperseded
 	if isSuperseded {
 		l.end(newLeaseGoneError(id))
 	}
-	grantID, hasEnded := c.endedGrants.findGrant(id)
+	grantIDs := c.endedGrants.findGrants(id)
 	c.mutex.Unlock()
 	if l != nil && !isSuperseded {
 		return l.Revoke(ctx)
 	}
-	return c.executeForRevision(ctx, &kv.Request{Revoke: &kv.RevokeRequest{ID: id, ChecksGrant: hasEnded, GrantID: grantID}})
+	if grantIDs == nil {
+		return c.executeForRevision(ctx, &kv.Request{Revoke: &kv.RevokeRequest{ID: id}})
+	}
+	for _, grantID := range slices.Backward(grantIDs) {
+		revision, err = c.executeForRevision(ctx, &kv.Request{Revoke: &kv.RevokeRequest{ID: id, ChecksGrant: true, GrantID: grantID}})
+		if !errors.Is(err, kv.ErrLeaseNotFound) {
+			break
+		}
+	}
+	return revision, err
 }
 
 // Revoke ends the lease and deletes its keys in one revision, which it returns. The lease ends locally first,

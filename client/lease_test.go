@@ -233,9 +233,6 @@ func TestRevokeEndsALaterGrantWithoutALease(t *testing.T) {
 			grantContext, cancelGrant := context.WithCancel(ctx)
 			defer cancelGrant()
 			site.SetInterceptor(func(ctx context.Context, _ *clienttest.Node, request *kv.Request, execute executeFunc) (*kv.Response, error) {
-				if request.Revoke != nil && request.Revoke.ChecksGrant {
-					t.Errorf("the request is %+v, expected no check of the first grant", *request.Revoke)
-				}
 				response, err := execute()
 				if request.Grant != nil && test.isReplyLost {
 					cancelGrant()
@@ -252,6 +249,40 @@ func TestRevokeEndsALaterGrantWithoutALease(t *testing.T) {
 			testsupport.RequireNoError(t, err)
 			if first.Err() == nil {
 				t.Error("the first lease is valid after Revoke")
+			}
+		})
+	}
+}
+
+func TestRevokeAfterUnresolvedGrantsEndsOnlyAnOwnLease(t *testing.T) {
+	const id, grantCount = 42, 20
+	// executedIndex selects the one grant that takes effect.
+	for name, executedIndex := range map[string]int{"none": -1, "oldest remembered": grantCount - 16, "latest": grantCount - 1} {
+		t.Run(name, func(t *testing.T) {
+			ctx, site, c := startSiteAndClient(t)
+			first, err := c.GrantWithID(ctx, id, time.Hour)
+			testsupport.RequireNoError(t, err)
+			_, err = first.Revoke(ctx)
+			testsupport.RequireNoError(t, err)
+			for index := range grantCount {
+				site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, _ *kv.Request, execute executeFunc) (*kv.Response, error) {
+					if index == executedIndex {
+						_, _ = execute()
+					}
+					return nil, kv.ErrUnknownOutcome
+				})
+				if _, err := c.GrantWithID(ctx, id, time.Hour); !errors.Is(err, kv.ErrUnknownOutcome) {
+					t.Fatalf("grant %d returned %v, expected ErrUnknownOutcome", index, err)
+				}
+			}
+			site.SetInterceptor(nil)
+			var expected error
+			if executedIndex < 0 {
+				site.Execute(&kv.Request{Grant: &kv.GrantRequest{ID: id, TTLSeconds: 3600}})
+				expected = kv.ErrLeaseNotFound
+			}
+			if _, err := c.Revoke(ctx, id); !errors.Is(err, expected) {
+				t.Errorf("Revoke returned %v, expected %v", err, expected)
 			}
 		})
 	}

@@ -120,6 +120,36 @@ func getTimeUntilLapse(due []*Lease) time.Duration {
 	return shortest.getValidityDuration() - shortest.getRenewalPeriod()
 }
 
+// matchesGrant reports whether stored, from the reply to a renewal, is l. A missing lease has TTL 0.
+// Before feature version 3, only the TTL can reveal a later lease with the same ID.
+func (l *Lease) matchesGrant(stored kv.Lease) bool {
+	return stored.GrantID == l.grantID && time.Duration(stored.TTLSeconds)*time.Second == l.ttl
+}
+
+// executeCallerRenewal is Do for a renewal. The reply says nothing of a Lease that is granted during the call.
+func (c *Client) executeCallerRenewal(ctx context.Context, request *kv.Request) (*kv.Response, error) {
+	leasesByIndex := map[int]*Lease{}
+	c.mutex.Lock()
+	for index, id := range request.Renew.IDs {
+		if l := c.leases[id]; l != nil {
+			leasesByIndex[index] = l
+		}
+	}
+	c.mutex.Unlock()
+	response, err := c.executeCall(ctx, request, 0)
+	if err != nil || len(leasesByIndex) == 0 {
+		return response, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index, stored := range response.Leases {
+		if l := leasesByIndex[index]; l != nil && !l.matchesGrant(stored) {
+			l.end(newLeaseGoneError(l.id))
+		}
+	}
+	return response, nil
+}
+
 func (c *Client) renewLeases() {
 	wakeup.GrowStack()
 	due, timeout := c.takeDueLeases(time.Now())
@@ -148,8 +178,7 @@ func (c *Client) renewLeases() {
 		result := Renewal{Lease: ids[index], SentAt: sentAt, CompletedAt: completedAt, Err: err}
 		if err == nil {
 			result.Revision = response.Revision
-			// A missing lease has TTL 0. Before feature version 3, only the TTL can reveal a later lease with the same ID.
-			if stored, l := response.Leases[index], due[index]; stored.GrantID != l.grantID || time.Duration(stored.TTLSeconds)*time.Second != l.ttl {
+			if !due[index].matchesGrant(response.Leases[index]) {
 				result.Err = newLeaseGoneError(ids[index])
 			}
 		}

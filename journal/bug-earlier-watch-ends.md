@@ -17,6 +17,8 @@ Trusting `WatchRequest.Resume` was rejected: a watch from a lost history sets it
 
 **Still open:** a new watch without `GapEnd`, an older library, and a stock client without that response have only the number. They end explicitly, as before.
 Their request is the same as that of a watch from a lost history, which must end.
+Letting the library supply the `GapEnd` of its own earlier watch was rejected on paper. One client may serve two consumers of a range, as a gateway does,
+of which one has that number from the lost history. Their calls are equal, and that one would skip an event in silence.
 
 ## Cost
 

@@ -12,8 +12,18 @@ or if it is later than the client's floor at a put with an unknown outcome. Any 
 
 **Cost.** Up to 32,768 map entries for a lease. A revived key that is not among its last 16,384 stays until the lease ends, as one that is never locked again always did.
 
-**Still open.** After an unknown outcome, a key that the other client has written since that floor looks exactly like this one's. Keeping it would bring back the ownerless key.
-A random suffix on every key would separate them, but `f45320d` documents the key `NAME/LEASE`.
+**Second fix.** After an unknown outcome, a key that the other client had written since that floor looked exactly like this one's. A model developer showed it on real processes:
+all nodes were killed while a clientv3 acquisition and a `TryLock` with its lease were only in the leader's log, and `TryLock` won.
 
-**Tests.** `TestKeyOfAnotherUserOfTheLeaseIDIsKept`. `TestUnknownOutcomeSparesAConcurrentUserOfTheLeaseID` is expected to fail.
+Such a key must now also have the put's value, and a `Lock` writes a random one. A random suffix was rejected, because `f45320d` documents the key `NAME/LEASE`.
+An election's value is the application's, and a replacement may well use the same. So before the library deletes a key that no random value identifies,
+it renews the lease, and a reply that names another grant ends the `Lease`. Before feature version 3, only another TTL shows that.
+
+This costs up to 16 bytes in each lock key, and that renewal. The audit no longer expects an empty value there.
+If a `Campaign` of a replaced lease did write the key, that stays until the later lease ends.
+
+**Still open.** A stock candidate with the same lease and the same value. Nothing in the key differs, and keeping it would bring back the ownerless key.
+Such candidates are not exclusive anyway: in the other order, the stock one adopts the library's key.
+
+**Tests.** `TestKeyOfAnotherUserOfTheLeaseIDIsKept` and the three `TestUnknownOutcomeSpares` tests, whose subtest `equal value` is expected to fail.
 `TestReleasedKeyThatARestoreRevivesIsReplaced` had modelled the restore as a plain put, which is this bug's trigger. It now loses an acknowledged release, with the same assertion.

@@ -25,4 +25,9 @@ lock, and is restored. The disks are equal, and so are the holder's keepalives, 
 second must end it. Holding back leased puts for one TTL does not help either, because the lease is still renewed afterwards.
 Only an operator who knows of the restore can revoke the leases. This is an argument; no code was tried.
 
-The script `restore-loses-lock-key.sh` shows what remains, and is expected to fail.
+The same holds for a library holder that is cut off. It receives nothing in either run, and may rely on its lock until its lease lapses.
+The restarted store knows neither which run it is in nor the lock's name. It would have to refuse every lock after every restart, until each lease's holder has returned or the lease
+has expired, so one dead client with a TTL of an hour would stop all locks for an hour. Even that misses a lease that the restore lost, whose TTL is unknown.
+A holder that gave up after 1 s without a node would lose its lock in every plain restart.
+
+The script `restore-loses-lock-key.sh` and `TestHoldWithALostKeyEndsBeforeTheNextBegins` show what remains, and are expected to fail.

@@ -15,14 +15,18 @@ Forgetting a grant after one call was rejected: an explicit and a deferred call 
 a former holder that waits to get its id back sees that error, and still revokes at its exit.
 
 **Regression.** A model tester of the clients found that the second fix leaked a lease. A client that had held an id granted it again, got an unknown outcome,
-and called `Client.Revoke`, which named the old grant. The id stayed in use for the whole TTL. Now a grant that succeeds or has an unknown outcome
-makes the client forget the id's earlier grant, also that of a `Lease` whose end it has not yet noticed. Without a new `Lease`, the call then goes by the id alone.
-If that grant had no effect, it can end another client's lease, as for an id that the client never held.
+and called `Client.Revoke`, which named the old grant. The id stayed in use for the whole TTL. We let a grant that succeeds or has an unknown outcome
+make the client forget the id's earlier grant, also that of a `Lease` whose end it has not yet noticed. Without a new `Lease`, the call then went by the id alone.
+
+**Third fix.** If that grant had no effect, the call ended another client's lease, which a model developer showed on paused nodes.
+A grant's identity is a hash of its request id, so the client can compute it without a reply. It now keeps an id's last confirmed grant and the 16 latest
+with an unknown outcome, and sends a conditional revocation for each until one succeeds. A lease from an earlier one expires after its TTL.
+The test store now checks grants, so `TestRevokeEndsALaterGrantWithoutALease` asserts the revocation's success instead of its fields.
 
 **Cost.** Up to 32,768 map entries in a client. A client that deliberately revokes another's lease with an id that it once held must send a `kv.RevokeRequest` with `Do`.
 
 **Still open.** If the same client was granted the id again, the call revokes that later lease, which ends locally first. The calls are then
 exactly those of a program that grants again after an expiry and later revokes, so no rule serves both.
 
-**Tests.** `TestRevokeOfAnEndedLeaseNamesItsGrant` and `TestRevokeEndsALaterGrantWithoutALease` in `client`, and `TestRevokeByIDSparesAnotherClientsLaterLease` in `internal/store`.
+**Tests.** `TestRevokeOfAnEndedLeaseNamesItsGrant`, `TestRevokeAfterUnresolvedGrantsEndsOnlyAnOwnLease` and `TestRevokeEndsALaterGrantWithoutALease` in `client`, and `TestRevokeByIDSparesAnotherClientsLaterLease` in `internal/store`.
 `TestRevokeByIDSparesTheSameClientsLaterLease` is expected to fail.

@@ -26,7 +26,7 @@ func NewElection(lease *client.Lease, name string) *Election { return &Election{
 // Campaign waits until this candidate is the leader, with value, and returns its fencing token.
 func (e *Election) Campaign(ctx context.Context, value []byte) (kv.Revision, error) {
 	// The write can outlive this call, so it needs its own copy.
-	return e.acquireHold(ctx, bytes.Clone(value))
+	return e.acquireHold(ctx, entryValue{data: bytes.Clone(value)})
 }
 
 // Proclaim replaces the leader's value. It returns ErrNotHeld if this candidate is not the leader.

@@ -1,14 +1,15 @@
 package concurrency
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"sync"
 	"sync/atomic"
 
 	"github.com/zorvanne/cutover/client"
+	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -32,6 +33,12 @@ type entry struct {
 type entryID struct {
 	lease *client.Lease
 	key   string
+}
+
+// entryValue is the initial value of an entry's key. If isUnique, no other acquisition writes data.
+type entryValue struct {
+	data     []byte
+	isUnique bool
 }
 
 var errForeignKey = errors.New("another user of the lease ID has written the key")
@@ -83,10 +90,10 @@ func reserveEntry(ctx context.Context, lease *client.Lease, name string, firstIn
 
 // createKey writes the key if absent has none, and then executes extra. If that fails, it releases e.
 // ctx ends only the repetition after an unknown outcome; a transaction always runs to completion.
-func (e *entry) createKey(ctx context.Context, absent kv.KeyRange, value []byte, extra []kv.Op) txnOutcome {
+func (e *entry) createKey(ctx context.Context, absent kv.KeyRange, value entryValue, extra []kv.Op) txnOutcome {
 	txn := &kv.TxnRequest{
 		If:   []kv.Compare{compareCreateRevision(absent, 0)},
-		Then: append([]kv.Op{{Put: &kv.PutRequest{Key: e.key.Key, Value: value, Lease: e.lease.GetID()}}}, extra...),
+		Then: append([]kv.Op{{Put: &kv.PutRequest{Key: e.key.Key, Value: value.data, Lease: e.lease.GetID()}}}, extra...),
 		Else: []kv.Op{{Range: &kv.RangeRequest{Keys: e.key, CountOnly: true}}},
 	}
 	for {
@@ -100,10 +107,10 @@ func (e *entry) createKey(ctx context.Context, absent kv.KeyRange, value []byte,
 		// An existing key is never adopted: after a restore, its create revision may be the token of a lost history.
 		shouldRepeat := false
 		if errors.Is(outcome.err, kv.ErrUnknownOutcome) {
-			err := e.deleteOwnerlessKey(floor)
+			err := e.deleteOwnerlessKey(&unresolvedPut{value, floor})
 			shouldRepeat = err == nil || errors.Is(err, errForeignKey)
 		} else if outcome.err == nil && outcome.result.Results[0].Range.Count > 0 {
-			err := e.deleteOwnerlessKey(noUnresolvedPut)
+			err := e.deleteOwnerlessKey(nil)
 			shouldRepeat, outcome.isKeyForeign = err == nil, errors.Is(err, errForeignKey)
 		}
 		if !shouldRepeat || ctx.Err() != nil {
@@ -114,7 +121,7 @@ func (e *entry) createKey(ctx context.Context, absent kv.KeyRange, value []byte,
 }
 
 // enterQueue is createKey. If ctx ends first, it continues in the background and deletes the key again.
-func (e *entry) enterQueue(ctx context.Context, absent kv.KeyRange, value []byte, extra ...kv.Op) txnOutcome {
+func (e *entry) enterQueue(ctx context.Context, absent kv.KeyRange, value entryValue, extra ...kv.Op) txnOutcome {
 	pending := startInBackground(func() txnOutcome { return e.createKey(ctx, absent, value, extra) })
 	outcome, isReceived := waitForOutcome(ctx, pending)
 	if !isReceived {
@@ -133,7 +140,7 @@ func (e *entry) deleteKey() txnOutcome {
 	defer e.release()
 	outcome := e.executeTxn(e.buildDelete(e.token))
 	if errors.Is(outcome.err, kv.ErrUnknownOutcome) {
-		_ = e.deleteOwnerlessKey(noUnresolvedPut)
+		_ = e.deleteOwnerlessKey(nil)
 	}
 	return outcome
 }
@@ -145,28 +152,45 @@ func (e *entry) leaveQueue(ctx context.Context) txnOutcome {
 	return outcome
 }
 
-const noUnresolvedPut kv.Revision = math.MaxInt64
+// unresolvedPut is a put with an unknown outcome, which was sent after the revision floor.
+type unresolvedPut struct {
+	entryValue
+	floor kv.Revision
+}
 
-// deleteOwnerlessKey deletes the key if this Lease has written it, or may have with a put after the revision putFloor.
+// deleteOwnerlessKey deletes the key if this Lease has written it, or may have with put, which can be nil.
 // Otherwise it returns errForeignKey. It gives up if the lease ends, which deletes the key too.
-func (e *entry) deleteOwnerlessKey(putFloor kv.Revision) error {
+func (e *entry) deleteOwnerlessKey(put *unresolvedPut) error {
 	lifetime := e.lease.GetLifetime()
 	for {
-		stored, _, err := e.lease.GetClient().Get(lifetime, string(e.key.Key), client.KeysOnly())
+		stored, _, err := e.lease.GetClient().Get(lifetime, string(e.key.Key))
 		if err != nil || stored == nil {
 			return err
 		}
 		history := getTokenHistory(e.lease)
-		if stored.CreateRevision > history.getLastToken(e.key.Key) && stored.CreateRevision <= putFloor {
+		matchesPut := put != nil && stored.CreateRevision > put.floor && bytes.Equal(stored.Value, put.data)
+		if !matchesPut && stored.CreateRevision > history.getLastToken(e.key.Key) {
 			return errForeignKey
 		}
-		// A lease that is valid after the read had not expired, and so left its ID to no later lease.
-		if err := e.lease.WaitValid(lifetime); err != nil {
-			return err
+		if !matchesPut || !put.isUnique {
+			if err := e.confirmGrant(); err != nil {
+				return err
+			}
 		}
 		history.recordToken(e.key.Key, stored.CreateRevision)
 		if err := e.executeTxn(e.buildDelete(stored.CreateRevision)).err; !errors.Is(err, kv.ErrUnknownOutcome) {
 			return err
+		}
+	}
+}
+
+// confirmGrant returns nil if the store still has the lease, so that no later one with its ID can have written the key.
+func (e *entry) confirmGrant() error {
+	lifetime, renewal := e.lease.GetLifetime(), &kv.Request{Renew: &kv.RenewRequest{IDs: []kv.LeaseID{e.lease.GetID()}}}
+	for {
+		// A reply that describes another grant ends lifetime.
+		if _, err := e.lease.GetClient().Do(lifetime, renewal); err == nil || !wakeup.Sleep(lifetime, keyCheckInterval) {
+			return context.Cause(lifetime)
 		}
 	}
 }

@@ -65,6 +65,21 @@ func TestHoldEndsWithItsKey(t *testing.T) {
 	}
 }
 
+// This test is expected to fail, and then skips; see journal/bug-lock-outlives-restore.md.
+func TestHoldWithALostKeyEndsBeforeTheNextBegins(t *testing.T) {
+	f := newFixture(t)
+	first, second := concurrency.NewLock(f.grantLease(time.Hour), "name"), concurrency.NewLock(f.grantLease(time.Hour), "name")
+	f.site.SetFaults(clienttest.Source, clienttest.Faults{Lagging: true})
+	f.site.SetFaults(clienttest.Target, clienttest.Faults{Lagging: true})
+	f.requireRevision(first.TryLock(f.ctx))
+	f.site.Execute(&kv.Request{Op: kv.Op{Delete: &kv.DeleteRequest{Keys: kv.SingleKey(first.GetKey())}}})
+	f.requireRevision(second.TryLock(f.ctx))
+	if first.Err() == nil {
+		t.Skip("expected failure: a holder that receives nothing about its key keeps its hold")
+	}
+	t.Error("the first hold has ended; remove the known issue")
+}
+
 func TestAcquisitionRepeatsAfterADiscardedReply(t *testing.T) {
 	f := newFixture(t)
 	lock := concurrency.NewLock(f.grantLease(time.Hour), "name")
@@ -147,24 +162,75 @@ func TestKeyOfAnotherUserOfTheLeaseIDIsKept(t *testing.T) {
 	}
 }
 
-// This test is expected to fail, and then skips; see journal/bug-lock-deletes-foreign-key.md.
+// replaceNextRequest executes requests in place of the next request, and answers that with an unknown outcome.
+func (f fixture) replaceNextRequest(requests ...*kv.Request) {
+	var hasReplaced atomic.Bool
+	f.site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, _ *kv.Request, execute func() (*kv.Response, error)) (*kv.Response, error) {
+		if hasReplaced.Swap(true) {
+			return execute()
+		}
+		for _, request := range requests {
+			f.site.Execute(request)
+		}
+		return nil, kv.ErrUnknownOutcome
+	})
+}
+
+func buildPut(key, value string, lease *client.Lease) *kv.Request {
+	return &kv.Request{Op: kv.Op{Put: &kv.PutRequest{Key: []byte(key), Value: []byte(value), Lease: lease.GetID()}}}
+}
+
 func TestUnknownOutcomeSparesAConcurrentUserOfTheLeaseID(t *testing.T) {
 	f := newFixture(t)
 	lease := f.grantLease(time.Hour)
 	lock := concurrency.NewLock(lease, "name")
-	put := &kv.PutRequest{Key: []byte(lock.GetKey()), Lease: lease.GetID()}
-	var hasFailed atomic.Bool
-	f.site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, _ *kv.Request, execute func() (*kv.Response, error)) (*kv.Response, error) {
-		if hasFailed.Swap(true) {
-			return execute()
-		}
-		f.site.Execute(&kv.Request{Op: kv.Op{Put: put}})
-		return nil, kv.ErrUnknownOutcome
-	})
-	if _, err := lock.TryLock(f.ctx); err == nil {
-		t.Skip("expected failure: TryLock has replaced the other holder's key")
-	} else if !errors.Is(err, concurrency.ErrLocked) {
+	f.replaceNextRequest(buildPut(lock.GetKey(), "", lease))
+	if _, err := lock.TryLock(f.ctx); !errors.Is(err, concurrency.ErrLocked) {
 		t.Errorf("TryLock returned %v, expected ErrLocked", err)
+	}
+}
+
+func TestUnknownOutcomeSparesAConcurrentCandidateWithTheLeaseID(t *testing.T) {
+	for _, foreignValue := range []string{"other", "equal"} {
+		t.Run(foreignValue+" value", func(t *testing.T) {
+			f := newFixture(t)
+			lease := f.grantLease(time.Hour)
+			election, foreignToken := concurrency.NewElection(lease, "name"), f.site.GetRevision()+1
+			f.replaceNextRequest(buildPut(election.GetKey(), foreignValue, lease))
+			go func() { _, _ = election.Campaign(f.ctx, []byte("equal")) }()
+			clienttest.WaitUntil(t, "Campaign has written", func() bool { return f.site.GetRevision() > foreignToken })
+			leader, _, err := concurrency.GetLeader(f.ctx, lease.GetClient(), "name")
+			if isReplaced, isKnownIssue := leader.CreateRevision != foreignToken, foreignValue == "equal"; isReplaced != isKnownIssue {
+				t.Errorf("GetLeader returned token %d and %v; the other candidate's token is %d", leader.CreateRevision, err, foreignToken)
+			} else if isKnownIssue {
+				t.Skip("expected failure: Campaign has deleted the other candidate's key; see journal/bug-lock-deletes-foreign-key.md")
+			}
+		})
+	}
+}
+
+func TestUnknownOutcomeSparesTheCandidateOfALaterLease(t *testing.T) {
+	f := newFixture(t)
+	lease := f.grantLease(time.Hour)
+	election, foreignToken := concurrency.NewElection(lease, "name"), f.site.GetRevision()+1
+	f.replaceNextRequest(
+		&kv.Request{Revoke: &kv.RevokeRequest{ID: lease.GetID()}},
+		&kv.Request{Grant: &kv.GrantRequest{ID: lease.GetID(), TTLSeconds: 3600}},
+		buildPut(election.GetKey(), "equal", lease),
+	)
+	if _, err := election.Campaign(f.ctx, []byte("equal")); !errors.Is(err, kv.ErrLeaseNotFound) || f.site.GetRevision() != foreignToken {
+		t.Errorf("Campaign returned %v at revision %d, expected ErrLeaseNotFound at %d", err, f.site.GetRevision(), foreignToken)
+	}
+}
+
+func TestCampaignRepeatsAfterADiscardedReply(t *testing.T) {
+	f := newFixture(t)
+	election := concurrency.NewElection(f.grantLease(time.Hour), "name")
+	f.discardNextReply(func() {})
+	// The key is created, deleted, and created again.
+	expected := f.site.GetRevision() + 3
+	if token := f.requireRevision(election.Campaign(f.ctx, []byte("value"))); token != expected {
+		t.Errorf("token is %d, expected %d", token, expected)
 	}
 }
 

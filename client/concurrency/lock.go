@@ -3,6 +3,8 @@ package concurrency
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
+	"strconv"
 
 	"github.com/zorvanne/cutover/client"
 	"github.com/zorvanne/cutover/kv"
@@ -20,7 +22,14 @@ func NewLock(lease *client.Lease, name string) *Lock { return &Lock{newClaim(lea
 
 // Lock waits for the lock, in arrival order, and returns its fencing token.
 // The error matches kv.ErrLeaseNotFound if the lease ends first.
-func (l *Lock) Lock(ctx context.Context) (kv.Revision, error) { return l.acquireHold(ctx, nil) }
+func (l *Lock) Lock(ctx context.Context) (kv.Revision, error) {
+	return l.acquireHold(ctx, newLockValue())
+}
+
+// newLockValue returns a value that identifies an acquisition's key after an unknown outcome.
+func newLockValue() entryValue {
+	return entryValue{data: strconv.AppendUint(nil, rand.Uint64(), 16), isUnique: true}
+}
 
 // TryLock acquires the lock if it has no holder and no waiter, with one transaction
 // that writes nothing on conflict. It returns the fencing token, or ErrLocked and the
@@ -35,7 +44,7 @@ func (l *Lock) TryLock(ctx context.Context) (kv.Revision, error) {
 	if err != nil {
 		return 0, err
 	}
-	created := e.enterQueue(ctx, l.prefix, nil)
+	created := e.enterQueue(ctx, l.prefix, newLockValue())
 	if created.err != nil {
 		return 0, created.err
 	}

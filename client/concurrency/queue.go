@@ -10,7 +10,7 @@ import (
 )
 
 // acquireHold joins the queue of contenders and waits until it is first. It returns the fencing token.
-func (c *claim) acquireHold(ctx context.Context, value []byte) (kv.Revision, error) {
+func (c *claim) acquireHold(ctx context.Context, value entryValue) (kv.Revision, error) {
 	lifetime := c.lease.GetLifetime()
 	waitCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -35,7 +35,7 @@ func (c *claim) acquireHold(ctx context.Context, value []byte) (kv.Revision, err
 }
 
 // joinWithFreeKey calls joinQueue with the first key that no other contender with the lease's ID uses.
-func (c *claim) joinWithFreeKey(ctx context.Context, value []byte) (*entry, error) {
+func (c *claim) joinWithFreeKey(ctx context.Context, value entryValue) (*entry, error) {
 	for index := 0; ; {
 		e, err := reserveEntry(ctx, c.lease, c.name, index)
 		if err != nil {
@@ -49,7 +49,7 @@ func (c *claim) joinWithFreeKey(ctx context.Context, value []byte) (*entry, erro
 }
 
 // joinQueue creates the key of e and waits until it is first. After a failure it deletes the key.
-func (c *claim) joinQueue(ctx context.Context, e *entry, value []byte) error {
+func (c *claim) joinQueue(ctx context.Context, e *entry, value entryValue) error {
 	readFirst := kv.Op{Range: &kv.RangeRequest{Keys: c.prefix, SortBy: kv.FieldCreateRevision, Limit: 1, KeysOnly: true, SkipCount: true}}
 	created := e.enterQueue(ctx, e.key, value, readFirst)
 	if created.isKeyForeign {

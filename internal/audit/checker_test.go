@@ -184,7 +184,9 @@ func (c *checker) checkOperations() {
 			executions = []int64{o.Revision}
 		case o.HadEffect:
 			events := c.revisions[o.Revision]
-			c.require(len(events) == 1 && events[0].Key == o.Key && events[0].Value == o.Value && !claimed[o.Revision],
+			// The library chooses the value of a lock's key.
+			isLock := o.Kind == kindLock || o.Kind == kindTryLock
+			c.require(len(events) == 1 && events[0].Key == o.Key && (isLock || events[0].Value == o.Value) && !claimed[o.Revision],
 				"P1 acknowledged write", "%+v, but that revision is %+v", o, events)
 			executions = []int64{o.Revision}
 		default:

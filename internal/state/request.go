@@ -116,7 +116,7 @@ func (m *Machine) prepareLease(request *kv.Request, isUnversioned bool) (*replic
 		granted.Group = lease.HashGroupName(request.Group)
 	}
 	if request.Grant.ID != 0 && m.control.GetFeatureVersion() >= version.Corrections {
-		granted.GrantID = kv.GrantID(xxh3.Hash(identity) | 1)
+		granted.GrantID = replication.ComputeGrantID(request.ID)
 	}
 	return &granted, nil
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/zorvanne/cutover/internal/mvcc" //nolint:depguard // only tests import this package
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/watch"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -17,13 +18,13 @@ type store struct {
 	mutex      sync.Mutex
 	compaction kv.Revision
 	fence      kv.Assignment
-	leases     map[kv.LeaseID]int64
+	leases     map[kv.LeaseID]kv.Lease
 	lastLease  kv.LeaseID
 	replies    map[kv.RequestID]*kv.Response
 }
 
 func newStore() *store {
-	s := &store{keys: mvcc.New(), leases: map[kv.LeaseID]int64{}, replies: map[kv.RequestID]*kv.Response{}}
+	s := &store{keys: mvcc.New(), leases: map[kv.LeaseID]kv.Lease{}, replies: map[kv.RequestID]*kv.Response{}}
 	s.hub = watch.NewHub(s.keys)
 	s.hub.Advance(s.keys.GetRevision(), 0)
 	return s
@@ -58,22 +59,25 @@ func (s *store) applyRequest(request *kv.Request, response *kv.Response) (err er
 	case request.Grant != nil:
 		s.lastLease++
 		id := cmp.Or(request.Grant.ID, s.lastLease)
-		s.leases[id] = request.Grant.TTLSeconds
-		response.Leases = []kv.Lease{{ID: id, TTLSeconds: request.Grant.TTLSeconds}}
+		granted := kv.Lease{ID: id, TTLSeconds: request.Grant.TTLSeconds}
+		if request.Grant.ID != 0 {
+			granted.GrantID = replication.ComputeGrantID(request.ID)
+		}
+		s.leases[id], response.Leases = granted, []kv.Lease{granted}
 	case request.Revoke != nil:
-		if s.leases[request.Revoke.ID] == 0 {
+		if stored, found := s.leases[request.Revoke.ID]; !found || request.Revoke.ChecksGrant && request.Revoke.GrantID != stored.GrantID {
 			return kv.ErrLeaseNotFound
 		}
 		delete(s.leases, request.Revoke.ID)
 		s.keys.DeleteLeaseKeys(request.Revoke.ID, 0)
 	case request.Renew != nil:
 		for _, id := range request.Renew.IDs {
-			response.Leases = append(response.Leases, kv.Lease{ID: id, TTLSeconds: s.leases[id]})
+			response.Leases = append(response.Leases, kv.Lease{ID: id, TTLSeconds: s.leases[id].TTLSeconds, GrantID: s.leases[id].GrantID})
 		}
 	default:
 		response.Result, _, err = s.keys.Execute(&request.Op, mvcc.Environment{
 			Compaction: s.compaction,
-			HasLease:   func(id kv.LeaseID) bool { return s.leases[id] != 0 },
+			HasLease:   func(id kv.LeaseID) bool { return s.leases[id].TTLSeconds != 0 },
 		})
 	}
 	return err
