@@ -69,14 +69,16 @@ func (r *Router) HandleMessage(now time.Time, id SessionID) {
 	r.now = now
 	switch {
 	case !s.open:
-		// A dial takes at least two round trips.
-		r.recordDelay(s, now.Sub(s.dialedAt)/2)
+		// A dial takes at least two round trips. It is one sample, although HandleNotice repeats this call.
+		if s.receivedAt.IsZero() {
+			r.recordDelay(s, now.Sub(s.dialedAt)/2)
+		}
 	case s.silent && now.Sub(s.silentAt) >= silentRetention:
 	case s.isProbed:
 		r.recordDelay(s, now.Sub(s.probedAt))
 	case r.isAttached(s):
-		// A message before the heartbeat is due says nothing of its own delay.
-		if lateness := now.Sub(s.receivedAt) - s.flow.HeartbeatInterval; lateness > -normalDelay/2 {
+		// A message before the heartbeat is due says nothing of its own delay. None was due while the session was idle.
+		if lateness := now.Sub(getLater(s.receivedAt, s.attachedAt)) - s.flow.HeartbeatInterval; lateness > -normalDelay/2 {
 			r.recordDelay(s, lateness)
 		}
 	}
@@ -197,7 +199,22 @@ func (r *Router) detectFailures() {
 		// Until stalledUntil the requests use another session, so a congested one has that long to answer.
 		s.isBlocked = !s.pingedAt.IsZero() && r.hasPassed(getLater(s.pingedAt.Add(pingTimeout+margin), getLater(s.stalledUntil, s.unanswered.pingDeadline)))
 		if s.isBlocked || r.hasPassed(deadline.Add(margin)) {
+			if s.silent, s.silentAt = true, r.now; r.isAttached(s) && !s.isBlocked {
+				r.markSparesSilent(s)
+			}
+		}
+	}
+}
+
+// markSparesSilent keeps the watches of failed from waiting for a second timeout on another session to the same node.
+// Such a session is silent until it answers a probe, unless it has received data since the missed heartbeat was due.
+func (r *Router) markSparesSilent(failed *Session) {
+	dueAt := getLater(getLater(failed.receivedAt, failed.dataAt), failed.attachedAt).Add(failed.flow.HeartbeatInterval)
+	for _, s := range r.sessions {
+		isSpare := s.open && !r.isAttached(s) && s.Cluster == failed.Cluster && s.Endpoint == failed.Endpoint
+		if isSpare && !s.silent && !getLater(s.receivedAt, s.dataAt).After(dueAt) {
 			s.silent, s.silentAt = true, r.now
+			r.probeSession(s)
 		}
 	}
 }

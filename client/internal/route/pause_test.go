@@ -3,6 +3,8 @@ package route
 import (
 	"testing"
 	"time"
+
+	"github.com/zorvanne/cutover/kv"
 )
 
 func TestPausesOfOneNodeDoNotProlongItsTimeouts(t *testing.T) {
@@ -66,4 +68,49 @@ func TestClientsReturnInTimeToARestartedCluster(t *testing.T) {
 	if earliest < minReturnDelay || result.maxDuration-earliest < 2*time.Second {
 		t.Errorf("clients returned between %v and %v, expected a spread of 2s from %v", earliest, result.maxDuration, minReturnDelay)
 	}
+}
+
+func TestWatchesSkipASpareSessionOnThePausedNode(t *testing.T) {
+	for _, linked := range []bool{false, true} {
+		s := startSimulation(t, 1, linked)
+		s.router.dialEndpoint(0, s.router.GetActive().Endpoint)
+		s.stepRouter()
+		s.runFor(time.Second)
+		s.getActiveNode().paused = true
+		s.runUntil(SilenceTimeout+5*tickInterval, "another node serves", func() bool { return s.isServedBy(0) })
+	}
+}
+
+func TestSpareSessionIsKeptIfItsNodeAnswers(t *testing.T) {
+	s := startSimulation(t, 1, false)
+	active := s.router.GetActive()
+	spareID := s.router.dialEndpoint(0, active.Endpoint)
+	s.stepRouter()
+	s.runFor(time.Second)
+	s.findSession(active.ID).arrivesAt = s.now.Add(time.Hour)
+	s.runFor(SilenceTimeout + silentRetention + 5*tickInterval)
+	s.requireTrue(s.router.GetActive() != active, "the silent session is still active")
+	s.requireTrue(s.router.getHealth(s.router.findSession(spareID)) == healthServing, "spare session %d is not serving", spareID)
+}
+
+func TestDialDuringAPartitionIsOneSampleOfDelay(t *testing.T) {
+	s := startSimulation(t, 1, false)
+	endpoint := s.router.clusters[0].order[1]
+	s.nodes[0][endpoint].paused = true
+	dialed := s.router.findSession(s.router.dialEndpoint(0, endpoint))
+	s.router.clusters[0].rebalanceID = dialed.ID
+	s.runFor(dialTimeout / 2)
+	s.nodes[0][endpoint].paused = false
+	s.advanceTick()
+	actual := dialed.delay.Get(s.now)
+	s.requireTrue(actual == dialed.delay.MaxGrowth, "the delay is %v, expected %v", actual, dialed.delay.MaxGrowth)
+}
+
+func TestIdleTimeBeforeAnAttachIsNoDelay(t *testing.T) {
+	s := startSimulation(t, 1, true)
+	s.router.HandleAssignment(kv.Assignment{Cluster: clusterNames[1], Epoch: s.assignment.Epoch + 1})
+	s.stepRouter()
+	s.runUntil(3*tickInterval, "the target serves", func() bool { return s.isServedBy(1) })
+	actual := s.router.GetActive().delay.Get(s.now)
+	s.requireTrue(actual < normalDelay, "the delay is %v, expected less than %v", actual, normalDelay)
 }
