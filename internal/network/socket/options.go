@@ -12,6 +12,8 @@ import (
 type Statistics struct {
 	// SentCount is the number of segments with data, of which RetransmittedCount were retransmissions. Both wrap around.
 	SentCount, RetransmittedCount uint32
+	// DuplicateCount is the number of segments that the peer reports to have received twice, as in RFC 2883. It wraps around.
+	DuplicateCount uint32
 	// RoundTrip is the smoothed round-trip time, which includes the peer's delay of ACKs.
 	RoundTrip time.Duration
 }

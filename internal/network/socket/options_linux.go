@@ -41,7 +41,10 @@ func LimitUnsentBytes(conn net.Conn, byteCount int) {
 func GetStatistics(conn net.Conn) (statistics Statistics) {
 	controlSocket(conn, func(descriptor uintptr) {
 		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			statistics = Statistics{SentCount: info.Data_segs_out, RetransmittedCount: info.Total_retrans, RoundTrip: time.Duration(info.Rtt) * time.Microsecond}
+			statistics = Statistics{
+				SentCount: info.Data_segs_out, RetransmittedCount: info.Total_retrans, DuplicateCount: info.Dsack_dups,
+				RoundTrip: time.Duration(info.Rtt) * time.Microsecond,
+			}
 		}
 	})
 	return statistics

@@ -11,7 +11,7 @@ const minStatisticsInterval = 100 * time.Millisecond
 
 var responsiveSentCount, responsiveRetransmittedCount atomic.Uint64
 
-// GetResponsiveCounts returns the segments that the connections of WrapRaw have sent, and the retransmissions among them.
+// GetResponsiveCounts returns the segments that the connections of WrapRaw have sent, and the retransmissions among them that replaced a lost segment.
 // A segment counts once its connection has received data afterwards, so those to a failed host never do.
 func GetResponsiveCounts() (sentCount, retransmittedCount uint64) {
 	return responsiveSentCount.Load(), responsiveRetransmittedCount.Load()
@@ -30,7 +30,14 @@ func (c *segmentCounter) recordResponse(conn net.Conn) {
 	c.countedAt = time.Now()
 	if current := GetStatistics(conn); current != (Statistics{}) {
 		responsiveSentCount.Add(uint64(current.SentCount - c.counted.SentCount))
-		responsiveRetransmittedCount.Add(uint64(current.RetransmittedCount - c.counted.RetransmittedCount))
+		responsiveRetransmittedCount.Add(countLostSegments(c.counted, current))
 		c.counted = current
 	}
+}
+
+// countLostSegments leaves out the retransmissions that the peer did not need. After a burst of replies,
+// Linux repeats the last one on many connections at once, because it expects no delayed ACK for two segments.
+func countLostSegments(previous, current Statistics) uint64 {
+	retransmittedCount := current.RetransmittedCount - previous.RetransmittedCount
+	return uint64(retransmittedCount - min(current.DuplicateCount-previous.DuplicateCount, retransmittedCount))
 }
