@@ -70,12 +70,20 @@ func TestClientsReturnInTimeToARestartedCluster(t *testing.T) {
 	}
 }
 
+// addSpareOnActiveNode moves the watches to a second session on their node, and returns the first.
+func (s *simulation) addSpareOnActiveNode() SessionID {
+	spare := s.router.GetActive()
+	s.router.clusters[spare.Cluster].rebalanceID = s.router.dialEndpoint(spare.Cluster, spare.Endpoint)
+	s.stepRouter()
+	s.runFor(time.Second)
+	s.requireTrue(s.router.GetActive() != spare && s.findSession(spare.ID) != nil, "session %d is not a spare", spare.ID)
+	return spare.ID
+}
+
 func TestWatchesSkipASpareSessionOnThePausedNode(t *testing.T) {
 	for _, linked := range []bool{false, true} {
 		s := startSimulation(t, 1, linked)
-		s.router.dialEndpoint(0, s.router.GetActive().Endpoint)
-		s.stepRouter()
-		s.runFor(time.Second)
+		s.addSpareOnActiveNode()
 		s.getActiveNode().paused = true
 		s.runUntil(SilenceTimeout+5*tickInterval, "another node serves", func() bool { return s.isServedBy(0) })
 	}
@@ -83,10 +91,8 @@ func TestWatchesSkipASpareSessionOnThePausedNode(t *testing.T) {
 
 func TestSpareSessionIsKeptIfItsNodeAnswers(t *testing.T) {
 	s := startSimulation(t, 1, false)
+	spareID := s.addSpareOnActiveNode()
 	active := s.router.GetActive()
-	spareID := s.router.dialEndpoint(0, active.Endpoint)
-	s.stepRouter()
-	s.runFor(time.Second)
 	s.findSession(active.ID).arrivesAt = s.now.Add(time.Hour)
 	s.runFor(SilenceTimeout + silentRetention + 5*tickInterval)
 	s.requireTrue(s.router.GetActive() != active, "the silent session is still active")
