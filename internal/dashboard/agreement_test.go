@@ -57,10 +57,11 @@ func (b browser) waitForAgreement(p topology, pattern string) {
 	b.waitForSummary(p, pattern, summaryExpression, summarizeStatus)
 }
 
-// waitForNextCommand is waitForAgreement for the command that the first site suggests.
-func (b browser) waitForNextCommand(p topology, pattern string) {
+// waitForNextCommand is waitForAgreement for the command that the site at siteIndex suggests.
+func (b browser) waitForNextCommand(p topology, siteIndex int, pattern string) {
 	b.t.Helper()
-	b.waitForSummary(p, pattern, `document.querySelector("#site-0 .next code")?.textContent ?? ""`, func(sites []core.SiteStatus) string { return sites[0].Next })
+	expression := fmt.Sprintf(`document.querySelector("#site-%d .next code")?.textContent ?? ""`, siteIndex)
+	b.waitForSummary(p, pattern, expression, func(sites []core.SiteStatus) string { return sites[siteIndex].Next })
 }
 
 // waitForSummary waits until summarize, given the sites of "cutover status", matches pattern and equals the page's value of expression.
@@ -98,10 +99,17 @@ func TestOverviewAgreesWithStatus(t *testing.T) {
 	p.runStep("site-1", core.Step{Action: core.ActionPromote}, true)
 	p.Select(0, testbed.RoleTarget)[2:].Terminate()
 	b.waitForAgreement(p, "^source,nothing to undo,unknown,ready,5/5,no quorum,2/5,mirror_unknown,")
-	b.waitForNextCommand(p, "cutover")
 	b.waitForText(".overview .bad", "promote: undone")
 	b.waitForText("#site-0 .step.bad", "cluster source is the primary again")
 	b.saveScreenshot("forced-rollback")
+
+	// Both clusters are down, and only the target can resume writes.
+	p.runStep("site-2", core.Step{Action: core.ActionPromote}, true)
+	p.Select(1, testbed.RoleSource).Terminate()
+	b.waitForText("#site-1 .writes.target", "async")
+	p.Select(1, testbed.RoleTarget).Terminate()
+	b.waitForText("#site-1 .writes", "blocked")
+	b.waitForNextCommand(p, 1, "^cutover status")
 }
 
 func TestReplicaWithoutAQuorumAgreesWithStatus(t *testing.T) {
