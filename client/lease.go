@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zorvanne/cutover/client/internal/leaseinfo"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -24,6 +25,7 @@ type Lease struct {
 	client        *Client
 	id            kv.LeaseID
 	grantID       kv.GrantID
+	hasChosenID   bool
 	ttl           time.Duration
 	grantRevision kv.Revision
 
@@ -86,7 +88,7 @@ func (c *Client) grantOnce(ctx context.Context, id kv.LeaseID, ttl time.Duration
 		return nil, err
 	}
 	granted := response.Leases[0]
-	l := &Lease{client: c, id: granted.ID, grantID: granted.GrantID, ttl: time.Duration(granted.TTLSeconds) * time.Second, grantRevision: response.Revision}
+	l := &Lease{client: c, id: granted.ID, grantID: granted.GrantID, hasChosenID: id != 0, ttl: time.Duration(granted.TTLSeconds) * time.Second, grantRevision: response.Revision}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	l.extendValidity(response, sentAt, time.Now())
@@ -186,7 +188,7 @@ func (l *Lease) GetLifetime() context.Context {
 	l.client.mutex.Lock()
 	defer l.client.mutex.Unlock()
 	if l.lifetime == nil {
-		l.lifetime, l.endLifetime = context.WithCancelCause(context.Background())
+		l.lifetime, l.endLifetime = context.WithCancelCause(leaseinfo.NewContext(l.hasChosenID))
 		if l.err != nil {
 			l.endLifetime(l.err)
 		}

@@ -2,6 +2,7 @@ package concurrency
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/zorvanne/cutover/client"
+	"github.com/zorvanne/cutover/client/internal/leaseinfo"
 	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -28,6 +30,8 @@ type entry struct {
 	// reservation ends with release or with the lease.
 	reservation context.Context
 	release     func()
+	// finished is closed after the last request for key.
+	finished chan struct{}
 }
 
 type entryID struct {
@@ -55,37 +59,50 @@ func formatKey(lease *client.Lease, name string, index int) string {
 	return key
 }
 
+// reserveKey returns a new entry for key, or the one that uses it already.
+func reserveKey(lease *client.Lease, key string) (_ *entry, isReserved bool) {
+	id := entryID{lease, key}
+	reservation, endReservation := context.WithCancel(lease.GetLifetime())
+	e := &entry{lease: lease, key: kv.SingleKey(key), reservation: reservation, finished: make(chan struct{})}
+	e.release = func() {
+		reservedEntries.CompareAndDelete(id, e)
+		endReservation()
+	}
+	if other, isTaken := reservedEntries.LoadOrStore(id, e); isTaken {
+		endReservation()
+		return other.(*entry), false
+	}
+	context.AfterFunc(reservation, e.release)
+	return e, true
+}
+
 // reserveEntry reserves the first key from firstIndex on that no contender uses. It waits for one that is being deleted,
 // so repeated attempts during an outage do not accumulate transactions in the background.
 func reserveEntry(ctx context.Context, lease *client.Lease, name string, firstIndex int) (*entry, error) {
 	lifetime := lease.GetLifetime()
-	reservation, endReservation := context.WithCancel(lifetime)
-	e := &entry{lease: lease, reservation: reservation}
 	for index := firstIndex; ctx.Err() == nil && lifetime.Err() == nil; {
-		id := entryID{lease, formatKey(lease, name, index)}
-		stored, isTaken := reservedEntries.LoadOrStore(id, e)
-		switch other := stored.(*entry); {
-		case !isTaken:
-			e.key, e.index, e.release = kv.SingleKey(id.key), index, func() {
-				reservedEntries.CompareAndDelete(id, e)
-				endReservation()
-			}
-			context.AfterFunc(reservation, e.release)
+		switch e, isReserved := reserveKey(lease, formatKey(lease, name, index)); {
+		case isReserved:
+			e.index = index
 			return e, nil
-		case other.isLeaving.Load():
+		case e.isLeaving.Load():
 			select {
-			case <-other.reservation.Done():
+			case <-e.reservation.Done():
 			case <-ctx.Done():
 			}
 		default:
 			index++
 		}
 	}
-	endReservation()
 	if lifetime.Err() != nil {
 		return nil, context.Cause(lifetime)
 	}
 	return nil, ctx.Err()
+}
+
+func (e *entry) finishRequests() {
+	e.release()
+	close(e.finished)
 }
 
 // createKey writes the key if absent has none, and then executes extra. If that fails, it releases e.
@@ -97,6 +114,13 @@ func (e *entry) createKey(ctx context.Context, absent kv.KeyRange, value entryVa
 		Else: []kv.Op{{Range: &kv.RangeRequest{Keys: e.key, CountOnly: true}}},
 	}
 	for {
+		// A put names its lease by the ID alone, and a key that is attached to a later lease would outlast this one.
+		if leaseinfo.HasChosenID(e.lease.GetLifetime()) {
+			if err := cmp.Or(e.confirmGrant(), ctx.Err()); err != nil {
+				e.finishRequests()
+				return txnOutcome{err: err}
+			}
+		}
 		floor := e.lease.GetClient().GetFloor()
 		outcome := e.executeTxn(txn)
 		if outcome.hasSucceeded() {
@@ -114,7 +138,7 @@ func (e *entry) createKey(ctx context.Context, absent kv.KeyRange, value entryVa
 			shouldRepeat, outcome.isKeyForeign = err == nil, errors.Is(err, errForeignKey)
 		}
 		if !shouldRepeat || ctx.Err() != nil {
-			e.release()
+			e.finishRequests()
 			return outcome
 		}
 	}
@@ -137,9 +161,10 @@ func (e *entry) enterQueue(ctx context.Context, absent kv.KeyRange, value entryV
 
 // deleteKey deletes the key that createKey wrote, and releases e.
 func (e *entry) deleteKey() txnOutcome {
-	defer e.release()
+	defer e.finishRequests()
 	outcome := e.executeTxn(e.buildDelete(e.token))
-	if errors.Is(outcome.err, kv.ErrUnknownOutcome) {
+	// A restore that has lost this key may have revived an earlier one.
+	if errors.Is(outcome.err, kv.ErrUnknownOutcome) || outcome.err == nil && !outcome.result.Succeeded {
 		_ = e.deleteOwnerlessKey(nil)
 	}
 	return outcome
@@ -182,6 +207,24 @@ func (e *entry) deleteOwnerlessKey(put *unresolvedPut) error {
 			return err
 		}
 	}
+}
+
+// deleteRevivedKey deletes stored if lease has written it and no contender uses it, and reports whether it is gone.
+// If ctx ends first, it continues in the background.
+func deleteRevivedKey(ctx context.Context, lease *client.Lease, stored kv.KeyValue) (isGone bool) {
+	if stored.CreateRevision > getTokenHistory(lease).getLastToken(stored.Key) {
+		return false
+	}
+	e, isReserved := reserveKey(lease, string(stored.Key))
+	if !isReserved {
+		return false
+	}
+	e.isLeaving.Store(true)
+	outcome, _ := waitForOutcome(ctx, startInBackground(func() txnOutcome {
+		defer e.finishRequests()
+		return txnOutcome{err: e.deleteOwnerlessKey(nil)}
+	}))
+	return outcome.err == nil
 }
 
 // confirmGrant returns nil if the store still has the lease, so that no later one with its ID can have written the key.

@@ -49,6 +49,9 @@ func (l *Lock) TryLock(ctx context.Context) (kv.Revision, error) {
 		return 0, created.err
 	}
 	if !created.result.Succeeded {
+		if l.deleteRevivedHolder(ctx) {
+			return l.TryLock(ctx)
+		}
 		return created.revision, ErrLocked
 	}
 	if !l.beginHold(l.lease.GetValidity(), e, e.token) {
@@ -57,6 +60,15 @@ func (l *Lock) TryLock(ctx context.Context) (kv.Revision, error) {
 		return created.revision, ErrLocked
 	}
 	return e.token, nil
+}
+
+// deleteRevivedHolder is deleteRevivedKey for the oldest key. Unless the lease has used a suffix, createKey has done that already.
+func (l *Lock) deleteRevivedHolder(ctx context.Context) (isGone bool) {
+	if getTokenHistory(l.lease).getLastToken([]byte(formatKey(l.lease, l.name, 1))) == 0 {
+		return false
+	}
+	holder, _, err := GetLeader(ctx, l.client, l.name)
+	return err == nil && deleteRevivedKey(ctx, l.lease, holder)
 }
 
 // Unlock releases the lock and returns the revision of the release. If the key was already
