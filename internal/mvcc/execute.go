@@ -135,7 +135,11 @@ func (e *execution) prepareRange(request *kv.RangeRequest) error {
 		return kv.NewCompactedError(request.Revision, e.store.SkipGap(e.environment.Compaction))
 	}
 	e.oldestRead = min(e.oldestRead, request.Revision)
-	return cmp.Or(checkNotFuture(request.Revision, e.base), e.store.checkRevision(request.Revision))
+	err := cmp.Or(checkNotFuture(request.Revision, e.base), e.store.checkRevision(request.Revision))
+	if err == nil && e.isRead {
+		return e.store.CheckGapEnd(request.Revision, 0)
+	}
+	return err
 }
 
 func (e *execution) preparePut(request *kv.PutRequest) error {

@@ -79,8 +79,11 @@ func isUncertain(revision kv.Revision, gap *replication.Gap) bool {
 }
 
 // AnnounceGap records that the history which this store mirrors has gap, which the store has not reached.
-// No checkpoint holds that, so it affects only FindEventGapEnd and CheckGapEnd.
+// It affects reads and watches, but not Execute, because a replica of feature version 2 ignores it.
 func (s *Store) AnnounceGap(gap replication.Gap) { s.announcedGap.Store(&gap) }
+
+// GetAnnouncedGap returns the gap of AnnounceGap until the next jump, or nil.
+func (s *Store) GetAnnouncedGap() *replication.Gap { return s.announcedGap.Load() }
 
 // FindEventGapEnd is FindUncertainGapEnd, but includes an announced gap.
 func (s *Store) FindEventGapEnd(revision kv.Revision) kv.Revision {
@@ -90,7 +93,7 @@ func (s *Store) FindEventGapEnd(revision kv.Revision) kv.Revision {
 	return s.FindUncertainGapEnd(revision)
 }
 
-// CheckGapEnd returns kv.CodeCompacted if the cursor that a watch names is uncertain, unless its gapEnd shows that it is of this history.
+// CheckGapEnd returns kv.CodeCompacted if the cursor that a watch or a read names is uncertain, unless gapEnd shows that it is of this history.
 func (s *Store) CheckGapEnd(cursor, gapEnd kv.Revision) error {
 	if end := s.FindEventGapEnd(cursor); end != 0 && end != gapEnd {
 		return newGapError(cursor, end)

@@ -147,4 +147,6 @@ type Header struct {
 	WriterHorizonSequence Sequence    `field:"20"`
 	// Gaps holds, in order, the gaps that end after HistoryFloor.
 	Gaps []Gap `field:"8"`
+	// NextGap is a ChangeBatch.NextGap that the cluster has not reached, or nil.
+	NextGap *Gap `field:"9"`
 }

@@ -170,7 +170,7 @@ type ChangeBatch struct {
 	Following []ChangeBatch `field:"4"`
 	// Previous is the fingerprint that the first change continues, or zero if the other cluster has acknowledged it.
 	Previous Fingerprint `field:"5"`
-	// NextGap is set if the revision of the last change is uncertain. It affects only watches, and no replicated state.
+	// NextGap is set if the revision of the last change is uncertain.
 	NextGap *Gap `field:"6"`
 }
 

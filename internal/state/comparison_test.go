@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -117,16 +118,55 @@ func TestTakeoverMarksOnlyAStandbysOwnRevisionsAsUncertain(t *testing.T) {
 	}
 }
 
-func TestStandbyKnowsTheGapEndOfAChangeBeforeTheJump(t *testing.T) {
-	s := newSiteWithUncertainTail(t, 4, false)
+// mirrorOneChange delivers the source's next change in a page of its own, and returns the target's revision.
+func (s *testSite) mirrorOneChange() kv.Revision {
 	position := s.target.getView().Position
 	batch, err := s.source.getView().ReadChanges(&replication.ReadChangesRequest{SeedID: 1, After: position.Sequence}, 1)
-	requireEqual(t, "the error of ReadChanges", err, nil)
+	requireEqual(s.t, "the error of ReadChanges", err, nil)
 	batch, _, err = new(serving.Intake).SelectChanges(time.Time{}, s.target.getView(), 1, batch)
-	requireEqual(t, "the error of SelectChanges", err, nil)
+	requireEqual(s.t, "the error of SelectChanges", err, nil)
 	s.target.requireApply(state.Command{Mirror: batch})
-	keys := s.target.getView().Keys
-	requireEqual(t, "the target's revision", keys.GetRevision(), position.Revision+1)
-	requireEqual(t, "the gap end of that revision", keys.FindEventGapEnd(position.Revision+1), s.source.getView().Position.Revision)
-	requireEqual(t, "the error of CheckCertain, which must not depend on what a checkpoint lacks", keys.CheckCertain(position.Revision+1), nil)
+	requireEqual(s.t, "the target's revision", s.target.getView().Keys.GetRevision(), position.Revision+1)
+	return position.Revision + 1
+}
+
+func (c *testCluster) isReadCompacted(revision kv.Revision) bool {
+	_, err := c.getView().Read(&kv.Request{Op: kv.Op{Range: &kv.RangeRequest{Keys: kv.Prefix(""), Revision: revision}}}, nil)
+	return errors.Is(err, kv.ErrCompacted)
+}
+
+func TestStandbyKnowsTheGapEndOfAChangeBeforeTheJump(t *testing.T) {
+	for name, loadsCheckpoint := range map[string]bool{"running": false, "loaded checkpoint": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newSiteWithUncertainTail(t, 4, false)
+			revision := s.mirrorOneChange()
+			if loadsCheckpoint {
+				s.target.restart()
+			}
+			keys := s.target.getView().Keys
+			requireEqual(t, "the gap end of that revision", keys.FindEventGapEnd(revision), s.source.getView().Position.Revision)
+			requireEqual(t, "a read at it is compacted", s.target.isReadCompacted(revision), true)
+			requireEqual(t, "a read at a certain revision is compacted", s.target.isReadCompacted(1), false)
+			requireEqual(t, "the error of CheckCertain, on which replicas of both feature versions must agree", keys.CheckCertain(revision), nil)
+		})
+	}
+}
+
+func TestTakeoverKeepsMirroredRevisionsUncertain(t *testing.T) {
+	for name, mirrorsJump := range map[string]bool{"before the jump": false, "after the jump": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newSiteWithUncertainTail(t, 4, false)
+			uncertainRevision := s.mirrorOneChange()
+			if mirrorsJump {
+				s.source.requireApply(s.newPut("later", "certain"))
+				s.source.mirrorTo(s.target)
+			}
+			s.target.restart()
+			lastRevision := s.target.getView().Position.Revision
+			takeover := replication.Transition{Kind: replication.Takeover, To: replication.Configuration{Epoch: s.epoch + 2, Primary: "target", Mode: replication.ModeAsync}}
+			s.target.requireApply(state.Command{Control: &replication.Command{Transition: &takeover}, UnixMicroseconds: 2e9})
+			requireEqual(t, "a read at the uncertain revision is compacted", s.target.isReadCompacted(uncertainRevision), true)
+			requireEqual(t, "a read at the last mirrored revision is compacted", s.target.isReadCompacted(lastRevision), !mirrorsJump)
+		})
+	}
 }

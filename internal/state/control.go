@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/kv"
@@ -61,7 +63,7 @@ func (m *Machine) applyTransition(logged *Command) *kv.Error {
 	if isTakeover || !m.control.IsPrimary(m.name) {
 		// The other cluster may hold changes that this one will number differently, so it is cut off until it is seeded again.
 		m.breakLink()
-		firstUncertain := m.control.Restart.FirstUncertain
+		firstUncertain := cmp.Or(m.local.FirstUncertain, m.control.Restart.FirstUncertain)
 		m.control.Phase, m.control.Restart, m.control.LaterEpoch = replication.PhaseReady, replication.Restart{}, 0
 		m.control.Routes = m.control.Routes.Reset(m.name, transition.To.Epoch)
 		if !logged.isUnversioned {

@@ -77,7 +77,7 @@ func (m *Machine) captureAt(floor kv.Revision) (*Image, error) {
 			Control: m.control, Position: m.position, Digest: m.getDigest(), HistoryFloor: floor,
 			Compaction: m.compaction, LeaseClock: m.leases.GetClock(),
 			WriterHorizon: m.replies.GetHorizon().Revision, WriterHorizonSequence: m.replies.GetHorizon().Sequence,
-			Gaps: m.keys.GetGaps(floor),
+			Gaps: m.keys.GetGaps(floor), NextGap: m.keys.GetAnnouncedGap(),
 		},
 		Local: m.local, Release: release,
 		keys: m.keys, listLeases: m.leases.Capture(), replies: m.replies.Capture(), retained: m.retained,
@@ -147,6 +147,7 @@ type Loader struct {
 	machine *Machine
 	keys    *mvcc.Loader
 	digest  replication.Digest
+	nextGap *replication.Gap
 	changes []replication.Change
 }
 
@@ -159,7 +160,7 @@ func NewLoader(name kv.ClusterName, header *replication.Header, local Local) *Lo
 			replies: dedup.NewTable(replication.Position{Sequence: header.WriterHorizonSequence, Revision: header.WriterHorizon}),
 		},
 		keys:   mvcc.NewLoader(header.HistoryFloor, header.Gaps...),
-		digest: header.Digest,
+		digest: header.Digest, nextGap: header.NextGap,
 	}
 }
 
@@ -199,6 +200,9 @@ func (l *Loader) Finish() (*Machine, error) {
 	if m.control.Phase == replication.PhaseReady && (m.keys.GetRevision() != m.position.Revision || m.getDigest() != l.digest) {
 		return nil, fmt.Errorf("image has revision %d and digest %x, but its header says %d and %x",
 			m.keys.GetRevision(), m.getDigest(), m.position.Revision, l.digest)
+	}
+	if l.nextGap != nil {
+		m.keys.AnnounceGap(*l.nextGap)
 	}
 	revision := m.local.Acknowledged.Revision
 	for index := range l.changes {

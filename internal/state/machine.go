@@ -68,6 +68,8 @@ type Local struct {
 	// GatedCompactions holds, in order, the compactions that may not be released yet.
 	// Its elements are never overwritten.
 	GatedCompactions []GatedCompaction `field:"5"`
+	// FirstUncertain, unless 0, is the first mirrored revision that is uncertain and that no jump has followed. It is set from feature version 3 on.
+	FirstUncertain kv.Revision `field:"6"`
 }
 
 // GatedCompaction says that the compaction revision is Previous until Sequence is released.
@@ -198,6 +200,7 @@ func (m *Machine) applyEffects(change *replication.Change) {
 	}
 	if change.NewBranch != nil {
 		m.control.Lineage = m.control.Lineage.With(*change.NewBranch)
+		m.local.FirstUncertain = 0
 		m.awaitsFirstTick = m.leases.GetCount() > 0
 	}
 	// A standalone primary's disks may predate a migration, whose routes must continue to outrank its own.

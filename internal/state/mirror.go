@@ -4,6 +4,7 @@ import (
 	"github.com/zorvanne/cutover/internal/dedup"
 	"github.com/zorvanne/cutover/internal/mvcc"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -38,10 +39,19 @@ func (m *Machine) applyMirror(batch *replication.ChangeBatch) *kv.Error {
 		m.position = change.Position
 		m.acknowledge(change.Position)
 		if batch.NextGap != nil && i == len(batch.Changes)-1 {
-			m.keys.AnnounceGap(*batch.NextGap)
+			m.announceGap(*batch.NextGap)
 		}
 	}
 	return nil
+}
+
+// announceGap records that the last mirrored revision is uncertain, and precedes gap.
+func (m *Machine) announceGap(gap replication.Gap) {
+	m.keys.AnnounceGap(gap)
+	// In sync mode a lost history has released no revision that this cluster lacked.
+	if m.control.Configuration.Mode != replication.ModeSync && m.control.GetFeatureVersion() >= version.Corrections {
+		m.local.FirstUncertain = gap.FirstUncertain
+	}
 }
 
 // applyMirroredChange reports whether the state after change matches the primary's.

@@ -70,6 +70,8 @@ type scan struct {
 	source         *source
 	after, through kv.Revision
 	maxBytes       int
+	// firstCursor and gapEnd are the watch's, which Hub.restart may replace during the scan.
+	firstCursor, gapEnd kv.Revision
 }
 
 // catchUpWorker brings watches from their cursors to the dispatcher's revision.
@@ -99,8 +101,8 @@ func (c *catchUpWorker) runTurn() bool {
 func (c *catchUpWorker) runScan(next scan) {
 	w := next.watch
 	changes, last, err := next.source.store.ScanChanges(c.buffer, w.group.keys, next.after, next.through, next.maxBytes)
-	if err == nil && next.after == w.firstCursor {
-		err = next.source.store.CheckGapEnd(w.firstCursor, w.gapEnd)
+	if err == nil && next.after == next.firstCursor {
+		err = next.source.store.CheckGapEnd(next.firstCursor, next.gapEnd)
 	}
 	if err == nil {
 		err = w.stream.finishScan(next, changes, last)
@@ -124,7 +126,7 @@ func (s *Stream) beginScan() (scan, bool) {
 	room := max(1, s.hub.maxQueueBytes-s.queuedBytes)
 	// Including the batch in progress lets a frequently matched watch overtake a busy dispatcher.
 	through := max(current.getDispatched(), w.lastMatch)
-	return scan{watch: w, source: current, after: w.cursor, through: through, maxBytes: room}, true
+	return scan{watch: w, source: current, after: w.cursor, through: through, maxBytes: room, firstCursor: w.firstCursor, gapEnd: w.gapEnd}, true
 }
 
 // isScanCurrent reports whether neither a cancel nor a restart has overtaken finished.

@@ -67,8 +67,6 @@ type Hub struct {
 	watchCount uint64
 	// totalWeight sums GetWeight over the attached watches.
 	totalWeight, maxTotalWeight int
-	// loadedRevision is the first dispatched revision of a source until the next dispatch, and otherwise 0.
-	loadedRevision kv.Revision
 
 	// The dispatcher reuses these between batches.
 	batch         []mvcc.Change
@@ -152,7 +150,7 @@ func (h *Hub) Advance(visible, compaction kv.Revision) {
 }
 
 // ReplaceStore switches to store, which may start or end elsewhere than the last one. Each revision of the last
-// one must be the same in store, or inside a gap. Watches continue from their cursors after the next Advance.
+// one must be the same in store, uncertain, or inside a gap. Watches continue from their cursors after the next Advance.
 func (h *Hub) ReplaceStore(store *mvcc.Store) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -162,12 +160,16 @@ func (h *Hub) ReplaceStore(store *mvcc.Store) {
 
 // restart makes every watch wait at its cursor for a new source. The caller holds mutex.
 func (h *Hub) restart(store *mvcc.Store) {
-	dispatched := h.source.Swap(&source{store: store}).getDispatched()
+	previous := h.source.Swap(&source{store: store})
+	dispatched := previous.getDispatched()
 	for stream := range h.streams {
 		stream.mutex.Lock()
 		for _, w := range stream.watches {
 			if w.live {
 				stream.suspend(w, max(w.cursor, dispatched))
+			}
+			if w.cursor != w.firstCursor {
+				w.firstCursor, w.gapEnd = w.cursor, previous.store.FindEventGapEnd(w.cursor)
 			}
 			w.lastMatch = 0
 			w.moveTo(nil)
@@ -186,12 +188,6 @@ func (h *Hub) dispatchBatch() bool {
 	if last <= after {
 		return false
 	}
-	if h.loadedRevision != 0 && current.store.FindEventGapEnd(h.loadedRevision) != 0 {
-		h.endUncertainWatches(current.store)
-	}
-	if h.loadedRevision = 0; after == 0 {
-		h.loadedRevision = last
-	}
 	if after > 0 && !h.index.isEmpty() {
 		var err error
 		if h.batch, last, err = current.store.ScanChanges(h.batch, kv.Prefix(""), after, last, maxBatchBytes); err != nil {
@@ -207,21 +203,6 @@ func (h *Hub) dispatchBatch() bool {
 	h.readyStreams = resetBuffer(h.readyStreams)
 	h.releaseWaiting(last)
 	return true
-}
-
-// endUncertainWatches repeats the check of each first cursor, because a store that was loaded from a checkpoint
-// knows of no announced gap until its next change. The caller holds mutex.
-func (h *Hub) endUncertainWatches(store *mvcc.Store) {
-	for stream := range h.streams {
-		stream.mutex.Lock()
-		for _, w := range stream.watches {
-			if err := store.CheckGapEnd(w.firstCursor, w.gapEnd); err != nil {
-				stream.removeWatch(w)
-				stream.reportEnd(w.id, kv.ConvertError(err))
-			}
-		}
-		stream.mutex.Unlock()
-	}
 }
 
 func (h *Hub) deliverBatch(after kv.Revision) {

@@ -3,6 +3,7 @@ package watch
 import (
 	"testing"
 
+	"github.com/zorvanne/cutover/internal/mvcc"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -57,29 +58,40 @@ func TestEventsCarryTheGapEndBeforeAndAcrossTheJump(t *testing.T) {
 }
 
 func TestUncertainCursorIsCheckedBeforeTheJump(t *testing.T) {
-	gap := replication.Gap{From: 7, To: testGapEnd, FirstUncertain: 3}
-	// A store that was loaded from a checkpoint learns of the gap only with its next change.
-	for name, isAnnounced := range map[string]bool{"announced gap": true, "loaded checkpoint": false} {
+	n := newNode(t)
+	n.store.AnnounceGap(replication.Gap{From: 7, To: testGapEnd, FirstUncertain: 3})
+	n.putThrough("a", 4)
+	proven := makeWatch(2, "a", 5, true)
+	proven.GapEnd = testGapEnd
+	n.attach(makeWatch(1, "a", 5, true), proven, makeWatch(3, "a", 3, true))
+	requireEqual(t, "ends of the watch without GapEnd", len(n.drain().ended[1]), 1)
+	n.putThrough("a", 5)
+	after := n.drain()
+	requireEqual(t, "events of the watch without GapEnd", len(after.revisions[1]), 0)
+	requireEqual(t, "events of the watch with GapEnd", len(after.revisions[2]), 1)
+	requireEqual(t, "events of the watch with a certain cursor", len(after.revisions[3]), 1)
+}
+
+func TestReplacedStoreChecksTheCursorOfAnAttachedWatch(t *testing.T) {
+	gap := replication.Gap{From: 4, To: testGapEnd, FirstUncertain: 3}
+	for name, isSameHistory := range map[string]bool{"same history": true, "lost history": false} {
 		t.Run(name, func(t *testing.T) {
-			n := newNode(t)
-			if isAnnounced {
+			n, seeded := newNode(t), newNode(t)
+			if isSameHistory {
 				n.store.AnnounceGap(gap)
 			}
-			if n.putThrough("a", 4); !isAnnounced {
-				n.hub.ReplaceStore(n.store)
-				n.advance()
-			}
-			proven := makeWatch(2, "a", 5, true)
-			proven.GapEnd = testGapEnd
-			n.attach(makeWatch(1, "a", 5, true), proven, makeWatch(3, "a", 3, true))
-			before := n.drain()
-			n.store.AnnounceGap(gap)
-			n.putThrough("a", 5)
+			n.attach(makeWatch(1, "a", 2, false))
+			n.putThrough("a", 3)
+			requireEqual(t, "events before the seed", len(n.drain().revisions[1]), 2)
+			seeded.putThrough("a", gap.From)
+			seeded.store.Jump(gap.To, gap.FirstUncertain)
+			n.hub.ReplaceStore(mvcc.New())
+			n.store = seeded.store
+			n.hub.ReplaceStore(n.store)
+			n.advance()
 			after := n.drain()
-			requireEqual(t, "ends of the watch without GapEnd", len(before.ended[1])+len(after.ended[1]), 1)
-			requireEqual(t, "events of the watch without GapEnd", len(after.revisions[1]), 0)
-			requireEqual(t, "events of the watch with GapEnd", len(after.revisions[2]), 1)
-			requireEqual(t, "events of the watch with a certain cursor", len(after.revisions[3]), 1)
+			requireEqual(t, "the watch has ended", len(after.ended[1]) > 0, !isSameHistory)
+			requireEqual(t, "the watch has an event after the seed", len(after.revisions[1]) > 0, isSameHistory)
 		})
 	}
 }

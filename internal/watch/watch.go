@@ -17,6 +17,7 @@ type watch struct {
 	// maxRevisionBytes is at most Hub.maxRevisionBytes.
 	maxRevisionBytes int
 	// firstCursor is the cursor that the client named, and gapEnd its kv.WatchRequest.GapEnd.
+	// Hub.restart replaces them with what the client would name in a new attach.
 	firstCursor, gapEnd kv.Revision
 
 	// group never changes. Hub.mutex guards groupIndex, and Stream.mutex the fields after it.
