@@ -116,13 +116,42 @@ func (o *planOptions) submitStep(command *cobra.Command, migration *plan.Plan, s
 			printLine(command.ErrOrStderr(), "%s: [%s] %s", progress.Site, time.Since(started).Round(time.Second), formatProgress(progress))
 		}
 	})
-	if _, hasHalted := errors.AsType[*orchestrator.StepError](err); hasHalted && len(results) < len(sites) {
-		err = fmt.Errorf("%w\nsites not started: %s", err, strings.Join(listSiteNames(sites[len(results):]), ", "))
+	if failure, hasHalted := errors.AsType[*orchestrator.StepError](err); hasHalted && len(results) < len(sites) {
+		status, _ := client.GetStatus(command.Context()) // An error leaves the later sites unknown.
+		err = fmt.Errorf("%w%s", err, describeLaterSites(sites[len(results):], failure.Progress.ID, status))
 	}
 	if o.asJSON && len(results) > 0 {
 		return errors.Join(err, printIndentedJSON(command.OutOrStdout(), results))
 	}
 	return err
+}
+
+// describeLaterSites returns lines on the sites after the one where the operation id has failed. That failure halts no step of another command. status may be nil.
+func describeLaterSites(sites []plan.Site, id core.OperationID, status *orchestrator.Status) (lines string) {
+	var halted, others []string
+	for _, site := range sites {
+		if status != nil && isSiteHalted(core.FindOrchestration(status.Sites, site), id) {
+			halted = append(halted, site.Name)
+		} else {
+			others = append(others, site.Name)
+		}
+	}
+	if len(halted) > 0 {
+		lines += "\nsites not started: " + strings.Join(halted, ", ")
+	}
+	if len(others) > 0 {
+		lines += "\nsites where a step may have run or may continue: " + strings.Join(others, ", ") + "; next: cutover status"
+	}
+	return lines
+}
+
+// isSiteHalted reports whether the site has taken no step, has refused the operation id, or has only queued it.
+func isSiteHalted(orchestration *core.Orchestration, id core.OperationID) bool {
+	if orchestration == nil {
+		return true
+	}
+	latest := cmp.Or(orchestration.Running, orchestration.Finished)
+	return latest != nil && latest.ID == id && (latest.Outcome == core.OutcomeRunning || latest.Outcome == core.OutcomeRefused)
 }
 
 func formatProgress(progress core.Progress) string {
