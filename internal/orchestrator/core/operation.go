@@ -66,11 +66,12 @@ type Operation struct {
 	// Followers are later submissions of the same step, which share the outcome.
 	Followers []OperationID `json:"followers,omitempty"`
 	Step      Step          `json:"step"`
-	// PreviousSite, and the EarlierSites before it, must finish this operation first. Each is removed once it has, since its history is bounded.
-	PreviousSite string   `json:"previous_site,omitempty"`
-	EarlierSites []string `json:"earlier_sites,omitempty"`
-	Tasks        []Task   `json:"tasks"`
-	TaskIndex    int      `json:"task_index"`
+	// PreviousSite, and the EarlierSites before it, must finish this operation first. Each moves to FinishedSites once it has, since its history is bounded.
+	PreviousSite  string   `json:"previous_site,omitempty"`
+	EarlierSites  []string `json:"earlier_sites,omitempty"`
+	FinishedSites []string `json:"finished_sites,omitempty"`
+	Tasks         []Task   `json:"tasks"`
+	TaskIndex     int      `json:"task_index"`
 	// TaskStarted is true once the current task has passed its gate,
 	// and HasEffect once any task has.
 	TaskStarted bool `json:"task_started,omitempty"`
@@ -312,6 +313,7 @@ func (t *tick) waitForPreviousSite() {
 	case index >= 0:
 		t.decide(DecisionAdvance, "site %s is done", names[index])
 		operation.removePredecessor(names[index])
+		operation.FinishedSites = append(slices.Clip(operation.FinishedSites), names[index])
 	case getOutcome(names[0]) == OutcomeRunning:
 		t.reportActivity("waiting for site %s", names[0])
 	default:

@@ -58,10 +58,8 @@ func (s State) findOrderConflict(submission Submission) string {
 		}
 		for _, earlierName := range submission.Sites[:index] {
 			earlier := s.Sites[earlierName]
-			_, hasOperation := earlier.FindProgress(queued.ID)
-			// The bounded history of a promoted site may have dropped the operation.
-			isPromoted := earlier.Record.Transition.To.Epoch > 0 && earlier.Record.Transition.To.Primary == earlier.Site.Target.Name
-			isInserted := !hasOperation && !isPromoted
+			progress, _ := earlier.FindProgress(queued.ID)
+			isInserted := progress.Outcome != OutcomeRunning && progress.Outcome != OutcomeDone && !slices.Contains(queued.FinishedSites, earlierName)
 			isReordered := earlier.Record.Operation != nil && slices.Contains(earlier.Record.Operation.listPredecessors(), name)
 			if isInserted || isReordered {
 				return fmt.Sprintf("%q is already queued on site %s, where it does not wait for site %s; nothing changed; "+

@@ -3,6 +3,7 @@ package core
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 func TestRunningStepMovesTheGroupsOfAReplacedPlan(t *testing.T) {
@@ -88,5 +89,39 @@ func TestRunIsRefusedIfAQueuedSiteGainsAPredecessor(t *testing.T) {
 				t.Errorf("the first run is %s, expected done", outcome)
 			}
 		})
+	}
+}
+
+func TestRunIsRefusedUnlessEachPredecessorRunsOrHasFinishedTheQueuedStep(t *testing.T) {
+	for _, isPromoted := range []bool{true, false} {
+		s := newSimulation(t, 3)
+		sites := s.sites
+		if isPromoted {
+			s.sites = sites[1:2]
+			s.waitForOutcome("site-2", s.submitStep("run"))
+			s.sites = []*fakeSite{sites[0], sites[2]}
+			s.submitStep("run")
+		} else {
+			s.submitStep("run")
+			s.sites = sites[1:2]
+			s.submitStep("rollback all")
+		}
+		s.sites = sites
+		s.expectOutcome(s.submitStep("run"), OutcomeRefused, "does not wait for site site-2")
+	}
+}
+
+func TestRepeatedRunFollowsAfterAFinishedSiteHasForgottenIt(t *testing.T) {
+	s := newSimulation(t, 3)
+	s.runSteps("run")
+	s.runFor(time.Second)
+	if queued := s.state.Sites["site-3"].Record.Operation; !slices.Equal(queued.listPredecessors(), []string{"site-2"}) {
+		t.Fatalf("the third site's operation is %+v, expected it to wait only for the second", queued)
+	}
+	for range maxHistoryCount {
+		s.submitStep("resume")
+	}
+	if progress := s.waitForOutcome("site-3", s.submitStep("run")); progress.Outcome != OutcomeDone {
+		t.Errorf("the third site is %+v, expected done", progress)
 	}
 }
