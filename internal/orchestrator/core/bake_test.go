@@ -70,3 +70,31 @@ func TestFailingGateMovesAGroupBackDuringAPause(t *testing.T) {
 		})
 	}
 }
+
+func TestRepeatedRunRepeatsTheLastBakeAfterADetach(t *testing.T) {
+	for _, promotesFirst := range []bool{false, true} {
+		for _, isUpgraded := range []bool{false, true} {
+			s := newSimulation(t, 1)
+			s.plan.PromoteFirst, s.plan.BakeTime = promotesFirst, new(10*time.Second)
+			id := s.submitStep("run")
+			s.runUntil("the last bake begins", func() bool { return s.getRecord().Operation.TaskIndex == len(s.getRecord().Operation.Tasks)-1 })
+			if isUpgraded { // A leader of feature version 2 records no pending bake.
+				site := s.state.Sites[s.Name]
+				site.Record.HasPendingBake, site.Record.PendingGroupBake = false, nil
+				s.state = s.state.replaceSite(site)
+			}
+			s.runFor(time.Second)
+			s.source.down = true
+			s.expectOutcome(id, OutcomeInterrupted, "detach")
+			s.source.down = false
+			s.runFor(5 * time.Second)
+			for _, expectsBake := range []bool{true, false} {
+				start := s.now
+				s.runSteps("run")
+				if elapsed := s.now.Sub(start); (elapsed >= *s.plan.BakeTime) != expectsBake {
+					t.Errorf("promotesFirst=%t isUpgraded=%t expectsBake=%t: the run took %v", promotesFirst, isUpgraded, expectsBake, elapsed)
+				}
+			}
+		}
+	}
+}

@@ -160,7 +160,7 @@ func (t *tick) pauseIfUnhealthy(group string) bool {
 	}
 	failure := fmt.Sprintf("%s, and that persisted for gates.rollback_after %s", problem, *t.settings.Gates.RollbackAfter)
 	if group == "" {
-		t.recordPendingBake() // A leader of feature version 2 may have decided the promote.
+		t.recordPendingBake("") // A leader of feature version 2 may have decided the promote.
 		t.endOperation(OutcomeInterrupted, fmt.Sprintf("%s; cluster %s is still the primary; next: cutover rollback all, or cutover run", failure, t.primary.Name))
 		return true
 	}
@@ -176,8 +176,34 @@ func (t *tick) pauseIfUnhealthy(group string) bool {
 	return true
 }
 
-func (t *tick) recordPendingBake() {
-	t.next.HasPendingBake, t.next.PendingBakeBaseline = true, t.next.Operation.Baseline
+// GroupBake is the bake after the move of Group. Baseline, if known, precedes that move.
+type GroupBake struct {
+	Group    string        `json:"group"`
+	Baseline *HealthLevels `json:"baseline,omitempty"`
+}
+
+// findPendingBake reports whether the bake of group, or of the promote if group is empty, has yet to pass.
+func (r Record) findPendingBake(group string) (baseline *HealthLevels, isPending bool) {
+	if bake := r.PendingGroupBake; bake != nil && bake.Group == group {
+		return bake.Baseline, true
+	}
+	return r.PendingBakeBaseline, group == "" && r.HasPendingBake
+}
+
+func (t *tick) recordPendingBake(group string) {
+	if group == "" {
+		t.next.HasPendingBake, t.next.PendingBakeBaseline = true, t.next.Operation.Baseline
+	} else {
+		t.next.PendingGroupBake = &GroupBake{Group: group, Baseline: t.next.Operation.Baseline}
+	}
+}
+
+func (t *tick) clearPendingBake(group string) {
+	if group == "" {
+		t.next.HasPendingBake, t.next.PendingBakeBaseline = false, nil
+	} else if _, isPending := t.record.findPendingBake(group); isPending {
+		t.next.PendingGroupBake = nil
+	}
 }
 
 // requireBakeAfterPromote adds the pending bake to the decision that makes the target the primary, so that no interruption skips it.
@@ -187,13 +213,18 @@ func (t *tick) requireBakeAfterPromote() {
 	case t.decision.Kind == DecisionAdopt: // The log has lost the promote, and the outcome of its bake.
 		t.next.HasPendingBake, t.next.PendingBakeBaseline = true, nil
 	case t.record.Operation.hasTask(taskBake):
-		t.recordPendingBake()
+		t.recordPendingBake("")
 	}
 }
 
 // runBake waits until the site has been healthy for the bake time. group is the
 // group that has just moved, or empty after the promote.
 func (t *tick) runBake(group string) {
+	if _, isPending := t.record.findPendingBake(group); !isPending { // A leader of feature version 2 started the task.
+		t.recordPendingBake(group)
+		t.decide(DecisionAdvance, "the bake has yet to pass")
+		return
+	}
 	if t.pauseIfUnhealthy(group) {
 		return
 	}
@@ -207,8 +238,6 @@ func (t *tick) runBake(group string) {
 		t.output.Progress.Remaining = remaining
 		return
 	}
-	if group == "" {
-		t.next.HasPendingBake, t.next.PendingBakeBaseline = false, nil
-	}
+	t.clearPendingBake(group)
 	t.finishTask("")
 }

@@ -63,6 +63,9 @@ func (t *tick) runMove(group string, destination *clusterFacts) {
 		if isForward && !t.recordBaseline() {
 			return
 		}
+		if isForward && t.record.Operation.hasTask(taskBake) {
+			t.recordPendingBake(group)
+		}
 		t.startTask()
 		t.decide(DecisionMove, "moving %d clients of group %q to cluster %s", remaining, group, destination.Name)
 		return
@@ -125,6 +128,9 @@ func (t *tick) completeMove(group string, destination *clusterFacts) {
 	// Below feature version 3 the primary stores no step, and only this leader's own updates can be awaited.
 	if !t.record.Operation.TaskStarted && !t.routeSender.isQuiet(t.now) {
 		return
+	}
+	if destination == t.source {
+		t.clearPendingBake(group)
 	}
 	// The fence also applies to uncounted clients, and they must not block a rollback of the other groups.
 	if uncounted != "" && !t.isStandalone() {

@@ -344,12 +344,12 @@ func (t *tick) finishTask(format string, arguments ...any) {
 	}
 	t.decide(DecisionAdvance, "%s: %s", operation.Tasks[operation.TaskIndex], cmp.Or(note, "finished"))
 	operation.TaskIndex++
-	switch {
-	case operation.TaskStarted || !operation.isAtTask(taskBake):
-	case t.record.HasPendingBake && operation.Tasks[operation.TaskIndex].Group == "" && !t.isRetired():
-		operation.Baseline = t.record.PendingBakeBaseline
-	default:
-		operation.TaskIndex++ // Nothing changed, so there is nothing to observe.
+	if !operation.TaskStarted && operation.isAtTask(taskBake) {
+		if baseline, isPending := t.record.findPendingBake(operation.Tasks[operation.TaskIndex].Group); isPending && !t.isRetired() {
+			operation.Baseline = baseline
+		} else {
+			operation.TaskIndex++ // Nothing changed, so there is nothing to observe.
+		}
 	}
 	operation.TaskStarted = false
 	switch {
