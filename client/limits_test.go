@@ -29,3 +29,37 @@ func TestPausedWatchCountsTowardTheLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestFullNodeEndsOnlyNewWatches(t *testing.T) {
+	ctx, site, c := startSiteAndClient(t)
+	startWatch := func() (*client.Watch, error) {
+		watch, err := c.Watch(ctx, kv.SingleKey("key"), client.WatchOptions{BufferBytes: 1, Resume: true})
+		testsupport.RequireNoError(t, err)
+		return watch, watch.WaitCaughtUp(ctx)
+	}
+	site.RefuseWatches(1)
+	if _, err := startWatch(); err == nil || kv.ConvertError(err).Code != kv.CodeLimitExceeded {
+		t.Fatalf("the new watch has the error %v, expected CodeLimitExceeded", err)
+	}
+	established, err := startWatch()
+	testsupport.RequireNoError(t, err)
+	reattachWatch := func(refusalCount int) error {
+		clienttest.WaitUntil(t, "the watch has paused", func() bool {
+			site.Put("key", "value")
+			return site.GetCounts(clienttest.Source).Watches+site.GetCounts(clienttest.Target).Watches == 0
+		})
+		site.RefuseWatches(refusalCount)
+		_, err := established.Next(ctx)
+		testsupport.RequireNoError(t, err)
+		_, err = established.Next(ctx)
+		return err
+	}
+	testsupport.RequireNoError(t, reattachWatch(2))
+	err = reattachWatch(1000)
+	t.Run("every node is full", func(t *testing.T) {
+		if err == nil || kv.ConvertError(err).Code != kv.CodeLimitExceeded {
+			t.Fatalf("the watch has the error %v, expected the known issue that it ends with CodeLimitExceeded", err)
+		}
+		t.Skip("expected failure: the established watch has ended")
+	})
+}

@@ -35,10 +35,11 @@ type Site struct {
 	goroutines sync.WaitGroup
 
 	// mutex guards the fields below and those of the nodes and sessions.
-	mutex       sync.Mutex
-	assignment  kv.Assignment
-	linked      bool
-	interceptor Interceptor
+	mutex             sync.Mutex
+	assignment        kv.Assignment
+	linked            bool
+	interceptor       Interceptor
+	watchRefusalCount int
 }
 
 // Interceptor replaces a node's Do. execute runs the request on the store.
