@@ -35,6 +35,11 @@ func (n *Node) Execute(ctx context.Context, command *replication.Command) (*repl
 	if seed := command.CompleteSeed; seed != nil && !n.current.Load().CanCompleteSeed(seed.Link.SeedID, n.seed.getProgress()) {
 		return nil, kv.NewError(kv.CodeUnavailable, "node %s has not staged seed %d", n.config.Name, seed.Link.SeedID)
 	}
+	if command.Init != nil {
+		if err := n.waitForMemberVersions(ctx, command.Init); err != nil {
+			return nil, err
+		}
+	}
 	if transition != nil {
 		fault.Reach(PointTransitionProposed)
 	}

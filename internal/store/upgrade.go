@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	upgradeInterval = 200 * time.Millisecond
+	upgradeInterval    = 200 * time.Millisecond
+	memberPollInterval = 10 * time.Millisecond
 	// minSupportedRounds lets the node that was upgraded last hold the version.
 	minSupportedRounds = 4
 )
@@ -64,6 +65,19 @@ func (n *Node) raiseFeatureVersion(ctx context.Context) {
 	if supported > v.Control.GetFeatureVersion() {
 		n.proposeVersion(ctx, v, supported)
 	}
+}
+
+// waitForMemberVersions returns once raiseFeatureVersion can follow command, or the cluster holds another keyspace and will refuse it.
+func (n *Node) waitForMemberVersions(ctx context.Context, command *replication.InitCommand) error {
+	for n.raft.GetSupportedVersion() == 0 {
+		if control := n.current.Load().Control; control.Phase != replication.PhaseEmpty && control.Link.Keyspace != command.Keyspace {
+			break
+		}
+		if !wakeup.Sleep(ctx, memberPollInterval) {
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 // proposeVersion leaves it to the next round to repeat a command that failed.

@@ -1,7 +1,9 @@
 package store_test
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/codec"
@@ -19,5 +21,22 @@ func TestNewKeyspaceStartsAtTheCurrentVersion(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 	if actual := status.Control.GetFeatureVersion(); actual != version.Current {
 		t.Fatalf("the feature version is %d, expected %d", actual, version.Current)
+	}
+}
+
+func TestInitWaitsForEveryNode(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "source", codec.V1, true)
+	for index := range c.nodes {
+		testsupport.WaitUntil(t, testTimeout, "the node has a leader", func() bool { return c.getStatus(index).Leader != "" })
+	}
+	c.nodes[0].stop()
+	for index := 1; index < nodeCount; index++ {
+		testsupport.WaitUntil(t, testTimeout, "the node has lost a peer", func() bool { return len(c.getStatus(index).ConnectedPeers) < nodeCount-1 })
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if _, err := cluster.Initialize(ctx, c.address, network.DialTCP); err == nil {
+		t.Fatal("init succeeded without node 0, expected a timeout")
 	}
 }
