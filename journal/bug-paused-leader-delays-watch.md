@@ -25,3 +25,14 @@ In the reduced scenario the longest silence before a client left the paused node
 **Cost.** One probe. After a slow dial, a client's first margin is at most 0.7 s unless the node announces a delay.
 
 **Tests.** `TestWatchesSkipASpareSessionOnThePausedNode`, `TestDialDuringAPartitionIsOneSampleOfDelay` and `TestIdleTimeBeforeAnAttachIsNoDelay` fail without the fix.
+
+## Ten runs
+
+The unchanged scenario at scale 0.1 on 8 cores of a busy machine, with this fix and [that of the reads](bug-spurious-retransmissions-delay-reads.md). All passed.
+
+| Seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Longest wait or staleness in a fault, ms | 1,447 | 1,367 | 1,360 | 1,359 | 1,372 | 1,347 | 1,415 | 1,448 | 1,455 | 1,439 |
+| Stolen CPU time, s of about 3,500 | 92 | 18 | 74 | 80 | 30 | 20 | 23 | 37 | 109 | 88 |
+
+An earlier run of seed 3, with only this fix and a trace, **failed** with writes of 14.8 s. The shared disk then took up to 2.6 s for a log write, and was slow for all 13 Raft members.

@@ -106,6 +106,8 @@ type State struct {
 	IsLagging bool
 	// IsDiskStalled means that a quorum has overtaken a stalled write of this node, which will soon stop applying.
 	IsDiskStalled bool
+	// IsForwardingStalled means that the connection for this follower's commands has just failed, although the one for its heartbeats has not.
+	IsForwardingStalled bool
 	// SharedSlowness is the second highest of the connected members' SetDelay, as the leader last reported it.
 	SharedSlowness  time.Duration
 	Term            uint64

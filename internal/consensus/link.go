@@ -55,6 +55,8 @@ type linkConnection struct {
 	*connection
 	peerVersion version.Number
 	cancel      context.CancelCauseFunc
+	// hasTimedOut means that this node has closed the connection for its silence. It belongs to the loop.
+	hasTimedOut bool
 	// writeMutex guards connection.pending and spare, and keeps the queue's envelopes in order.
 	writeMutex sync.Mutex
 	spare      []envelope
@@ -180,6 +182,7 @@ func (l *link) tick() {
 	switch c, node := l.current.Load(), l.transport.node; {
 	case c == nil:
 	case c.silentTickCount.Add(1) > maxTimeoutTicks:
+		c.hasTimedOut = true
 		c.cancel(errSilent)
 	case c.peerVersion < node.disk.GetRequiredVersion():
 		c.cancel(node.checkPeerVersion(l.key.peer, c.peerVersion))

@@ -56,6 +56,7 @@ type loop struct {
 	electionCount int
 	stall         stallDetector
 	commitStall   commitStallDetector
+	forwardStall  forwardStallDetector
 	delays        delayTable
 	tickCount     uint64
 	readRounds    readRounds
@@ -306,6 +307,7 @@ func (l *loop) tick(now time.Time) {
 	for _, link := range l.node.transport.links {
 		link.tick()
 	}
+	l.detectForwardStall()
 	l.replica.tick(l.tickCount%getTickDivisor(l.electionCount) == 0)
 	if l.leader == 0 {
 		l.leaderlessTickCount++

@@ -53,6 +53,8 @@ type Node struct {
 	commitIndex   atomic.Uint64
 	recovery      *recoveryState
 	isDiskStalled atomic.Bool
+	// isForwardingStalled is State.IsForwardingStalled.
+	isForwardingStalled atomic.Bool
 	// delay and machineDelay are the arguments of SetDelay, and sharedSlowness is State.SharedSlowness.
 	delay, machineDelay, sharedSlowness atomic.Int64
 	// lagIndex is the index that a lagging node must apply to stop being so.
@@ -206,16 +208,17 @@ func (n *Node) ReadBarrier(ctx context.Context) error {
 func (n *Node) GetState() State {
 	current := n.leadership.Load()
 	state := State{
-		IsLeader:        current.leader == n.members.self,
-		Recovering:      n.recovery.isActive(),
-		IsLagging:       n.isLagging(),
-		IsDiskStalled:   n.isDiskStalled.Load(),
-		SharedSlowness:  time.Duration(n.sharedSlowness.Load()),
-		Term:            current.term,
-		AppliedIndex:    n.reads.appliedIndex.Load(),
-		CommitIndex:     n.commitIndex.Load(),
-		CheckpointIndex: n.checkpoints.getID().Index,
-		LeaderChanged:   current.changed,
+		IsLeader:            current.leader == n.members.self,
+		Recovering:          n.recovery.isActive(),
+		IsLagging:           n.isLagging(),
+		IsDiskStalled:       n.isDiskStalled.Load(),
+		IsForwardingStalled: n.isForwardingStalled.Load(),
+		SharedSlowness:      time.Duration(n.sharedSlowness.Load()),
+		Term:                current.term,
+		AppliedIndex:        n.reads.appliedIndex.Load(),
+		CommitIndex:         n.commitIndex.Load(),
+		CheckpointIndex:     n.checkpoints.getID().Index,
+		LeaderChanged:       current.changed,
 	}
 	if current.leader != 0 {
 		state.Leader = n.members.getPeer(current.leader).Name

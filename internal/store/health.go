@@ -63,6 +63,7 @@ func (n *Node) checkHealth(v *view, now time.Time) {
 	_, bulkAge := n.bulk.getAges(now)
 	verdict := h.judge.Check(now, v.View, serving.Condition{
 		HasLeader: raft.Leader != "", IsBehind: raft.Recovering || raft.IsLagging, IsDiskStalled: raft.IsDiskStalled, BulkAge: bulkAge,
+		IsForwardingStalled: raft.IsForwardingStalled,
 	})
 	h.serving.Store(verdict.IsServing)
 	h.disconnected.Store(verdict.IsDisconnected)

@@ -3,8 +3,8 @@ from scenario import *
 # The role of the node, and the token bucket on its interface. A burst of 1400 bytes drops every larger packet, as an MTU mismatch does.
 FAULTS = {
     "leader": ("leader", "rate 1gbit burst 1400 latency 50ms"),
-    "": ("follower", "rate 1gbit burst 1400 latency 50ms"),
-    "leader_rate": ("leader", "rate 2mbit burst 32k latency 50ms"),
+    "follower": ("follower", "rate 1gbit burst 1400 latency 50ms"),
+    "": ("leader", "rate 2mbit burst 32k latency 50ms"),
 }
 
 
@@ -17,15 +17,12 @@ def run_fault(site):
     name = leader if role == "leader" else next(name for name in SOURCE if name != leader and get_address(name) in addresses)
     if not IS_CONTROL:
         subprocess.run(site.get_prefix(name) + f"tc qdisc add dev eth0 root tbf {bucket}".split(), check=True)
-    time.sleep(15)
-    send_line(process)
-    read_result(site, process)
-    time.sleep(15)
+    time.sleep(30)
     send_line(process)
     result = read_result(site, process)
     lapsed_count = sum(count for state, count in result["clients"].items() if "has_lease=false" in state)
     return result["max_wait"] < 2 and lapsed_count == 0, (
-        f"expected puts to complete 15 to 30 s after one {role}'s interface degraded, got a wait of {result['max_wait']:.1f} s (timeout 10 s), "
+        f"expected puts to complete within 2 s after one {role}'s interface degraded, got a wait of {result['max_wait']:.1f} s (timeout 10 s), "
         f"{lapsed_count} of 10 leases invalid, and {sum(map(site.is_ready, SOURCE))} nodes ready")
 
 
