@@ -63,3 +63,14 @@ func TestFullNodeEndsOnlyNewWatches(t *testing.T) {
 		t.Skip("expected failure: the established watch has ended")
 	})
 }
+
+func TestGatewayLeavesAFullNodeForAnyWatch(t *testing.T) {
+	t.Parallel()
+	ctx, site := clienttest.NewContext(t), clienttest.StartSite(t)
+	config := site.GetConfig()
+	config.Group = kv.GatewayGroup
+	site.RefuseWatches(1)
+	watch, err := clienttest.StartClient(t, config).Watch(ctx, kv.SingleKey("key"), client.WatchOptions{})
+	testsupport.RequireNoError(t, err)
+	testsupport.RequireNoError(t, watch.WaitCaughtUp(ctx))
+}

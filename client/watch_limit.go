@@ -14,16 +14,15 @@ const (
 	fullNodeResetTimeout = 8 * time.Second
 )
 
-// isRefusedReattachment reports whether end refuses, for a limit, a watch that a node has served before.
+// isRefusedReattachment reports whether end refuses, for a limit, a watch that a node has served before, or that a gateway has accepted.
 func (s *session) isRefusedReattachment(end kv.WatchEnd) bool {
 	a := s.attachments[end.ID]
-	return a != nil && end.Error.Code == kv.CodeLimitExceeded && (a.watch.caughtUp || a.watch.lastEvent != 0)
+	return a != nil && end.Error.Code == kv.CodeLimitExceeded && (a.watch.caughtUp || a.watch.lastEvent != 0 || a.watch.client.config.Group == kv.GatewayGroup)
 }
 
 // shouldLeaveFullNode records a refused reattachment in update, and reports whether the client tries another node for it.
-// A gateway repeats such a watch itself.
 func (c *Client) shouldLeaveFullNode(s *session, update *kv.Update) bool {
-	if c.config.Group == kv.GatewayGroup || !slices.ContainsFunc(update.Ended, s.isRefusedReattachment) {
+	if !slices.ContainsFunc(update.Ended, s.isRefusedReattachment) {
 		return false
 	}
 	if time.Since(c.watchRefusedAt) > fullNodeResetTimeout {

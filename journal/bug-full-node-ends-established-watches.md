@@ -9,8 +9,10 @@
 **Fix.** It leaves that session, as for an unavailable node. After eight such sessions in a row it stays and ends the watch, because
 endless reconnections would also interrupt its requests and renewals. Waiting for room on the node was rejected: the watch would be stale without an error.
 
+A gateway did wait, and the same tester saw up to 10 of its 32 watches stale for 40 s. It now leaves too, for any refused watch, because it has accepted them all.
+
 **Cost.** Up to eight dials.
 
-**Still open.** The watch ends if all those sessions reach full nodes.
+**Still open.** The watch ends, or waits in a gateway, if all those sessions reach full nodes.
 
-**Test.** `TestFullNodeEndsOnlyNewWatches` in `client`, whose last step is expected to fail.
+**Tests.** `TestGatewayLeavesAFullNodeForAnyWatch`, and `TestFullNodeEndsOnlyNewWatches` in `client`, whose last step is expected to fail.
