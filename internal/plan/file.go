@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 
 	"go.yaml.in/yaml/v3"
@@ -58,7 +59,7 @@ func Parse(data []byte) (*Plan, error) {
 		return nil, err
 	}
 	root := document.Content[0]
-	if err := cmp.Or(checkVersions(root), checkInteger(root, "retention_bytes"), checkInteger(root, "pace", "clients_per_second")); err != nil {
+	if err := cmp.Or(checkVersions(root), CheckIntegerSettings(root)); err != nil {
 		return nil, err
 	}
 
@@ -120,6 +121,12 @@ func checkVersions(root *yaml.Node) error {
 		}
 	}
 	return nil
+}
+
+// CheckIntegerSettings refuses a fraction or a leading 0 in the integer fields of the Settings at path below root.
+func CheckIntegerSettings(root *yaml.Node, path ...string) error {
+	path = slices.Clip(path)
+	return cmp.Or(checkInteger(root, append(path, "retention_bytes")...), checkInteger(root, append(path, "pace", "clients_per_second")...))
 }
 
 // checkInteger refuses what the YAML decoder would misread: it truncates a fraction, and takes a leading 0 for octal.

@@ -10,6 +10,8 @@ import (
 	"regexp"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/zorvanne/cutover/internal/plan"
 )
 
 const (
@@ -58,6 +60,9 @@ func Parse(data []byte) (*Scenario, error) {
 	// The node tree supplies what the structs lose: line numbers, map order and absent fields.
 	var document yaml.Node
 	if err := yaml.Unmarshal(data, &document); err != nil {
+		return nil, err
+	}
+	if err := plan.CheckIntegerSettings(document.Content[0], "plan"); err != nil {
 		return nil, err
 	}
 	var problems []error

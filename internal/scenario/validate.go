@@ -56,6 +56,7 @@ func (s *Scenario) validate(root cursor) {
 	s.checkBackups(steps)
 	s.checkStartTarget(steps)
 	root.getField("plan").getField("promote_first").checkUnused(!s.Plan.PromoteFirst, "a scenario, whose steps set the order")
+	root.getField("plan").getField("bake_time").checkUnused(s.Plan.BakeTime == nil || *s.Plan.BakeTime == 0, "a scenario, which has wait steps instead")
 	err := s.Plan.Validate()
 	root.getField("plan").check(err == nil, "is invalid: %v", err)
 	s.Limits.validate(root.getField("limits"))
