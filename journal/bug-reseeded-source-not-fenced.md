@@ -10,4 +10,4 @@ but [an earlier fix](bug-unseeded-target-is-fenced.md) took the empty cluster fo
 
 **What remains.** A link names only the latest instance, so after a loss of the source's disks the bridges alone do not recognize that backup. Nor does an orchestrator whose log began after that loss.
 
-**Test.** The discard and wipe cases of `core` TestOnlyTheOriginalSourceIsFencedByItsInstance.
+**Test.** The discard and wipe cases of `core` TestOnlyTheOriginalSourceIsFencedByItsInstance. `replication` TestKnownIssueBridgeMissesABackupOfAnEarlierInstance is an expected failure.

@@ -38,3 +38,18 @@ func TestAnyLaterEpochFencesAnEarlierPrimary(t *testing.T) {
 		}
 	}
 }
+
+// The source was instance 5 in its v0.1.0 backup, lost its disks, and was seeded as instance 6. See journal/bug-reseeded-source-not-fenced.md.
+func TestKnownIssueBridgeMissesABackupOfAnEarlierInstance(t *testing.T) {
+	target := &replication.Status{Cluster: "new", Control: replication.Control{
+		Phase: replication.PhaseReady, Configuration: replication.Configuration{Epoch: 6, Primary: "new"},
+		Link: replication.Link{Keyspace: 7, Members: []replication.Member{{Name: "old", Instance: 6}, {Name: "new"}}},
+	}}
+	backup := &replication.Status{Cluster: "old", Instance: 5, Control: replication.Control{
+		Phase: replication.PhaseReady, Link: replication.Link{Keyspace: 8}, Configuration: replication.Configuration{Epoch: 1, Primary: "old"},
+	}}
+	if fence := replication.GetFence(target, backup); fence != nil {
+		t.Fatalf("the fence is %+v, expected the known issue that there is none", fence)
+	}
+	t.Skip("expected failure: a bridge does not fence the backup")
+}
