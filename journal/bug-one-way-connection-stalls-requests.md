@@ -20,7 +20,7 @@ no request waited long enough for a stall. A request that ends without a reply, 
 That ping has the rest of the stall timeout. An answer to an earlier attach restarts the 2 s, so that a backlog of many watches does not cause one move after another.
 The cost is at most one ping for each such request or attach. `TestClientLeavesAOneWayConnectionWithoutALongRequest` and `TestOnlyAnUnansweredAttachIsFollowedByAPing` show it.
 
-**Still open.** A lease with a TTL of 2 s lapses before the ping's timeout, as it does in any stall of 2 s.
+**Still open.** A lease with a TTL of 2 s lapses before the ping's timeout, as it does in any stall of 2 s. `TestKnownIssuePermittedStallLapsesTheShortestLease` shows the latter.
 
 **Tests.** `TestClientWithoutALeaseLeavesASessionThatOnlyReceives` and `TestShortLeaseStaysValidOnAOneWayConnection` in `client`, whose case of 2 s is expected to fail.
 `TestPingAfterAStallMayBeAnsweredUntilRequestsWouldReturn` and `TestUnansweredRenewalIsFollowedByOnePingInTimeForAFailover` in `route`.

@@ -1,0 +1,11 @@
+# A stock client's new keepalive stream waits behind its own calls (open)
+
+**Found by** a model's runs of `flow-greedy-etcd-group.yaml`, in which the greedy group lost leases; see [stock-overload.md](stock-overload.md).
+
+**Cause.** A busy server limits each connection's concurrent streams, and HTTP/2 cannot reserve one for keepalives.
+
+**Partial fix.** The drain ends no keepalive stream while a server is busy.
+
+**Still open.** The client must open such a stream for its first lease, and after its server has failed.
+
+**Test.** `TestKnownIssueFirstKeepaliveWaitsBehindItsClientsBacklog` is an expected failure.
