@@ -172,16 +172,14 @@ func (c *Client) applyUpdate(s *session, update *kv.Update, ready []*Watch) ([]*
 		}
 	}
 	var sessionErr error
-	isLeaving := c.shouldLeaveFullNode(s, update)
 	for _, end := range update.Ended {
 		a := s.attachments[end.ID]
 		if a == nil {
 			continue
 		}
-		needsOtherNode := end.Error.Code == kv.CodeUnavailable || isLeaving && s.isRefusedReattachment(end)
 		a.removeFromSession()
 		c.restartIfBehind(a.watch)
-		if failure := end.Error; needsOtherNode {
+		if failure := end.Error; failure.Code == kv.CodeUnavailable {
 			sessionErr = &failure
 		} else if len(a.watch.attachments) == 0 {
 			c.endWatch(a.watch, &failure)

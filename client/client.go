@@ -60,9 +60,6 @@ type Client struct {
 
 	watches     map[*Watch]struct{}
 	lastWatchID kv.WatchID
-	// fullNodeCount counts the updates with a refused reattachment, of which the last came at watchRefusedAt.
-	fullNodeCount  int
-	watchRefusedAt time.Time
 
 	leases      map[kv.LeaseID]*Lease
 	endedGrants endedGrants

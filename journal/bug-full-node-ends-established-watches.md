@@ -4,15 +4,20 @@
 
 **Symptom.** One client filled one node. After another node's failure or a group's move, up to 9 of 30 other watches ended with `LimitExceeded`, although the other nodes had room.
 
-**Cause.** The library took the refusal of a reattachment for final, like that of a new watch.
+A gateway retried on the same node, and up to 10 of its 32 watches were stale for 40 s.
 
-**Fix.** It leaves that session, as for an unavailable node. After eight such sessions in a row it stays and ends the watch, because
-endless reconnections would also interrupt its requests and renewals. Waiting for room on the node was rejected: the watch would be stale without an error.
+**Cause.** The node refused a reattachment like a new watch.
 
-A gateway did wait, and the same tester saw up to 10 of its 32 watches stale for 40 s. It now leaves too, for any refused watch, because it has accepted them all.
+**Failed attempt.** The library left such a node, up to eight times in a row. A model tester of that change filled two of three nodes and killed the third:
+clients had no session during each dial's backoff, so puts took 11 s instead of 12 ms, their leases lapsed, and the watches ended anyway. That code is deleted.
+Waiting for room on the node was rejected: the watch would be stale without an error.
 
-**Cost.** Up to eight dials.
+**Fix.** New watches stop at the same limit. Beyond it a node has a reserve, which only resumed watches and a gateway's may use.
+It holds one full gateway, or 2.5 times the planned watches of a site.
 
-**Still open.** The watch ends, or waits in a gateway, if all those sessions reach full nodes.
+**Cost.** A node's watches can take half as much memory again.
 
-**Tests.** `TestGatewayLeavesAFullNodeForAnyWatch`, and `TestFullNodeEndsOnlyNewWatches` in `client`, whose last step is expected to fail.
+**Still open.** Memory needs a bound, so a watch still ends, or waits in a gateway, once the reserve is used up, as when a client that filled one node moves to another full one.
+A stock client that reconnects straight to a full node creates its watches again, and they count as new.
+
+**Test.** `TestFullNodeRefusesOnlyNewWatches` in `internal/watch`, whose last step is expected to fail.

@@ -10,10 +10,12 @@ import (
 const (
 	// MaxWatchesPerStream is the most watches that a Stream holds at once.
 	MaxWatchesPerStream = kv.MaxWatchesPerClient
-	// MaxWatchesPerNode is the most watches that a Hub holds at once. A watch counts
+	// MaxWatchesPerNode is the number of watches at which a Hub refuses new ones. A watch counts
 	// once more for each bytesPerWatch in its keys, which bounds their memory too.
 	MaxWatchesPerNode = 2_000_000
 	bytesPerWatch     = 1 << 10
+	// A Hub exceeds its limit by up to 1/reserveDivisor for watches that another node or a gateway has accepted.
+	reserveDivisor = 2
 	// maxUnpolledEnds bounds the refusals that wait for Poll.
 	maxUnpolledEnds = 2 * MaxWatchesPerStream
 	// watchesPerLock is how many watches are added or removed before the dispatcher may run.
@@ -61,12 +63,13 @@ func (s *Stream) Close() {
 	s.buffer.Close()
 }
 
-// RemoveWatchLimit leaves only MaxWatchesPerNode, for a stream that carries the watches of many clients. It must precede Attach.
-func (s *Stream) RemoveWatchLimit() { s.maxWatchCount = MaxWatchesPerNode }
+// RemoveWatchLimit leaves only MaxWatchesPerNode, for a stream that carries the watches that a gateway has accepted
+// from many clients. They may use the Hub's reserve. It must precede Attach.
+func (s *Stream) RemoveWatchLimit() { s.maxWatchCount, s.isGateway = MaxWatchesPerNode, true }
 
-// CheckWatchLimits returns the error with which a limit would now refuse a watch of keys, or nil.
+// CheckWatchLimits returns the error with which a limit would now refuse a new watch of keys, or nil.
 func (s *Stream) CheckWatchLimits(keys kv.KeyRange) (refusal *kv.Error) {
-	s.updateWatches(func() { refusal = s.checkLimits(keys) })
+	s.updateWatches(func() { refusal = s.checkLimits(keys, false) })
 	return refusal
 }
 
@@ -114,14 +117,18 @@ func (s *Stream) checkRequest(request *kv.WatchRequest) *kv.Error {
 	case !request.Resume && request.StartRevision < compaction:
 		return kv.NewCompactedError(request.StartRevision, s.hub.source.Load().store.SkipGap(compaction))
 	}
-	return s.checkLimits(keys)
+	return s.checkLimits(keys, request.Resume || s.isGateway)
 }
 
-func (s *Stream) checkLimits(keys kv.KeyRange) *kv.Error {
+func (s *Stream) checkLimits(keys kv.KeyRange, canUseReserve bool) *kv.Error {
+	maxWeight := s.hub.maxTotalWeight
+	if canUseReserve {
+		maxWeight += maxWeight / reserveDivisor
+	}
 	switch {
 	case len(s.watches) >= s.maxWatchCount || len(s.ended) >= maxUnpolledEnds:
 		return kv.NewError(kv.CodeLimitExceeded, "session has %d watches; the limit is %d", len(s.watches), s.maxWatchCount)
-	case s.hub.totalWeight+GetWeight(keys) > s.hub.maxTotalWeight:
+	case s.hub.totalWeight+GetWeight(keys) > maxWeight:
 		return kv.NewError(kv.CodeLimitExceeded, "the node has reached its limit of %d watches", s.hub.maxTotalWeight)
 	}
 	return nil

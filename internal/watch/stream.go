@@ -35,8 +35,9 @@ type output struct {
 type Stream struct {
 	hub     *Hub
 	onReady func()
-	// maxWatchCount and buffer do not change after the first Attach.
+	// maxWatchCount, isGateway and buffer do not change after the first Attach.
 	maxWatchCount int
+	isGateway     bool
 	buffer        *budget.Buffer
 	// isDeferred is true while the stream is in Hub.fanOut, whose mutex guards it.
 	isDeferred bool

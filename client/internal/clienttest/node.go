@@ -145,29 +145,13 @@ type session struct {
 	notice          *kv.Notice
 	updateRequested bool
 	sentAt          time.Time
-	refused         []kv.WatchEnd
 }
 
 func (s *session) wakeReceiver() { wakeup.SendSignal(s.wake) }
 
-// RefuseWatches makes the nodes answer the next count watches as if they had reached their limit.
-func (s *Site) RefuseWatches(count int) { s.updateState(func() { s.watchRefusalCount = count }) }
-
-// refuseWatches returns the requests that RefuseWatches spares.
-func (s *session) refuseWatches(requests []kv.WatchRequest) []kv.WatchRequest {
-	site := s.node.site
-	site.mutex.Lock()
-	defer site.mutex.Unlock()
-	for ; site.watchRefusalCount > 0 && len(requests) > 0; requests = requests[1:] {
-		site.watchRefusalCount--
-		s.refused = append(s.refused, kv.WatchEnd{ID: requests[0].ID, Error: kv.Error{Code: kv.CodeLimitExceeded}})
-	}
-	return requests
-}
-
 func (s *session) Send(message *kv.SessionMessage) error {
 	s.stream.Cancel(message.Cancel)
-	if err := s.stream.Attach(s.refuseWatches(message.Attach)); err != nil {
+	if err := s.stream.Attach(message.Attach); err != nil {
 		return err
 	}
 	s.node.site.mutex.Lock()
@@ -212,7 +196,6 @@ func (s *session) pollUpdate() (*kv.Update, time.Duration) {
 	var update kv.Update
 	if !faults.Lagging && !faults.Unseeded {
 		update = s.stream.Poll()
-		update.Ended, s.refused = append(update.Ended, s.refused...), nil
 		update.Sequence = kv.ChangeSequence(update.Progress * SequencesPerRevision)
 	}
 	notice := kv.Notice{Cluster: clusterNames[s.node.Cluster], Empty: faults.Unseeded}

@@ -35,11 +35,10 @@ type Site struct {
 	goroutines sync.WaitGroup
 
 	// mutex guards the fields below and those of the nodes and sessions.
-	mutex             sync.Mutex
-	assignment        kv.Assignment
-	linked            bool
-	interceptor       Interceptor
-	watchRefusalCount int
+	mutex       sync.Mutex
+	assignment  kv.Assignment
+	linked      bool
+	interceptor Interceptor
 }
 
 // Interceptor replaces a node's Do. execute runs the request on the store.
