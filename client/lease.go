@@ -25,7 +25,6 @@ type Lease struct {
 	client        *Client
 	id            kv.LeaseID
 	grantID       kv.GrantID
-	hasChosenID   bool
 	ttl           time.Duration
 	grantRevision kv.Revision
 
@@ -88,7 +87,7 @@ func (c *Client) grantOnce(ctx context.Context, id kv.LeaseID, ttl time.Duration
 		return nil, err
 	}
 	granted := response.Leases[0]
-	l := &Lease{client: c, id: granted.ID, grantID: granted.GrantID, hasChosenID: id != 0, ttl: time.Duration(granted.TTLSeconds) * time.Second, grantRevision: response.Revision}
+	l := &Lease{client: c, id: granted.ID, grantID: granted.GrantID, ttl: time.Duration(granted.TTLSeconds) * time.Second, grantRevision: response.Revision}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	l.extendValidity(response, sentAt, time.Now())
@@ -188,7 +187,7 @@ func (l *Lease) GetLifetime() context.Context {
 	l.client.mutex.Lock()
 	defer l.client.mutex.Unlock()
 	if l.lifetime == nil {
-		l.lifetime, l.endLifetime = context.WithCancelCause(leaseinfo.NewContext(l.hasChosenID))
+		l.lifetime, l.endLifetime = context.WithCancelCause(leaseinfo.NewContext(l.grantID))
 		if l.err != nil {
 			l.endLifetime(l.err)
 		}

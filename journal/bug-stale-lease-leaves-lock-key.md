@@ -1,4 +1,4 @@
-# A replaced lease's holder left a lock key on the later lease (partly fixed)
+# A replaced lease's holder left a lock key on the later lease (fixed from feature version 3)
 
 **Found by** a model tester of the clients, on real processes.
 
@@ -7,11 +7,13 @@
 **Cause.** A put names its lease by the id alone. `Lock` returned at the lease's end without waiting for the key's deletion, which `Close` then ended.
 Until [keys of other users of an id were kept](bug-lock-deletes-foreign-key.md), the replacement's own `Lock` deleted it.
 
-**Fix.** With a chosen id, an acquisition first renews the lease, whose reply names the grant. One that fails at the lease's end waits up to 2 s for the deletion.
+**Failed attempt.** With a chosen id, each acquisition first renewed the lease, whose reply names the grant. That left a race, and a model tester of the change
+found two regressions: 4,000 acquisitions at 100 kB/s delayed the periodic renewal until the lease lapsed, and a renewal that arrived 9 s late kept a closed client's lock for 29 s of a TTL of 20 s.
 
-**Cost.** One renewal for each such acquisition. A generated id is not checked.
+**Fix.** A lock's transaction names its grant in `Request.ExpectedLease`, and the state machine refuses the put on any other. That covers generated ids too.
 
-**Still open.** If the lease is replaced between that renewal and the put, or its id was generated, the key is still written. It stays if the process then crashes or omits `Unlock`.
-A put that is conditional on the grant would close that. It needs a new field in the protocol and the log, and was not built.
+**Cost.** One field in the protocols and the log, which older nodes ignore.
 
-**Tests.** `TestReplacedLeaseWritesNoKey` and `TestWaiterDeletesItsKeyFromALaterLeaseBeforeItFails`. `TestAcquisitionInFlightUsesNoLaterLease` is expected to fail.
+**Still open.** Before feature version 3 leases have no grant id, so the key is still written.
+
+**Tests.** `TestAcquisitionInFlightUsesNoLaterLease`, `TestHolderDoesNotAdoptALaterLeaseWithItsID` and `TestPutUsesNoLaterLeaseThanTheExpectedOne`, whose step for version 2 is expected to fail.

@@ -2,7 +2,6 @@ package concurrency
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,8 +29,6 @@ type entry struct {
 	// reservation ends with release or with the lease.
 	reservation context.Context
 	release     func()
-	// finished is closed after the last request for key.
-	finished chan struct{}
 }
 
 type entryID struct {
@@ -63,7 +60,7 @@ func formatKey(lease *client.Lease, name string, index int) string {
 func reserveKey(lease *client.Lease, key string) (_ *entry, isReserved bool) {
 	id := entryID{lease, key}
 	reservation, endReservation := context.WithCancel(lease.GetLifetime())
-	e := &entry{lease: lease, key: kv.SingleKey(key), reservation: reservation, finished: make(chan struct{})}
+	e := &entry{lease: lease, key: kv.SingleKey(key), reservation: reservation}
 	e.release = func() {
 		reservedEntries.CompareAndDelete(id, e)
 		endReservation()
@@ -100,11 +97,6 @@ func reserveEntry(ctx context.Context, lease *client.Lease, name string, firstIn
 	return nil, ctx.Err()
 }
 
-func (e *entry) finishRequests() {
-	e.release()
-	close(e.finished)
-}
-
 // createKey writes the key if absent has none, and then executes extra. If that fails, it releases e.
 // ctx ends only the repetition after an unknown outcome; a transaction always runs to completion.
 func (e *entry) createKey(ctx context.Context, absent kv.KeyRange, value entryValue, extra []kv.Op) txnOutcome {
@@ -114,13 +106,6 @@ func (e *entry) createKey(ctx context.Context, absent kv.KeyRange, value entryVa
 		Else: []kv.Op{{Range: &kv.RangeRequest{Keys: e.key, CountOnly: true}}},
 	}
 	for {
-		// A put names its lease by the ID alone, and a key that is attached to a later lease would outlast this one.
-		if leaseinfo.HasChosenID(e.lease.GetLifetime()) {
-			if err := cmp.Or(e.confirmGrant(), ctx.Err()); err != nil {
-				e.finishRequests()
-				return txnOutcome{err: err}
-			}
-		}
 		floor := e.lease.GetClient().GetFloor()
 		outcome := e.executeTxn(txn)
 		if outcome.hasSucceeded() {
@@ -138,7 +123,7 @@ func (e *entry) createKey(ctx context.Context, absent kv.KeyRange, value entryVa
 			shouldRepeat, outcome.isKeyForeign = err == nil, errors.Is(err, errForeignKey)
 		}
 		if !shouldRepeat || ctx.Err() != nil {
-			e.finishRequests()
+			e.release()
 			return outcome
 		}
 	}
@@ -161,7 +146,7 @@ func (e *entry) enterQueue(ctx context.Context, absent kv.KeyRange, value entryV
 
 // deleteKey deletes the key that createKey wrote, and releases e.
 func (e *entry) deleteKey() txnOutcome {
-	defer e.finishRequests()
+	defer e.release()
 	outcome := e.executeTxn(e.buildDelete(e.token))
 	// A restore that has lost this key may have revived an earlier one.
 	if errors.Is(outcome.err, kv.ErrUnknownOutcome) || outcome.err == nil && !outcome.result.Succeeded {
@@ -221,7 +206,7 @@ func deleteRevivedKey(ctx context.Context, lease *client.Lease, stored kv.KeyVal
 	}
 	e.isLeaving.Store(true)
 	outcome, _ := waitForOutcome(ctx, startInBackground(func() txnOutcome {
-		defer e.finishRequests()
+		defer e.release()
 		return txnOutcome{err: e.deleteOwnerlessKey(nil)}
 	}))
 	return outcome.err == nil
@@ -244,9 +229,14 @@ func (e *entry) buildDelete(token kv.Revision) *kv.TxnRequest {
 
 // executeTxn retries until the client is closed, because a key that nobody owns
 // would block every contender for as long as its lease is renewed.
-func (e *entry) executeTxn(txn *kv.TxnRequest) (outcome txnOutcome) {
-	outcome.result, outcome.revision, outcome.err = e.lease.GetClient().Txn(context.Background(), txn)
-	return outcome
+func (e *entry) executeTxn(txn *kv.TxnRequest) txnOutcome {
+	// A key that is attached to a later lease with the same ID would outlast this one.
+	expected := &kv.Lease{ID: e.lease.GetID(), GrantID: leaseinfo.GetGrantID(e.lease.GetLifetime())}
+	response, err := e.lease.GetClient().Do(context.Background(), &kv.Request{Op: kv.Op{Txn: txn}, ExpectedLease: expected})
+	if err != nil {
+		return txnOutcome{err: err}
+	}
+	return txnOutcome{result: response.Result.Txn, revision: response.Revision}
 }
 
 // txnOutcome holds the results of client.Txn.

@@ -3,7 +3,6 @@ package concurrency_test
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,55 +28,23 @@ func (f fixture) replaceLease(lease *client.Lease) {
 	f.site.Execute(&kv.Request{Grant: &kv.GrantRequest{ID: lease.GetID(), TTLSeconds: 3600}})
 }
 
-// replaceLeaseBeforeNextTxn also delays each later transaction.
-func (f fixture) replaceLeaseBeforeNextTxn(lease *client.Lease) {
-	var hasReplaced atomic.Bool
-	f.site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute func() (*kv.Response, error)) (*kv.Response, error) {
-		switch {
-		case request.Op.Txn == nil:
-		case hasReplaced.Swap(true):
-			time.Sleep(50 * time.Millisecond)
-		default:
-			f.replaceLease(lease)
-		}
-		return execute()
-	})
-}
-
-func TestReplacedLeaseWritesNoKey(t *testing.T) {
+func TestAcquisitionInFlightUsesNoLaterLease(t *testing.T) {
 	f := newFixture(t)
 	for name, acquire := range acquireMethods {
 		lease, revision := f.grantChosenID(), f.site.GetRevision()
-		f.replaceLease(lease)
+		f.site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute func() (*kv.Response, error)) (*kv.Response, error) {
+			if request.Renew != nil {
+				t.Errorf("%s sent a renewal", name)
+			}
+			if request.Op.Txn != nil {
+				f.replaceLease(lease)
+			}
+			return execute()
+		})
 		if _, err := acquire(concurrency.NewLock(lease, name), f.ctx); !errors.Is(err, kv.ErrLeaseNotFound) || f.site.GetRevision() != revision {
 			t.Errorf("%s returned %v at revision %d, expected ErrLeaseNotFound at %d", name, err, f.site.GetRevision(), revision)
 		}
 	}
-}
-
-func TestWaiterDeletesItsKeyFromALaterLeaseBeforeItFails(t *testing.T) {
-	f := newFixture(t)
-	token := f.requireRevision(concurrency.NewLock(f.grantLease(time.Hour), "name").Lock(f.ctx))
-	lease := f.grantChosenID()
-	f.replaceLeaseBeforeNextTxn(lease)
-	result := startLocking(f.ctx, concurrency.NewLock(lease, "name"))
-	f.waitForRevision(token + 1)
-	_, err := lease.GetClient().Do(f.ctx, &kv.Request{Renew: &kv.RenewRequest{IDs: []kv.LeaseID{lease.GetID()}}})
-	f.requireRevision(0, err)
-	if err := f.receiveError(result); !errors.Is(err, kv.ErrLeaseNotFound) || f.site.GetRevision() != token+2 {
-		t.Errorf("Lock returned %v at revision %d, expected ErrLeaseNotFound at %d", err, f.site.GetRevision(), token+2)
-	}
-}
-
-// This test is expected to fail, and then skips; see journal/bug-stale-lease-leaves-lock-key.md.
-func TestAcquisitionInFlightUsesNoLaterLease(t *testing.T) {
-	f := newFixture(t)
-	lease := f.grantChosenID()
-	f.replaceLeaseBeforeNextTxn(lease)
-	if _, err := concurrency.NewLock(lease, "name").TryLock(f.ctx); err != nil {
-		t.Fatalf("TryLock returned %v; remove the known issue", err)
-	}
-	t.Skip("expected failure: the key is attached to the later lease")
 }
 
 // loseRelease acknowledges the Unlock of lock without executing it.

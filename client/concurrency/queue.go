@@ -4,15 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"time"
 
 	"github.com/zorvanne/cutover/client"
-	"github.com/zorvanne/cutover/client/internal/leaseinfo"
 	"github.com/zorvanne/cutover/kv"
 )
-
-// cleanupTimeout bounds the wait for the deletion of a key that may be attached to a later lease with the same ID.
-const cleanupTimeout = 2 * time.Second
 
 // acquireHold joins the queue of contenders and waits until it is first. It returns the fencing token.
 func (c *claim) acquireHold(ctx context.Context, value entryValue) (kv.Revision, error) {
@@ -35,14 +30,6 @@ func (c *claim) acquireHold(ctx context.Context, value entryValue) (kv.Revision,
 	}
 	if ctx.Err() == nil && lifetime.Err() != nil {
 		err = context.Cause(lifetime)
-	}
-	// The caller is likely to close its client next, which would end that deletion.
-	if e != nil && errors.Is(err, kv.ErrLeaseNotFound) && leaseinfo.HasChosenID(lifetime) {
-		select {
-		case <-e.finished:
-		case <-ctx.Done():
-		case <-time.After(cleanupTimeout):
-		}
 	}
 	return 0, err
 }

@@ -56,3 +56,31 @@ func TestRestartOfAStandalonePrimaryKeepsItsGroupEpochs(t *testing.T) {
 		requireEqual(t, "the equality of the routes", source.getView().Control.Routes.Default == before, number == version.Corrections)
 	}
 }
+
+// The step before version 3 is expected to fail, and then skips; see journal/bug-stale-lease-leaves-lock-key.md.
+func TestPutUsesNoLaterLeaseThanTheExpectedOne(t *testing.T) {
+	for name, number := range map[string]version.Number{"version 2": version.Oldest, "version 3": version.Corrections} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestSite(t)
+			s.source.raiseFeatureVersionTo(number)
+			grantLease := func(id kv.LeaseID) kv.Lease {
+				return s.source.Apply(new(s.newWrite(kv.Request{Grant: &kv.GrantRequest{ID: id, TTLSeconds: 60}}))).Response.Leases[0]
+			}
+			putKey := func(expected kv.Lease) *kv.Error {
+				put := &kv.PutRequest{Key: []byte("key"), Lease: expected.ID}
+				return s.source.Apply(new(s.newWrite(kv.Request{Op: kv.Op{Put: put}, ExpectedLease: &expected}))).Error
+			}
+			for _, id := range []kv.LeaseID{0, 41} {
+				earlier := grantLease(id)
+				requireEqual(t, "the error before the revocation", putKey(earlier), nil)
+				s.source.requireApply(s.newWrite(kv.Request{Revoke: &kv.RevokeRequest{ID: earlier.ID}}))
+				requireEqual(t, "the error with the later lease", putKey(grantLease(earlier.ID)), nil)
+				err := putKey(earlier)
+				requireEqual(t, "the refusal of the earlier lease", err != nil && err.Code == kv.CodeLeaseNotFound, number == version.Corrections)
+			}
+			if number == version.Oldest {
+				t.Skip("expected failure: the key is attached to the later lease")
+			}
+		})
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/client"
+	"github.com/zorvanne/cutover/client/concurrency"
 	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/internal/version"
@@ -41,6 +42,11 @@ func TestHolderDoesNotAdoptALaterLeaseWithItsID(t *testing.T) {
 	}
 	chosen, _ := grantAndReplace(42, ttlSeconds)
 	generated, _ := grantAndReplace(0, ttlSeconds)
+	for _, replaced := range []*client.Lease{chosen, generated} {
+		if _, err := concurrency.NewLock(replaced, "name").TryLock(ctx); !errors.Is(err, kv.ErrLeaseNotFound) {
+			t.Errorf("TryLock with the replaced lease %d returned %v, expected ErrLeaseNotFound", replaced.GetID(), err)
+		}
+	}
 	allowRenewals()
 	testsupport.WaitUntil(t, testTimeout, "the replaced leases have ended", func() bool {
 		return errors.Is(chosen.Err(), kv.ErrLeaseNotFound) && errors.Is(generated.Err(), kv.ErrLeaseNotFound)

@@ -77,7 +77,10 @@ func (s *store) applyRequest(request *kv.Request, response *kv.Response) (err er
 	default:
 		response.Result, _, err = s.keys.Execute(&request.Op, mvcc.Environment{
 			Compaction: s.compaction,
-			HasLease:   func(id kv.LeaseID) bool { return s.leases[id].TTLSeconds != 0 },
+			HasLease: func(id kv.LeaseID) bool {
+				stored, expected := s.leases[id], request.ExpectedLease
+				return stored.TTLSeconds != 0 && (expected == nil || id != expected.ID || stored.GrantID == expected.GrantID)
+			},
 		})
 	}
 	return err

@@ -1,14 +1,20 @@
 // Package leaseinfo passes to package concurrency what a client.Lease does not export.
 package leaseinfo
 
-import "context"
+import (
+	"context"
 
-type chosenIDKey struct{}
+	"github.com/zorvanne/cutover/kv"
+)
 
-// NewContext returns the parent of a lease's lifetime.
-func NewContext(hasChosenID bool) context.Context {
-	return context.WithValue(context.Background(), chosenIDKey{}, hasChosenID)
+type grantIDKey struct{}
+
+// NewContext returns the parent of the lifetime of a lease with grantID.
+func NewContext(grantID kv.GrantID) context.Context {
+	return context.WithValue(context.Background(), grantIDKey{}, grantID)
 }
 
-// HasChosenID reports whether the application chose the ID of the lease with lifetime, so that others may request it too.
-func HasChosenID(lifetime context.Context) bool { return lifetime.Value(chosenIDKey{}) == true }
+// GetGrantID returns the GrantID of the lease with lifetime.
+func GetGrantID(lifetime context.Context) kv.GrantID {
+	return lifetime.Value(grantIDKey{}).(kv.GrantID)
+}
