@@ -41,5 +41,6 @@ Longest wait of a put in each run, in seconds:
 
 ## Still open
 
-The first wait after the leader's interface degrades, which the script used to leave out. It was not traced. Loss of incoming packets was not tried.
+The first wait after the leader's interface degrades, which the script used to leave out. It was not traced.
+A slow leader can also [stay or be elected again](bug-slow-leader-is-reelected.md). Loss of incoming packets is [a separate bug](bug-leader-inbound-mtu-stops-writes.md).
 `internal/knownissues/testdata/network/degraded-interface-stops-writes.sh` shows the wait.

@@ -1,0 +1,18 @@
+# A leader with a slow interface stays, or is elected again (open)
+
+A model tester of faults under load limited the leader's outgoing traffic to 1 Mbit/s for 15 s, with 45 library clients.
+In five runs of five, reads waited 6.3 to 10 s, and puts from 6.7 s to their timeout of 10 s. The README said 2 to 6 s, and only of writes.
+Without the fault the longest wait was 0.5 s. `9024aa3` shows it too: 2.9 to 8.7 s for reads, and 2.7 to 10 s for puts.
+
+## Cause
+
+In one run the leader [stepped down](bug-degraded-leader-stays.md), no node was elected during its `campaignBackoffTicks`, and it won again. `minTenureTicks` then kept it for 11 s.
+In two runs it never stepped down. Those were not traced.
+
+## Fix
+
+None was attempted.
+
+## Test
+
+`VARIANT=slow internal/knownissues/testdata/network/degraded-interface-stops-writes.sh` injects the fault, but measures only puts.
