@@ -17,3 +17,6 @@ The first rule alone leaves a loop that alternates, or several scripts that disa
 **Cost.** None.
 
 **Test.** `core` TestRepeatedPausesAndResumesStarveNoStep and TestPauseSupersedesOnlyARouteUpdateTowardTheTarget.
+
+**Logs of unreleased builds.** A model tester of this fix showed that a log of `9024aa3` with a repeated `pause` replays to another state, in which a finished `rollback all` runs again.
+Logs of `f45320d` replay unchanged. Format 3 had not been released, so no code keeps its earlier meaning: empty the replicas of such a build and run `cutover resume`.

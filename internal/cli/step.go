@@ -130,7 +130,8 @@ func (o *planOptions) submitStep(command *cobra.Command, migration *plan.Plan, s
 func describeLaterSites(sites []plan.Site, id core.OperationID, status *orchestrator.Status) (lines string) {
 	var halted, others []string
 	for _, site := range sites {
-		if status != nil && isSiteHalted(core.FindOrchestration(status.Sites, site), id) {
+		// At feature version 2, a queued site waits only for the one before it.
+		if status != nil && len(others) == 0 && isSiteHalted(core.FindOrchestration(status.Sites, site), id) {
 			halted = append(halted, site.Name)
 		} else {
 			others = append(others, site.Name)

@@ -32,3 +32,14 @@ func TestOnlyAHaltedSiteIsReportedAsNotStarted(t *testing.T) {
 		}
 	}
 }
+
+func TestSiteQueuedBehindARunningSiteIsNotReportedAsNotStarted(t *testing.T) {
+	status := &orchestrator.Status{Sites: []core.SiteStatus{
+		{Name: "b", Orchestration: &core.Orchestration{Running: &core.Progress{ID: "earlier", Outcome: core.OutcomeRunning}}},
+		{Name: "c", Orchestration: &core.Orchestration{Running: &core.Progress{ID: "failed", Outcome: core.OutcomeRunning}}},
+	}}
+	lines := describeLaterSites([]plan.Site{{Name: "b"}, {Name: "c"}}, "failed", status)
+	if !strings.Contains(lines, "may continue: b, c") {
+		t.Errorf("got %q, expected that sites b and c may continue", lines)
+	}
+}
