@@ -9,4 +9,4 @@ It also skipped the bake of a promote that a leader of feature version 2 had dec
 
 **Cost.** One field in log format 3. It holds one group, because a later move's bake observes the whole site. Only the log holds it, so a restore from before the move discards it.
 
-**Test.** `core` TestRepeatedRunRepeatsTheLastBakeAfterADetach.
+**Test.** `core` TestRepeatedRunRepeatsTheLastBakeAfterADetach. TestKnownIssueRestoreForgetsAGroupsBake is expected to fail.

@@ -98,3 +98,28 @@ func TestRepeatedRunRepeatsTheLastBakeAfterADetach(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownIssueRestoreForgetsAGroupsBake(t *testing.T) {
+	measureRepeatedRun := func(isRestored bool) (elapsed, bakeTime time.Duration) {
+		s := newSimulation(t, 1)
+		s.plan.PromoteFirst, s.plan.BakeTime = true, new(10*time.Second)
+		s.runSteps("seed", "promote")
+		backup := s.state
+		s.submitStep("run")
+		s.runUntil("the last bake begins", func() bool { return s.getRecord().Operation.TaskIndex == len(s.getRecord().Operation.Tasks)-1 })
+		if !isRestored {
+			backup = s.state
+		}
+		s.restoreLog(backup)
+		start := s.now
+		s.runSteps("run")
+		return s.now.Sub(start), *s.plan.BakeTime
+	}
+	if elapsed, bakeTime := measureRepeatedRun(false); elapsed < bakeTime {
+		t.Fatalf("after a restart the run took %v, expected at least bake_time %v", elapsed, bakeTime)
+	}
+	if elapsed, bakeTime := measureRepeatedRun(true); elapsed < bakeTime {
+		t.Skipf("expected failure: after a restore the run took %v, less than bake_time %v", elapsed, bakeTime)
+	}
+	t.Error("the bake was repeated; remove the expected failure and the known issue")
+}
