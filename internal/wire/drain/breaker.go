@@ -75,6 +75,16 @@ func (s *Stream) MayBeProbe(minAge time.Duration) bool {
 	return s.connection.arrivals.isProbePending(s.probeIndex, minAge, time.Now())
 }
 
+// IsFirstCall reports whether this unary call is the first of its connection, or the first from CircuitBreakerPeriod after a failed one.
+func (s *Stream) IsFirstCall() bool {
+	if s.probeIndex == 0 {
+		return false
+	}
+	s.connection.usageMutex.Lock()
+	defer s.connection.usageMutex.Unlock()
+	return time.Since(s.connection.arrivals.failedAt) >= CircuitBreakerPeriod
+}
+
 // MayShareProbes reports whether a circuit breaker of the connection's process may have opened since shortly before the outage.
 // The clients of one process share a connection and have separate breakers, so the calls of one can hide the probe of another from MayBeProbe.
 func (s *Stream) MayShareProbes() bool {

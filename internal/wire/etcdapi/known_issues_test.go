@@ -97,7 +97,7 @@ func TestKnownIssueDrainSendsAnUnrequestedProgressResponse(t *testing.T) {
 
 func TestKnownIssueShortOutageFailsTheFirstNpmWrite(t *testing.T) {
 	t.Parallel()
-	service := &isolatableService{Service: startNode(t)}
+	service := &isolatableService{Service: startNode(t), startsAtWrite: true}
 	f, table := serveWithOutages(t, service, func() bool { return service.blockedWriteCount.Load() == 0 })
 	service.isIsolated.Store(true)
 	client := pb.NewKVClient(connectRaw(t, f.Endpoints()[0], grpc.WithUserAgent("grpc-node-js/1.9.0")))

@@ -83,13 +83,22 @@ func holdDuringOutage(ctx context.Context, call *drain.Stream) error {
 	return nil
 }
 
-// sendRequest passes request to the store, and abandons it in an outage. Its errors are gRPC statuses.
-func (s *server) sendRequest(ctx context.Context, call *drain.Stream, request *kv.Request) (*kv.Response, error) {
-	isWrite := request.IsWrite()
+// holdProbeWrite keeps a write that may be a probe unsent until the store has answered a read. An outage that the server
+// has not yet noticed then ends the call with a refusal, which the npm package repeats, and not with an unknown outcome.
+func (s *server) holdProbeWrite(ctx context.Context, call *drain.Stream) error {
+	if call.Library != replication.LibraryNode || !call.IsFirstCall() {
+		return nil
+	}
+	_, err := s.sendRequest(ctx, call, &kv.Request{GetRevision: &kv.RevisionRequest{}}, true)
+	return err
+}
+
+// sendRequest passes request to the store, and abandons it in an outage, as late as a sent write if hasWriteTimeout is true. Its errors are gRPC statuses.
+func (s *server) sendRequest(ctx context.Context, call *drain.Stream, request *kv.Request, hasWriteTimeout bool) (*kv.Response, error) {
 	requestContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer time.AfterFunc(healthCheckInterval, func() {
-		for !checkWaitingCall(ctx, call, isWrite) {
+		for !checkWaitingCall(ctx, call, hasWriteTimeout) {
 			if !wakeup.Sleep(requestContext, healthCheckInterval) {
 				return
 			}
@@ -101,7 +110,7 @@ func (s *server) sendRequest(ctx context.Context, call *drain.Stream, request *k
 	case err == nil:
 		call.RecordAnswer()
 		return response, nil
-	case requestContext.Err() != nil && ctx.Err() == nil && !isWrite:
+	case requestContext.Err() != nil && ctx.Err() == nil && !request.IsWrite():
 		return nil, call.RefuseCall(ctx)
 	case requestContext.Err() != nil && !errors.Is(err, kv.ErrOverloaded):
 		return nil, rpctypes.ErrGRPCTimeout

@@ -24,10 +24,12 @@ type isolatableService struct {
 	isIsolated atomic.Bool
 	// blockedWriteCount counts the writes that got no answer.
 	blockedWriteCount atomic.Int64
+	// startsAtWrite delays the isolation until a write arrives.
+	startsAtWrite bool
 }
 
 func (s *isolatableService) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
-	if s.isIsolated.Load() {
+	if s.isIsolated.Load() && (!s.startsAtWrite || request.IsWrite() || s.blockedWriteCount.Load() > 0) {
 		if request.IsWrite() {
 			s.blockedWriteCount.Add(1)
 		}
@@ -188,6 +190,9 @@ func TestSentWritesLeaveAStreamForKeepalives(t *testing.T) {
 	service := &isolatableService{Service: startNode(t)}
 	f, table := serveWithOutages(t, service, func() bool { return service.blockedWriteCount.Load() < writeCount })
 	connection := connectRaw(t, f.Endpoints()[0], grpc.WithUserAgent("grpc-node-js/1.9.0"))
+	// The first call of a connection would stay unsent.
+	_, err := pb.NewKVClient(connection).Range(f.ctx, &pb.RangeRequest{Key: []byte("k")})
+	testsupport.RequireNoError(t, err)
 	service.isIsolated.Store(true)
 	for range writeCount {
 		go func() { _, _ = pb.NewKVClient(connection).Put(f.ctx, &pb.PutRequest{Key: []byte("k")}) }()
@@ -211,7 +216,7 @@ func TestNpmProbeIsNotHeld(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			service := &isolatableService{Service: startNode(t)}
+			service := &isolatableService{Service: startNode(t), startsAtWrite: test.hasFailed || test.isSent}
 			f, table := serveWithOutages(t, service, func() bool { return (test.hasFailed || test.isSent) && service.blockedWriteCount.Load() == 0 })
 			client := pb.NewKVClient(connectRaw(t, f.Endpoints()[0], grpc.WithUserAgent("grpc-node-js/1.9.0")))
 			service.isIsolated.Store(true)
@@ -228,6 +233,30 @@ func TestNpmProbeIsNotHeld(t *testing.T) {
 			requireEarlyEnd(t, table, err, test.expected)
 		})
 	}
+}
+
+// arrivalService records that a request has arrived.
+type arrivalService struct {
+	kv.Service
+	hasArrived atomic.Bool
+}
+
+func (s *arrivalService) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
+	s.hasArrived.Store(true)
+	return s.Service.Do(ctx, request)
+}
+
+func TestFirstNpmWriteIsNotSentIntoAnUnnoticedOutage(t *testing.T) {
+	t.Parallel()
+	isolated := &isolatableService{Service: startNode(t)}
+	isolated.isIsolated.Store(true)
+	service := &arrivalService{Service: isolated}
+	f, table := serveWithOutages(t, service, func() bool { return !service.hasArrived.Load() })
+	client := pb.NewKVClient(connectRaw(t, f.Endpoints()[0], grpc.WithUserAgent("grpc-node-js/1.9.0")))
+	_, err := client.Put(f.ctx, &pb.PutRequest{Key: []byte("k")})
+	requireEarlyEnd(t, table, err, codes.Unavailable)
+	requireEqual(t, "count of sent writes", isolated.blockedWriteCount.Load(), 0)
+	requireEqual(t, "whether the put waited for an outage of 3 s", table.GetOutage() >= 3*time.Second, true)
 }
 
 // Streams keep arriving in an outage of the whole site, in which refusals would open the circuit breaker of every host.

@@ -155,7 +155,12 @@ func (s *server) execute(ctx context.Context, request *kv.Request) (*kv.Response
 	if err := holdDuringOutage(ctx, call); err != nil {
 		return nil, err
 	}
-	response, err := s.sendRequest(ctx, call, request)
+	if !isRepeatable {
+		if err := s.holdProbeWrite(ctx, call); err != nil {
+			return nil, err
+		}
+	}
+	response, err := s.sendRequest(ctx, call, request, request.IsWrite())
 	if isRepeatable {
 		return response, err
 	}
