@@ -22,7 +22,8 @@ identify a probe, because grpc-js reuses the connection of a closed channel for 
 start only after its next backoff. With a quorum paused for 4.5 s, a model tester saw 5 of 12 first puts on a host fail with an unknown outcome after 3.1 to 4.1 s;
 with `f45320d` none did. That [remains open](bug-short-outage-fails-first-npm-write.md).
 
-**Left,** by reading. One of two such objects can still hide the other's probe, by opening a stream there at least every 3 s. A server that is paused, or that
+**Left.** One of two such objects can still hide the other's probe, by opening a stream there at least every 3 s: 13 of 24 leases expired, and 0 of 90 without the second object.
+The server sees the same calls and streams as from one client in an outage of the site, which must be held. `internal/knownissues/testdata/npm/second-npm-client-hides-probe.sh` is expected to fail. A server that is paused, or that
 the client cannot reach, blocks a keepalive as it does with etcd.
 
 **Test.** `TestNpmProbeIsNotHeld`, `TestConcurrentNpmProbesAreNotHeld`, `TestOnlyAnUnprovenLastArrivalMayBeAProbe` and `TestGatewayThatStartsIsolatedClosesConnections`.
