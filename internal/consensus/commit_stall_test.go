@@ -45,6 +45,68 @@ func TestLeaderWhoseEntriesDoNotArriveStepsDown(t *testing.T) {
 	c.writeCommand(2, 3000, proposalTimeout)
 }
 
+func TestLeaderThatReceivesNoCommandsStepsDown(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, codec.V2, 3)
+	var degraded atomic.Pointer[testProcess]
+	// The last node accepts all its connections, so only the writes to it are lost.
+	c.wrapSocket = func(socket net.Conn) net.Conn {
+		return &smallPacketConnection{Conn: socket, isDegraded: func() bool { return degraded.Load() != nil && degraded.Load().GetState().IsLeader }}
+	}
+	c.startAll()
+	for leader := c.waitForLeader(); leader != 2; leader = c.waitForLeader() {
+		_ = c.getProcess(leader).TransferLeadership(t.Context(), c.peers[2].Name)
+	}
+	degraded.Store(c.getProcess(2))
+	follower := 0
+	testsupport.WaitUntil(t, testTimeout, "a large write through a follower is applied", func() bool {
+		follower = 1 - follower
+		_, isApplied := c.tryWrite(follower, 3000, electionTicks*tickInterval)
+		return isApplied
+	})
+}
+
+func TestInboundBlockNeedsRecentTimeoutsOfAQuorumOfHealthyFollowers(t *testing.T) {
+	const silenceTicks = int(maxTimeoutTicks)
+	for name, test := range map[string]struct {
+		timeoutCount nodeID
+		// The reports are missing for pauseTicks, or lack CanLead for slowTicks, shortly before the timeouts.
+		pauseTicks, slowTicks int
+		// laterReadyCount followers can lead during the laterTicks after the timeouts.
+		laterTicks      int
+		laterReadyCount nodeID
+		expected        bool
+	}{
+		"quorum":           {timeoutCount: 3, laterTicks: dataTimeoutTicks - 1, laterReadyCount: 3, expected: true},
+		"minority":         {timeoutCount: 2},
+		"paused followers": {timeoutCount: 4, pauseTicks: followerReportTicks},
+		"slow followers":   {timeoutCount: 4, slowTicks: 1},
+		"old timeouts":     {timeoutCount: 4, laterTicks: dataTimeoutTicks, laterReadyCount: 4},
+		"no successor":     {timeoutCount: 4, laterTicks: 1, laterReadyCount: 2},
+	} {
+		detector := newCommitStallDetector()
+		runTicks := func(tickCount int, reportCount, readyCount nodeID) {
+			for range tickCount {
+				for follower := range reportCount {
+					detector.recordReport(follower+2, follower < readyCount)
+				}
+				detector.tick(8, 8, 3)
+			}
+		}
+		runTicks(silenceTicks, 4, 4)
+		runTicks(test.pauseTicks, 0, 0)
+		runTicks(test.slowTicks, 4, 0)
+		runTicks(1, 4, 4)
+		for follower := range test.timeoutCount {
+			detector.recordDataTimeout(follower + 2)
+		}
+		runTicks(test.laterTicks, 4, test.laterReadyCount)
+		if actual := detector.isInboundBlocked(3); actual != test.expected {
+			t.Errorf("%s: isInboundBlocked = %t, expected %t", name, actual, test.expected)
+		}
+	}
+}
+
 func TestCommitStallNeedsAQuorumOfFollowersThatCanLead(t *testing.T) {
 	for readyCount, expected := range map[nodeID]bool{2: false, 3: true} {
 		detector := newCommitStallDetector()

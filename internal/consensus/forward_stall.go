@@ -33,6 +33,6 @@ func (l *loop) detectForwardStall() {
 		control, data = links[linkKey{l.leader, purposeControl}].current.Load(), links[linkKey{l.leader, purposeData}].current.Load()
 	}
 	if isStalled := l.forwardStall.tick(control, data); !l.node.isForwardingStalled.Swap(isStalled) && isStalled {
-		l.node.logger.Warn("the leader has closed the connection that carries this node's commands; check this node's network and its MTU")
+		l.node.logger.Warn("the leader has closed the connection that carries this node's commands; check the network and the MTU of this node and of the leader")
 	}
 }

@@ -178,15 +178,18 @@ func (l *link) tryWrite(c *linkConnection) bool {
 }
 
 // tick closes the connection if the peer has fallen silent, or its build has become too old since the handshake. Only the loop calls it.
-func (l *link) tick() {
+// It reports whether the connection has timed out.
+func (l *link) tick() bool {
 	switch c, node := l.current.Load(), l.transport.node; {
 	case c == nil:
 	case c.silentTickCount.Add(1) > maxTimeoutTicks:
 		c.hasTimedOut = true
 		c.cancel(errSilent)
+		return true
 	case c.peerVersion < node.disk.GetRequiredVersion():
 		c.cancel(node.checkPeerVersion(l.key.peer, c.peerVersion))
 	}
+	return false
 }
 
 // writeEnvelopes writes what flush has left.

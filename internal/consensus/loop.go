@@ -304,8 +304,10 @@ func (l *loop) tick(now time.Time) {
 	for peer := range l.sent {
 		l.sent[peer].acknowledgement = acknowledgementPosition{}
 	}
-	for _, link := range l.node.transport.links {
-		link.tick()
+	for key, link := range l.node.transport.links {
+		if hasTimedOut := link.tick(); hasTimedOut && key.purpose == purposeData {
+			l.commitStall.recordDataTimeout(key.peer)
+		}
 	}
 	l.detectForwardStall()
 	l.replica.tick(l.tickCount%getTickDivisor(l.electionCount) == 0)
