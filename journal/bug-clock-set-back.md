@@ -22,3 +22,4 @@ In general, restore one backup twice with the same clock and no other party. The
 
 **Test.** `simulation` TestRestoreWithAClockThatWasSetBackReusesNoRevision; `state` TestJumpWithAClockThatWasSetBack. It was not run on real processes.
 `knownissues` TestSecondRestoreWithAnEarlierClockReusesNoRevision shows what remains, and is expected to fail.
+So is `simulation` TestKnownIssueEarlierClockReusesRevisionsAtFeatureVersion2.

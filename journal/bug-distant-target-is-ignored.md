@@ -15,3 +15,4 @@ absent until it answers: one configuration must work before the target exists, s
 do not answer. Two tests that stated the former times now state these.
 
 **Test.** `TestStartComparesADistantCluster` in `client/internal/route`.
+`TestKnownIssueStartIgnoresAClusterOver500MillisecondsAway` is expected to fail.

@@ -24,3 +24,4 @@ The cost is at most one ping for each such request or attach. `TestClientLeavesA
 
 **Tests.** `TestClientWithoutALeaseLeavesASessionThatOnlyReceives` and `TestShortLeaseStaysValidOnAOneWayConnection` in `client`, whose case of 2 s is expected to fail.
 `TestPingAfterAStallMayBeAnsweredUntilRequestsWouldReturn` and `TestUnansweredRenewalIsFollowedByOnePingInTimeForAFailover` in `route`.
+`TestKnownIssueOneWayConnectionDelaysAWrite` in `client` shows the first wait, and is expected to fail.

@@ -29,3 +29,5 @@ If nothing crosses the partition, the operator's side sees what it would see had
 | A majority of the source, the target and the orchestrator decides | The override would be refused whenever it is needed: two of the three are lost. |
 | Refuse a cluster whose fence names a later epoch, against earlier plans | Every retired source has one, and it is the only copy once the target is destroyed. A stopped source learns nothing of later migrations. |
 | The orchestrator fences a [former cluster](bug-retired-source-leaves-the-plan.md) that an override has revived | It cannot tell a mistaken override from a needed one, after which its own primary is the outdated copy. |
+
+`core` TestKnownIssueOverrideWithAnEarlierPlanCreatesASecondPrimary shows the case of an earlier plan, and is expected to fail.

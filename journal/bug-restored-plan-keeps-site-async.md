@@ -14,3 +14,4 @@ because a cluster's stamp can be old too, and a wrong detach costs the lossless 
 **Cost.** One field of feature version 3, and one of log format 3. The plan's other settings still return with the log.
 
 **Test.** `core` TestRestoredLogLearnsThePlannedModeFromTheClusters.
+TestKnownIssueRestoreLosesAnUnstoredRemovalOfAsyncReverseMirror is expected to fail: a primary that is down stores no stamp, as with [a pause](bug-unstored-pause-is-lost.md).

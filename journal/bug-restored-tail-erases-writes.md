@@ -20,3 +20,4 @@ A backup of version 2 compares nothing, but a later epoch or feature version on 
 In async mode the refuted tail is quarantined too, although no client saw it.
 
 **Test.** `simulation` TestUncommittedTailOfABackupReplacesNoWrite; `state` TestForkedStandbyRefusesTheMirrorAndStaysIntact and TestSeedErasesUncertainRevisionsOnlyAfterAMatchingDigest.
+At feature version 2, `simulation` TestKnownIssueUncommittedTailReplacesWritesAtFeatureVersion2 and `state` TestKnownIssueSeedErasesAcknowledgedWritesAtFeatureVersion2 are expected to fail.

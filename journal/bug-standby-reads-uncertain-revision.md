@@ -15,3 +15,4 @@ also keeps the first uncertain revision in its replicated state, and a takeover 
 because an older replica could not agree on it.
 
 **Test.** `state` TestStandbyKnowsTheGapEndOfAChangeBeforeTheJump and TestTakeoverKeepsMirroredRevisionsUncertain.
+TestKnownIssueTakeoverExposesAnUncertainRevisionAtFeatureVersion2 is expected to fail.

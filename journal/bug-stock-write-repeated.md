@@ -38,3 +38,4 @@ npm applications see another error class, and decide themselves whether to repea
 
 `TestNpmWriteWithUnknownOutcomeGetsACodeThatItDoesNotRetry` and `TestWriteIsNotRepeatedWhenTheServerMissesItsMargin`.
 `TestKnownIssueShorterProxyTimeoutRepeatsAWrite` is an expected failure.
+So is `TestKnownIssueLostConnectionRepeatsAnNpmWrite` in `compatibility`.

@@ -1,0 +1,17 @@
+package route
+
+import (
+	"testing"
+	"time"
+)
+
+// See journal/bug-distant-target-is-ignored.md. TestStartComparesADistantCluster covers a shorter round trip.
+func TestKnownIssueStartIgnoresAClusterOver500MillisecondsAway(t *testing.T) {
+	const roundTrip = 700 * time.Millisecond
+	s := newSimulation(t, 1)
+	// No connection to the target is established before roundTrip has passed.
+	s.setCluster(1, simulatedNode{paused: true})
+	s.runFor(roundTrip)
+	s.requireTrue(s.router.HasStarted() && s.isServedBy(0), "the client still waits after %v, expected the known issue that it uses the source", roundTrip)
+	t.Skip("expected failure: the client uses the source's keyspace without comparing the target's")
+}

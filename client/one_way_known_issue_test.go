@@ -1,0 +1,27 @@
+package client
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// See journal/bug-one-way-connection-stalls-requests.md.
+func TestKnownIssueOneWayConnectionDelaysAWrite(t *testing.T) {
+	var elapsed time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		c := startHeartbeatClient(t, 0)
+		c.sessions[0].connection.(*heartbeatConnection).isBlocked.Store(true)
+		start := time.Now()
+		_, err := c.Do(t.Context(), &kv.Request{Op: kv.Op{Put: &kv.PutRequest{Key: []byte("key")}}})
+		testsupport.RequireNoError(t, err)
+		elapsed = time.Since(start)
+	})
+	if elapsed <= 2*time.Second {
+		t.Fatalf("the put took %v, expected the known issue that it takes over 2 s", elapsed)
+	}
+	t.Skipf("expected failure: the put took %v although a new connection would have worked", elapsed)
+}
