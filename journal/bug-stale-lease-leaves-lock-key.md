@@ -11,6 +11,7 @@ Until [keys of other users of an id were kept](bug-lock-deletes-foreign-key.md),
 found two regressions: 4,000 acquisitions at 100 kB/s delayed the periodic renewal until the lease lapsed, and a renewal that arrived 9 s late kept a closed client's lock for 29 s of a TTL of 20 s.
 
 **Fix.** A lock's transaction names its grant in `Request.ExpectedLease`, and the state machine refuses the put on any other. That covers generated ids too.
+The field was first a whole `kv.Lease`. A model tester of this fix sent 1.9 MB of keys in it, which no limit counted, and another group's leases lapsed. It now holds only the two ids (`TestDecodedExpectedLeaseHasNoUncountedBytes`).
 
 **Cost.** One field in the protocols and the log, which older nodes ignore.
 

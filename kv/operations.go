@@ -184,6 +184,12 @@ type ListLeasesRequest struct{}
 // RevisionRequest reads only the current revision.
 type RevisionRequest struct{}
 
+// LeaseGrant identifies one grant of a lease, by the ID and GrantID in the answer to its GrantRequest.
+type LeaseGrant struct {
+	ID      LeaseID `field:"1"`
+	GrantID GrantID `field:"5"`
+}
+
 // Lease describes a lease in a Response.
 type Lease struct {
 	ID LeaseID `field:"1"`

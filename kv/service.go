@@ -65,7 +65,7 @@ type Request struct {
 	// Timeout, if positive, is how much longer the sender waits. A node then stops working on the request.
 	Timeout time.Duration `field:"21"`
 	// From feature version 3, a put in Op fails with CodeLeaseNotFound if it names the ID of ExpectedLease and that lease has another GrantID.
-	ExpectedLease *Lease `field:"22"`
+	ExpectedLease *LeaseGrant `field:"22"`
 }
 
 // IsWrite reports whether r changes state and therefore needs a RequestID.

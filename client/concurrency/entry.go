@@ -231,7 +231,7 @@ func (e *entry) buildDelete(token kv.Revision) *kv.TxnRequest {
 // would block every contender for as long as its lease is renewed.
 func (e *entry) executeTxn(txn *kv.TxnRequest) txnOutcome {
 	// A key that is attached to a later lease with the same ID would outlast this one.
-	expected := &kv.Lease{ID: e.lease.GetID(), GrantID: leaseinfo.GetGrantID(e.lease.GetLifetime())}
+	expected := &kv.LeaseGrant{ID: e.lease.GetID(), GrantID: leaseinfo.GetGrantID(e.lease.GetLifetime())}
 	response, err := e.lease.GetClient().Do(context.Background(), &kv.Request{Op: kv.Op{Txn: txn}, ExpectedLease: expected})
 	if err != nil {
 		return txnOutcome{err: err}

@@ -283,3 +283,21 @@ func TestMarshalResultSurvivesLaterCalls(t *testing.T) {
 		}
 	}
 }
+
+func TestDecodedExpectedLeaseHasNoUncountedBytes(t *testing.T) {
+	sent := struct {
+		ExpectedLease *kv.Lease `field:"22"`
+	}{&kv.Lease{ID: 7, GrantID: 9, Keys: [][]byte{make([]byte, 1<<20)}}}
+	for _, format := range formats {
+		var request kv.Request
+		if err := format.Unmarshal(format.Marshal(&sent), &request); err != nil {
+			t.Fatal(err)
+		}
+		if lease := request.ExpectedLease; lease.ID != 7 || lease.GrantID != 9 {
+			t.Errorf("%v: decoded lease %d with grant %d, expected 7 and 9", format, lease.ID, lease.GrantID)
+		}
+		if size := len(format.Marshal(&request)); size > request.GetSize()+64 {
+			t.Errorf("%v: the request encodes to %d bytes, but GetSize returns %d", format, size, request.GetSize())
+		}
+	}
+}

@@ -68,7 +68,7 @@ func TestPutUsesNoLaterLeaseThanTheExpectedOne(t *testing.T) {
 			}
 			putKey := func(expected kv.Lease) *kv.Error {
 				put := &kv.PutRequest{Key: []byte("key"), Lease: expected.ID}
-				return s.source.Apply(new(s.newWrite(kv.Request{Op: kv.Op{Put: put}, ExpectedLease: &expected}))).Error
+				return s.source.Apply(new(s.newWrite(kv.Request{Op: kv.Op{Put: put}, ExpectedLease: &kv.LeaseGrant{ID: expected.ID, GrantID: expected.GrantID}}))).Error
 			}
 			for _, id := range []kv.LeaseID{0, 41} {
 				earlier := grantLease(id)
