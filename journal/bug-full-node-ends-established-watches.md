@@ -19,5 +19,6 @@ It holds one full gateway, or 2.5 times the planned watches of a site.
 
 **Still open.** Memory needs a bound, so a watch still ends, or waits in a gateway, once the reserve is used up, as when a client that filled one node moves to another full one.
 A stock client that reconnects straight to a full node creates its watches again, and they count as new.
+So does a library watch whose start revision is still in the future, as a model tester of this fix showed: it sends no `Resume` before its first event or catch-up.
 
 **Test.** `TestFullNodeRefusesOnlyNewWatches` in `internal/watch`, whose last step is expected to fail.

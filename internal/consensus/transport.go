@@ -36,6 +36,8 @@ type transport struct {
 	isJoined atomic.Bool
 	// refusalLog limits the log lines about a misconfigured peer, which keeps redialling.
 	refusalLog rate.Sometimes
+	// peerRefusalLogs replaces it for each member, so that the refusals of one do not hide those of another.
+	peerRefusalLogs map[nodeID]*rate.Sometimes
 }
 
 type linkKey struct {
@@ -51,8 +53,11 @@ func newTransport(n *Node, config Config) *transport {
 		dial:       config.Dial,
 		links:      map[linkKey]*link{},
 		refusalLog: rate.Sometimes{Interval: waitLogInterval},
+
+		peerRefusalLogs: map[nodeID]*rate.Sometimes{},
 	}
 	for _, peer := range listOthers(n.members.self, len(n.members.peers)) {
+		t.peerRefusalLogs[peer] = &rate.Sometimes{Interval: waitLogInterval}
 		for _, key := range []linkKey{{peer, purposeControl}, {peer, purposeData}} {
 			t.links[key] = newLink(t, key)
 		}
@@ -111,7 +116,7 @@ func (t *transport) connect(ctx context.Context, peer nodeID, greeting hello) (*
 	}
 	if err != nil {
 		c.close()
-		t.logRefusal(members.getPeer(peer).Address, err)
+		t.logRefusal(peer, members.getPeer(peer).Address, err)
 		return nil, welcome{}, err
 	}
 	return c, answer, nil
@@ -139,9 +144,9 @@ func sendHello(c *connection, greeting hello, deadline time.Time) (answer welcom
 	return answer, c.socket.SetDeadline(time.Time{})
 }
 
-func (t *transport) logRefusal(address string, err error) {
+func (t *transport) logRefusal(peer nodeID, address string, err error) {
 	if errors.Is(err, errRefused) {
-		t.refusalLog.Do(func() { t.node.logger.Error("peer handshake failed", "address", address, "error", err) })
+		cmp.Or(t.peerRefusalLogs[peer], &t.refusalLog).Do(func() { t.node.logger.Error("peer handshake failed", "address", address, "error", err) })
 	}
 }
 
@@ -177,7 +182,7 @@ func (t *transport) serveConnection(ctx context.Context, socket net.Conn) error 
 	defer c.close()
 	greeting, err := t.answerHello(c)
 	if err != nil {
-		t.logRefusal(socket.RemoteAddr().String(), err)
+		t.logRefusal(greeting.From, socket.RemoteAddr().String(), err)
 		return nil
 	}
 	network.MarkInUse(socket)

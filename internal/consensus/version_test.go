@@ -44,6 +44,16 @@ func TestOlderPeerIsRefused(t *testing.T) {
 	})
 }
 
+func TestRefusalOfOnePeerDoesNotHideAnother(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, codec.V2, 3)
+	c.startAll()
+	c.getProcess(0).transport.logRefusal(2, "second", errRefused)
+	c.getProcess(0).transport.logRefusal(3, "third", errRefused)
+	c.waitForLogText(0, "address=second")
+	c.waitForLogText(0, "address=third")
+}
+
 func TestConnectedPeerIsDroppedWhenItsBuildBecomesTooOld(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, codec.V2, 3)
