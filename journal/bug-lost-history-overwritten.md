@@ -12,9 +12,9 @@ A checkpoint lists the first entry of each of the last 1,024 fresh terms, and th
 record before the exit. Only this check reads it.
 
 At first the stored index lagged by one write for as long as no other followed, so a lost history of one entry was overwritten however long ago it had been acknowledged.
-Now a node whose commit index has not changed for 105 ms writes it by itself.
+Now a node whose commit index has not changed for 105 ms writes it by itself, and so does one that shuts down.
 
-**Still open:** a node that stops within that time and one sync after the first entry of the lost history lets the leader replace it. Its disk then equals that of a leader
+**Still open:** a node that crashes within that time and one sync after the first entry of the lost history lets the leader replace it. Its disk then equals that of a leader
 that logged an entry and never committed it, which must rejoin unaided after a plain restart. Closing the interval takes a second sync before every reply.
 
 Two cheaper variants were rejected on paper. A record without a sync makes a power loss likelier to leave a damaged end, and a later `ENOSPC` at a sync permanent.
@@ -22,10 +22,10 @@ A write from the Raft loop would let a stalled disk stop the node's heartbeats.
 
 ## Cost
 
-A few bytes in each record, and one more sync after each burst of writes, behind which an entry may wait. A node that was stopped during a restore now exits too, and needs an empty directory.
+A few bytes in each record, and one more sync after each burst of writes, behind which an entry may wait, and at a shutdown. A node that was stopped during a restore now exits too, and needs an empty directory.
 
 ## Test
 
-`TestNodeThatMissedARestoreNeverMixesHistories`, `TestIdleNodeStoresItsCommitIndex`
+`TestNodeThatMissedARestoreNeverMixesHistories`, `TestIdleNodeStoresItsCommitIndex`, `TestStoppedNodeStoresItsCommitIndex`
 
 The script `first-lost-entry-is-overwritten.sh` kills the node at once, and is expected to fail. Its control waits 0.5 s, which failed before.

@@ -154,6 +154,12 @@ func (n *Node) Run(ctx context.Context) error {
 		return errors.Join(err, n.saveHardState(nil))
 	}
 	if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
+		if n.commitIndex.Load() > max(n.storedCommitIndex, n.checkpoints.getID().Index) {
+			// A failure, as on a full disk, leaves the same state as a crash.
+			if err := n.saveHardState(nil); err != nil {
+				n.logger.Warn("the commit index was not stored at the shutdown", "error", err)
+			}
+		}
 		return nil
 	}
 	return err

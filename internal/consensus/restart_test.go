@@ -311,3 +311,19 @@ func TestInitialCommandReachesReplacedNodes(t *testing.T) {
 	c.startAll()
 	requireInitial(0, true)
 }
+
+func TestStoppedNodeStoresItsCommitIndex(t *testing.T) {
+	c := newRecordingCluster(t, 3)
+	c.startAll()
+	c.write(0, 1)
+	process := c.getProcess(0)
+	commitIndex := process.GetState().CommitIndex
+	testsupport.WaitUntil(t, testTimeout, "the disk has the entry", func() bool {
+		_, last := process.storage.getPosition()
+		return last.Index >= commitIndex
+	})
+	c.stop(0)
+	if storedIndex := c.loadCommitIndex(0); storedIndex < commitIndex {
+		t.Errorf("the stored commit index is %d, expected at least %d", storedIndex, commitIndex)
+	}
+}
