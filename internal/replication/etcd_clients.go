@@ -36,6 +36,8 @@ type HostClients struct {
 	ConnectionCount int64 `field:"2" json:"connection_count"`
 	// PersistentCount counts the connections with a stream that the drain cannot move, or that keeps coming back.
 	PersistentCount int64 `field:"3" json:"persistent_count"`
+	// ReturningCount counts the connections to which a stream has come back a few times. It may have moved to a gateway since.
+	ReturningCount int64 `field:"14" json:"returning_count"`
 	// HasStream is true if a stream is open, or may be about to reopen.
 	HasStream bool `field:"5" json:"has_stream"`
 	// StreamDialAge is the Age of the oldest connection with such a stream. It is 0 if the server's release does not report it.

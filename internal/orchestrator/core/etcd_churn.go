@@ -70,7 +70,7 @@ func (t *tick) findPassedEtcdHosts() (passed map[etcdHostKey]bool, pendingCount 
 			statusAge = max(statusAge, view.Age)
 		}
 	}
-	isDependent, hasStream := map[etcdHostKey]bool{}, map[etcdHostKey]bool{}
+	isDependent, hasStream, isReturning := map[etcdHostKey]bool{}, map[etcdHostKey]bool{}, map[etcdHostKey]bool{}
 	abandoned := t.listAbandonedEtcdHosts()
 	for key, reports := range t.collectEtcdReports() {
 		if slices.Contains(abandoned, key.host) {
@@ -78,6 +78,7 @@ func (t *tick) findPassedEtcdHosts() (passed map[etcdHostKey]bool, pendingCount 
 		}
 		host := describeEtcdHost(key, *reports)
 		isDependent[key], hasStream[key] = host.DependentCount > 0 && host.Reason != unmovedStreamReason, reports.hasUnmovedStream(elapsed)
+		isReturning[key] = reports.countReturningClients() > 0
 		if records.byHost[key] == nil {
 			records.byHost[key] = new(records.others)
 		}
@@ -86,11 +87,12 @@ func (t *tick) findPassedEtcdHosts() (passed map[etcdHostKey]bool, pendingCount 
 	passed = map[etcdHostKey]bool{}
 	for key, evidence := range records.byHost {
 		evidence.recordObservation(isDependent[key], hasStream[key], t.now, statusAge)
-		isPending := canWait && !evidence.streams.hasPassed && hasStream[key]
-		if isPending {
+		// A returning stream counts even if its client is new, or its host has passed.
+		isUnmoved := isReturning[key] || hasStream[key] && !evidence.streams.hasPassed
+		if isUnmoved && canWait {
 			pendingCount++
 		}
-		passed[key] = evidence.clients.hasPassed && (evidence.streams.hasPassed || isPending || !hasStream[key])
+		passed[key] = evidence.clients.hasPassed && (!isUnmoved || canWait)
 	}
 	return passed, pendingCount
 }

@@ -63,6 +63,17 @@ func TestRetireWaitsForStreamsToLeaveOnce(t *testing.T) {
 			node.HasStream = int(elapsed/time.Second) != 3+hostIndex
 		}, OutcomeDone},
 		{"stream of the new client", func(node *hostClients, _ int, _ time.Duration) { node.StreamDialAge = node.Connections[0].Age }, OutcomeDone},
+		{"returning stream of the new client", func(node *hostClients, _ int, _ time.Duration) {
+			node.StreamDialAge, node.ReturningCount = node.Connections[0].Age, 1
+		}, OutcomeRefused},
+		{"returning stream that leaves", func(node *hostClients, _ int, elapsed time.Duration) {
+			node.HasStream, node.ReturningCount = elapsed < 5*time.Second, 1
+		}, OutcomeDone},
+		{"returning stream on a host that has passed", func(node *hostClients, hostIndex int, elapsed time.Duration) {
+			if node.HasStream = elapsed < 5*time.Second; hostIndex == 0 {
+				node.HasStream, node.ReturningCount = elapsed > 3*time.Second, 1
+			}
+		}, OutcomeRefused},
 		{"stream of the old client", func(*hostClients, int, time.Duration) {}, OutcomeRefused},
 		{"node of an earlier release", func(node *hostClients, _ int, _ time.Duration) { node.StreamDialAge = 0 }, OutcomeRefused},
 		{"stream that every other status hides", func(node *hostClients, _ int, elapsed time.Duration) {

@@ -93,6 +93,8 @@ func describeEtcdHost(key etcdHostKey, reports etcdReports) EtcdHost {
 		host.DependentCount = 1
 		host.Reason = fmt.Sprintf("it called the source and disconnected %s ago, which counts for %s", age.Round(time.Second), replication.RecentCallerPeriod)
 		return host
+	case reports.countReturningClients() > 0:
+		host.DependentCount, host.Reason = reports.countReturningClients(), unmovedStreamReason
 	case host.SourceCount > 0 && reports.hasUnmovedStream(0):
 		host.DependentCount, host.Reason = 1, unmovedStreamReason
 	}

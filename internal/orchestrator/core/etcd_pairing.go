@@ -67,10 +67,22 @@ func (r etcdReports) countUnpairedOnGateway(gateway etcdReport) int64 {
 		redirectedCount = max(redirectedCount, int64(len(unpaired)))
 	}
 	// A client that was redirected, and whose streams have not come back, has learned of the gateways after its start.
-	if !slices.ContainsFunc(r.nodes, func(node etcdReport) bool { return node.HasStream }) {
+	if !r.hasStream() {
 		unpairedCount -= redirectedCount
 	}
 	return max(0, unpairedCount, countConnections(r.nodes)-gateway.ConnectionCount)
+}
+
+func (r etcdReports) hasStream() bool {
+	return slices.ContainsFunc(r.nodes, func(node etcdReport) bool { return node.HasStream })
+}
+
+// countReturningClients returns how many clients have a stream that has come back to a node, and may still be on the source.
+func (r etcdReports) countReturningClients() int64 {
+	if !r.hasStream() {
+		return 0
+	}
+	return findMaxCount(r.nodes, func(node etcdReport) int64 { return node.ReturningCount })
 }
 
 // hasUnmovedStream reports whether one of a few clients has a stream on the source, or is about to reopen one. A node reports a stream as

@@ -78,14 +78,14 @@ func (s *Stream) TryRedirect() bool {
 	return true
 }
 
-// RecordSlowReturn counts an ending stream with slowReturnWeight, so that its client is reported as early as any other.
+// RecordSlowReturn counts an ending stream with slowReturnWeight in isReturning, so that its client is reported as early as any other.
 func (s *Stream) RecordSlowReturn() {
 	if !s.HasReturned {
 		return
 	}
 	s.table.mutex.Lock()
 	defer s.table.mutex.Unlock()
-	s.connection.endedStreamCount += slowReturnWeight - 1
+	s.connection.slowReturnCount++
 }
 
 func (t *Table) addStream(c *connection, library replication.EtcdLibrary) *Stream {
@@ -153,6 +153,12 @@ func (c *connection) isPersistent(now time.Time) bool {
 		}
 	}
 	return c.endedStreamCount > maxShortStreamCount && c.mayReopenStream(now)
+}
+
+// isReturning reports whether the client's streams have come back a few times. That also happens by chance
+// to a client that lists the gateways, so it must not prolong a stream. See journal/bug-retire-scenario-times-out.md.
+func (c *connection) isReturning() bool {
+	return c.slowReturnCount > 0 && c.endedStreamCount+(slowReturnWeight-1)*c.slowReturnCount > maxShortStreamCount
 }
 
 func (c *connection) mayReopenStream(now time.Time) bool {

@@ -76,8 +76,8 @@ type connection struct {
 	draining, isClosing bool
 	isClosedByClient    atomic.Bool
 
-	streams                         map[*Stream]struct{}
-	endedStreamCount, redirectCount int
+	streams                                          map[*Stream]struct{}
+	endedStreamCount, slowReturnCount, redirectCount int
 	// streamEndedAt is when the drain last ended a stream.
 	streamEndedAt time.Time
 
@@ -129,7 +129,7 @@ func (t *Table) SetState(state replication.DrainState) {
 		case !c.draining && c.rank < state.Admitted:
 			t.drainConnection(c)
 		case c.draining && !c.isClosing && state.Admitted == 0:
-			c.draining, c.endedStreamCount = false, 0
+			c.draining, c.endedStreamCount, c.slowReturnCount = false, 0, 0
 			c.cancelDrain()
 			for s := range c.streams {
 				s.cancelEnd()

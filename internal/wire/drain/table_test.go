@@ -97,6 +97,31 @@ func TestReturningStreamsAreServedLongerAndReported(t *testing.T) {
 	})
 }
 
+func TestFewSlowReturnsAreReportedAndProlongNoStream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var table Table
+		table.SetState(fullDrain)
+		c := addConnection(t, &table)
+		for index, expected := range []int64{0, 0, 0, 1} {
+			s := table.addStream(c, replication.LibraryClientv3)
+			<-s.moveSignal
+			s.RecordSlowReturn()
+			table.removeStream(s)
+			if host := listHosts(&table)[0]; host.ReturningCount != expected || host.PersistentCount != 0 {
+				t.Errorf("after %d streams the host is %+v, expected ReturningCount %d and PersistentCount 0", index+1, host, expected)
+			}
+		}
+		if lifetime := measureStreamLifetime(&table, c); lifetime != shortStreamLifetime {
+			t.Errorf("a stream lasted %s, expected %s", lifetime, shortStreamLifetime)
+		}
+		// Two other nodes may each hold the stream.
+		time.Sleep(2 * longStreamLifetime)
+		if actual := listHosts(&table)[0].ReturningCount; actual != 1 {
+			t.Errorf("ReturningCount is %d after %s without a stream, expected 1", actual, time.Since(c.streamEndedAt))
+		}
+	})
+}
+
 func TestConnectionOpenedDuringTheDrainIsClosedLater(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var table Table
