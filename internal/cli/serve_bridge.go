@@ -81,7 +81,7 @@ func serveBridge(ctx context.Context, site plan.Site, name string, policy securi
 	etcdClients := &drain.Table{IsGateway: true}
 	source.NewStatusRequest = func() *replication.StatusRequest {
 		view := source.GetView()
-		request := etcdClients.NewStatusRequest(view.GetFresh())
+		request := etcdClients.NewStatusRequest(gateway.ListLoadStatuses(view))
 		request.EtcdMembers = gateway.ListMembers(site, view)
 		return request
 	}

@@ -9,6 +9,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
+	"github.com/zorvanne/cutover/internal/cluster"
+	"github.com/zorvanne/cutover/internal/gateway"
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
@@ -49,6 +52,13 @@ func TestDrainEndsNoKeepaliveStreamWhileAnotherServerIsBusy(t *testing.T) {
 	requireRenewals("a gateway", time.Second)
 
 	releaseNode := s.makeBusy(s.Source.Endpoints[1])
+	// The calls may still be on their way to the node.
+	s.waitUntil(func() error {
+		if status := s.monitor.Source.GetView().Nodes[1].Status; status == nil || !status.IsEtcdBusy {
+			return errors.New("the node does not report IsEtcdBusy")
+		}
+		return nil
+	})
 	releaseGateway()
 	// The gateway's last report expires within this time.
 	requireRenewals("another node", 5*time.Second)
@@ -60,4 +70,12 @@ func TestDrainEndsNoKeepaliveStreamWhileAnotherServerIsBusy(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestLateStatusOfABusyNodeCounts(t *testing.T) {
+	late, down := &replication.Status{IsEtcdBusy: true}, &replication.Status{IsEtcdBusy: true}
+	view := cluster.View{Nodes: []cluster.NodeView{{}, {Status: late, Age: time.Second}, {Status: down, Age: time.Minute}}}
+	if actual := gateway.ListLoadStatuses(view); len(actual) != 1 || actual[0] != late {
+		t.Errorf("%d statuses count, expected only the one with an Age of 1s", len(actual))
+	}
 }

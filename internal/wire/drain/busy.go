@@ -10,8 +10,8 @@ import (
 // A client reopens an ended stream on any of its endpoints, and on a busy one the stream waits behind the client's calls, possibly
 // for longer than a TTL. A node cannot dial a gateway, so the bridges' status polls carry the load. See journal/stock-overload.md.
 
-// busyReportLifetime is a bridge's timeout for one poll, so that a report lasts until the next one.
-const busyReportLifetime = 2 * time.Second
+// BusyReportLifetime is a bridge's timeout for one poll, so that a report lasts until the next one, on a bridge as on a node.
+const BusyReportLifetime = 2 * time.Second
 
 // NewStatusRequest returns the poll of a bridge whose gateway has t, and whose source nodes reported statuses.
 func (t *Table) NewStatusRequest(statuses []*replication.Status) *replication.StatusRequest {
@@ -20,15 +20,16 @@ func (t *Table) NewStatusRequest(statuses []*replication.Status) *replication.St
 }
 
 // RecordBusyPeer records a poll with IsEtcdBusy. It does not affect this server's own status, which would keep the report alive.
-func (t *Table) RecordBusyPeer() { t.peerBusyAt.Store(new(time.Now())) }
+func (t *Table) RecordBusyPeer() {
+	t.peerBusyUntilCheck.Store(t.checkCount.Load() + int64(BusyReportLifetime/outageCheckInterval))
+}
 
 // IsAnyServerBusy reports whether the stream's replacement could have to wait behind its client's calls.
 func (s *Stream) IsAnyServerBusy() bool {
 	if s.table == nil {
 		return false
 	}
-	busyAt := s.table.peerBusyAt.Load()
-	return s.table.Load.IsBusy() || busyAt != nil && time.Since(*busyAt) < busyReportLifetime
+	return s.table.Load.IsBusy() || s.table.checkCount.Load() < s.table.peerBusyUntilCheck.Load()
 }
 
 // WasBusyWithin reports whether this server was busy during the last period.

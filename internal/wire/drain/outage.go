@@ -35,7 +35,7 @@ func (t *Table) MeasureOutages(ctx context.Context, service kv.Service, isServin
 		})
 	})
 	wakeup.RunEvery(ctx, outageCheckInterval, func() {
-		if isServing() {
+		if t.checkCount.Add(1); isServing() {
 			t.endOutage()
 		} else {
 			t.outageCheckCount.Add(1)

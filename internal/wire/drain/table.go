@@ -47,8 +47,9 @@ type Table struct {
 	isStopping atomic.Bool
 	// outageCheckCount counts the checks since the server last served or completed a request.
 	outageCheckCount atomic.Int64
-	// peerBusyAt is when a bridge last reported a busy server of the site.
-	peerBusyAt atomic.Pointer[time.Time]
+	// checkCount counts all checks of MeasureOutages, and a bridge's last report of a busy server expires when it
+	// reaches peerBusyUntilCheck. That excludes a pause of this process, in which no report can arrive.
+	checkCount, peerBusyUntilCheck atomic.Int64
 
 	mutex       sync.Mutex
 	startedAt   time.Time
