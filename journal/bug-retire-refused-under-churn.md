@@ -16,6 +16,7 @@ A redial now prefers a drained connection to a later exit.
 **Failed and rejected.** Pairing the dial times of ended connections and redials too removed the second cause, and was
 [reverted because it passed a source-only client](bug-retire-pairs-unrelated-dials.md). Exempting every young connection would again
 [cut off a source-only lease holder](bug-retire-misses-source-only-client.md).
+Letting a majority of the nodes decide after a doubtful redial was dropped, because it would pass some source-only clients that list a minority of the nodes.
 [The gate's entry](etcd-retire-gate.md#client-churn) has the earlier options.
 
 **Cost.** A refusal for a stream takes 12 s, not 2 s. A source-only client that is paired with a gateway-only one is now also missed if it starts, or opens its first stream, while the
