@@ -20,7 +20,7 @@ Letting a majority of the nodes decide after a doubtful redial was dropped, beca
 [The gate's entry](etcd-retire-gate.md#client-churn) has the earlier options.
 
 **Cost.** A refusal for a stream takes 12 s, not 2 s. A source-only client that is paired with a gateway-only one is now also missed if it starts, or opens its first stream, while the
-`retire` waits for other hosts.
+`retire` waits for other hosts. [That was narrowed](bug-retire-misses-new-client.md).
 
 **Left open.** An exchanged age still causes a refusal, which `--abandon-etcd-hosts` overrides.
 The source retires after about 6 s, and the step then waits up to 5 s for idle sessions to close, so it can exceed the scenario's `timeout_s` of 10.

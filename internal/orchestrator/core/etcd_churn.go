@@ -8,8 +8,15 @@ import (
 // The servers' statuses are taken at different instants, so a client that starts or exits between two of them appears to have no
 // gateway until the next poll. In a large fleet that always holds for some host. See journal/etcd-retire-gate.md.
 
-// streamMoveTimeout bounds a retire's wait for streams to leave the source. clientv3 tries its next endpoint about every 0.6 s.
-const streamMoveTimeout = 10 * time.Second
+const (
+	// streamMoveTimeout bounds a retire's wait for a client's streams to leave the source. clientv3 tries its next endpoint about every 0.6 s.
+	streamMoveTimeout = 10 * time.Second
+	// clientStartPeriod is the time in which a new client opens its first streams. It equals the time for which an older one must have none.
+	clientStartPeriod = 2500 * time.Millisecond
+	// minChurnHostCount is the number of hosts with a client start within streamMoveTimeout from which some
+	// client is nearly always too new to have moved its streams, so that waiting for new clients gains nothing.
+	minChurnHostCount = 10
+)
 
 // hostRecord is what a retire has seen of one host. A host is clear while it has no dependent client.
 type hostRecord struct {
@@ -37,6 +44,22 @@ func (r *hostRecord) recordObservation(isClear bool, now time.Time, statusAge ti
 // some of its new streams there, so streams has to pass only once. Those of a source-only client never leave.
 type hostEvidence struct {
 	clients, streams hostRecord
+	// newStreams is like streams, but includes the clients that started during the retire, and has to pass again for each.
+	newStreams hostRecord
+}
+
+// checkNewClient reports whether a client that started during the retire may have a stream that has not left the source, and that client's age.
+// elapsed is the age of the retire. Clients that start after streamMoveTimeout do not count, which bounds the wait.
+func (e *hostEvidence) checkNewClient(reports etcdReports, elapsed time.Duration, now time.Time, statusAge time.Duration) (hasStream bool, age time.Duration) {
+	age, found := reports.findNewestClient(elapsed - streamMoveTimeout)
+	if !found || age >= elapsed {
+		return false, 0
+	}
+	hasStream = reports.hasUnmovedStream(elapsed - streamMoveTimeout)
+	if e.newStreams.hasPassed = e.newStreams.hasPassed && age >= clientStartPeriod; !e.newStreams.hasPassed {
+		e.newStreams.recordObservation(!hasStream, now, statusAge)
+	}
+	return hasStream && !e.newStreams.hasPassed, age
 }
 
 func (e *hostEvidence) recordObservation(isDependent, hasStream bool, now time.Time, statusAge time.Duration) {
@@ -51,10 +74,12 @@ type hostRecords struct {
 	// byHost holds the hosts that a server has reported, and others stands for all the rest.
 	byHost map[etcdHostKey]*hostEvidence
 	others hostEvidence
+	// hasChurn is true once minChurnHostCount has been reached.
+	hasChurn bool
 }
 
-// findPassedEtcdHosts returns the hosts whose dependent clients are newer than the oldest status that the gate accepts. Until streamMoveTimeout
-// they include pendingCount hosts whose streams have not left the source, for which the retire must wait.
+// findPassedEtcdHosts returns the hosts whose dependent clients are newer than the oldest status that the gate accepts. For streamMoveTimeout,
+// from the start of the retire or of a new client, they include pendingCount hosts whose streams have not left the source, for which the retire must wait.
 func (t *tick) findPassedEtcdHosts() (passed map[etcdHostKey]bool, pendingCount int) {
 	canWait := t.measureCondition("etcd streams", t.task.serial) < streamMoveTimeout
 	if t.checkClientCounts(t.source) != nil || t.source.checkNodesObserved() != nil || t.source.describeUncountedNodes() != "" {
@@ -71,6 +96,8 @@ func (t *tick) findPassedEtcdHosts() (passed map[etcdHostKey]bool, pendingCount 
 		}
 	}
 	isDependent, hasStream, isReturning := map[etcdHostKey]bool{}, map[etcdHostKey]bool{}, map[etcdHostKey]bool{}
+	// newClientAges has the hosts on which a new client may have a stream.
+	newClientAges, churnHostCount := map[etcdHostKey]time.Duration{}, 0
 	abandoned := t.listAbandonedEtcdHosts()
 	for key, reports := range t.collectEtcdReports() {
 		if slices.Contains(abandoned, key.host) {
@@ -82,6 +109,15 @@ func (t *tick) findPassedEtcdHosts() (passed map[etcdHostKey]bool, pendingCount 
 		if records.byHost[key] == nil {
 			records.byHost[key] = new(records.others)
 		}
+		if hasNewStream, age := records.byHost[key].checkNewClient(*reports, elapsed, t.now, statusAge); hasNewStream {
+			newClientAges[key] = age
+		}
+		if age, found := reports.findNewestClient(0); found && age < streamMoveTimeout {
+			churnHostCount++
+		}
+	}
+	if records.hasChurn = records.hasChurn || churnHostCount >= minChurnHostCount; records.hasChurn {
+		clear(newClientAges)
 	}
 	records.others.recordObservation(false, false, t.now, statusAge)
 	passed = map[etcdHostKey]bool{}
@@ -89,10 +125,11 @@ func (t *tick) findPassedEtcdHosts() (passed map[etcdHostKey]bool, pendingCount 
 		evidence.recordObservation(isDependent[key], hasStream[key], t.now, statusAge)
 		// A returning stream counts even if its client is new, or its host has passed.
 		isUnmoved := isReturning[key] || hasStream[key] && !evidence.streams.hasPassed
-		if isUnmoved && canWait {
+		newClientAge, hasNewStream := newClientAges[key]
+		if isUnmoved && canWait || hasNewStream {
 			pendingCount++
 		}
-		passed[key] = evidence.clients.hasPassed && (!isUnmoved || canWait)
+		passed[key] = evidence.clients.hasPassed && newClientAge < streamMoveTimeout && (!isUnmoved || canWait)
 	}
 	return passed, pendingCount
 }

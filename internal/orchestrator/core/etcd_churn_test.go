@@ -62,9 +62,14 @@ func TestRetireWaitsForStreamsToLeaveOnce(t *testing.T) {
 		{"each host is without a stream at another time", func(node *hostClients, hostIndex int, elapsed time.Duration) {
 			node.HasStream = int(elapsed/time.Second) != 3+hostIndex
 		}, OutcomeDone},
-		{"stream of the new client", func(node *hostClients, _ int, _ time.Duration) { node.StreamDialAge = node.Connections[0].Age }, OutcomeDone},
-		{"returning stream of the new client", func(node *hostClients, _ int, _ time.Duration) {
-			node.StreamDialAge, node.ReturningCount = node.Connections[0].Age, 1
+		{"stream of the new client", func(node *hostClients, _ int, _ time.Duration) { node.StreamDialAge = node.Connections[0].Age }, OutcomeRefused},
+		{"stream of the new client that leaves", func(node *hostClients, _ int, elapsed time.Duration) {
+			node.HasStream, node.StreamDialAge = elapsed < 8*time.Second, node.Connections[0].Age
+		}, OutcomeDone},
+		{"first stream of the new client after its host has passed", func(node *hostClients, hostIndex int, elapsed time.Duration) {
+			if node.HasStream = elapsed < 5*time.Second; hostIndex == 0 {
+				node.HasStream, node.StreamDialAge = elapsed > 2*time.Second, node.Connections[0].Age
+			}
 		}, OutcomeRefused},
 		{"returning stream that leaves", func(node *hostClients, _ int, elapsed time.Duration) {
 			node.HasStream, node.ReturningCount = elapsed < 5*time.Second, 1
@@ -114,5 +119,32 @@ func TestRetireWaitsForStreamsToLeaveOnce(t *testing.T) {
 				s.expectOutcome(id, test.expected)
 			}
 		})
+	}
+}
+
+func TestRetireEndsWhileClientsKeepStartingOnNewHosts(t *testing.T) {
+	for startInterval, maxDuration := range map[time.Duration]time.Duration{2 * time.Second: 2 * streamMoveTimeout, 200 * time.Millisecond: streamMoveTimeout / 2} {
+		s := newSimulation(t, 1)
+		s.runSteps("run")
+		start := s.now
+		s.source.modifyStatus = func(status *replication.Status) {
+			if status.Control.Configuration.Mode == replication.ModeStandalone {
+				return
+			}
+			// A client starts each startInterval, and its stream leaves the source after 4 s.
+			var hosts []hostClients
+			for age := s.now.Sub(start); age > 0; age -= startInterval {
+				clients := newClients(0)
+				clients.Host, clients.Connections[0].Age = fmt.Sprint("host-", len(hosts)), age
+				clients.HasStream, clients.StreamDialAge = age < 4*time.Second, age
+				hosts = append(hosts, clients)
+			}
+			s.views[RoleGateway], status.UnmanagedHosts = []NodeView{{Status: &replication.Status{UnmanagedHosts: hosts}}}, hosts
+		}
+		s.expectOutcome(s.submitStep("retire"), OutcomeDone)
+		// These clients never close their connections, for which the step then waits.
+		if duration := s.now.Sub(start) - etcdCloseTimeout; duration > maxDuration {
+			t.Errorf("with a start each %s the retire took %s, expected at most %s", startInterval, duration, maxDuration)
+		}
 	}
 }

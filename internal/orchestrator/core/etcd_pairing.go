@@ -106,6 +106,18 @@ func (r etcdReports) areStreamOwnersYounger(node etcdReport, age time.Duration) 
 	})
 }
 
+// findNewestClient returns the age of the newest listed connection to the source that is at least minAge old.
+func (r etcdReports) findNewestClient(minAge time.Duration) (age time.Duration, found bool) {
+	for _, node := range r.nodes {
+		for _, connection := range node.Connections {
+			if dialAge := connection.Age + node.statusAge; dialAge >= minAge && (!found || dialAge < age) {
+				age, found = dialAge, true
+			}
+		}
+	}
+	return age, found
+}
+
 // hasEqualCalls reports whether node and every gateway get many calls, and the same number within a tenth.
 func (r etcdReports) hasEqualCalls(node etcdReport) bool {
 	return node.RecentCallCount >= minComparableCallCount && !slices.ContainsFunc(r.gateways, func(gateway etcdReport) bool {
