@@ -6,7 +6,7 @@ started together on one host while `retire` waited for another stream, and the s
 **Cause.** The streams of a client that started during the step did not count, and a host that had once been without a stream was never examined again.
 
 **Fix.** A client that starts in the first 10 s makes its host pass again, at a time when that client has had 2.5 s to open its streams, unless the step ends sooner.
-A stream that is still on the source 10 s after the client's start refuses the step.
+A stream that is still on the source 10 s after the client's start refuses the step. On real processes that case is now refused, and a new client that lists both passes (one run each).
 
 **Failed attempt.** Exempting only hosts on which a client had exited. In `shape-lease-churn.yaml` a new client often has another address, so 9 hosts were still pending after 10 s.
 

@@ -19,13 +19,14 @@ on some node, as a source-only client always does. That holds for new clients an
 | The fix, with a report that expires after 12 s. Dropped: two nodes can hold a stream for longer. | 9 of 16 | 5 exchanged ages, 2 streams after 10 s |
 | The same, with at most two redials due on a node | 6 of 8 | Exchanged age |
 | The fix | 7 of 8 | A stream after 10 s |
+| The fix, and [counting new clients](bug-retire-misses-new-client.md), which is off under this churn | 4 of 9 | Exchanged age in each |
 
 **Pacing was dropped.** It cut the median time from a GOAWAY to its redial from 211 to 12 ms, so ages were exchanged less often. It does not remove that cause,
 and delays the drain, and so the detection of a source-only client, by up to 4 s.
 
 **Cost.** A source-only client's streams reopen 12 times on each node, as with `f45320d`. Its refusal can take 12 s, not 2 s.
 
-**Left open.** The second cause, or a stream that needs over 10 s, still fails the scenario in some runs. And the counts start again when the drain replaces a connection. Beside ten other clients of its host, a source-only
+**Left open.** The second cause, or a stream that needs over 10 s, still fails the scenario in about a third of the runs on three cores. And the counts start again when the drain replaces a connection. Beside ten other clients of its host, a source-only
 lease holder was cut off by a `retire` that was repeated without a pause: 36 to 50 s after `run` before the fix (3 of 3), and 56 to 74 s after it (4 of 4).
 Carrying the report to the next connection was not tried; it would make one that arose by chance permanent.
 
