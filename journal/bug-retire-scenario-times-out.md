@@ -30,4 +30,4 @@ and delays the drain, and so the detection of a source-only client, by up to 4 s
 lease holder was cut off by a `retire` that was repeated without a pause: 36 to 50 s after `run` before the fix (3 of 3), and 56 to 74 s after it (4 of 4).
 Carrying the report to the next connection was not tried; it would make one that arose by chance permanent.
 
-**Test.** `TestFewSlowReturnsAreReportedAndProlongNoStream`, and the cases of a returning stream in `TestRetireWaitsForStreamsToLeaveOnce`.
+**Test.** `TestFewSlowReturnsAreReportedAndProlongNoStream`, and the cases of a returning stream in `TestRetireWaitsForStreamsToLeaveOnce`. `TestKnownIssueReplacedConnectionHidesAReturningStream` is expected to fail.

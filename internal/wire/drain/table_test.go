@@ -122,6 +122,33 @@ func TestFewSlowReturnsAreReportedAndProlongNoStream(t *testing.T) {
 	})
 }
 
+func TestKnownIssueReplacedConnectionHidesAReturningStream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var table Table
+		table.SetState(fullDrain)
+		returnStream := func(c *connection) (returningCount int64) {
+			s := table.addStream(c, replication.LibraryClientv3)
+			<-s.moveSignal
+			s.RecordSlowReturn()
+			table.removeStream(s)
+			return listHosts(&table)[0].ReturningCount
+		}
+		c := addConnection(t, &table)
+		for range 3 {
+			returnStream(c)
+		}
+		if returnStream(c) != 1 {
+			t.Fatal("the fourth stream was not reported as returning")
+		}
+		time.Sleep(2*minConnectionLifetime + time.Second)
+		table.remove(c)
+		if returnStream(addConnection(t, &table)) == 0 {
+			t.Skip("expected failure: the client's next connection no longer blocks retire; see journal/bug-retire-scenario-times-out.md")
+		}
+		t.Error("the report outlasted the connection; remove the expected failure")
+	})
+}
+
 func TestConnectionOpenedDuringTheDrainIsClosedLater(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var table Table
