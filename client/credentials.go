@@ -38,7 +38,7 @@ func (c *Credentials) WrapDialer(dial func(context.Context, string) (net.Conn, e
 }
 
 // newDialer returns the dialer of cluster. With credentials it accepts only nodes of their site.
-func (c *Config) newDialer(cluster Cluster, onConnect func()) network.DialFunc {
+func (c *Config) newDialer(cluster Cluster, onConnect func(net.Conn)) network.DialFunc {
 	connect := c.Dial
 	if connect == nil {
 		connect = network.DialTCP
@@ -50,7 +50,7 @@ func (c *Config) newDialer(cluster Cluster, onConnect func()) network.DialFunc {
 			// Linux would acknowledge each of the first segments in a packet of its own, although an answer follows at once.
 			socket.DelayAcks(conn)
 			socket.LimitUnsentBytes(conn, mux.MaxUnsentBytes)
-			onConnect()
+			onConnect(conn)
 		}
 		return conn, err
 	})

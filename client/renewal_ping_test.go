@@ -43,6 +43,7 @@ func (c *heartbeatConnection) DoUntil(ctx context.Context, cancelled <-chan stru
 }
 
 func (*heartbeatConnection) GetArrivals() (_, _ time.Time, _ time.Duration) { return }
+func (*heartbeatConnection) HasUnreadData() bool                            { return false }
 func (*heartbeatConnection) GetLastPong() time.Time                         { return time.Time{} }
 func (*heartbeatConnection) Send(*kv.SessionMessage) error                  { return nil }
 func (*heartbeatConnection) Done() <-chan struct{}                          { return nil }

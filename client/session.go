@@ -78,7 +78,7 @@ func (c *Client) stepRouter(now time.Time) {
 	if c.closed {
 		return
 	}
-	c.reportArrivals()
+	c.reportArrivals(now)
 	c.reportCaughtUp()
 	for {
 		actions, stepAt := c.router.Step(now)
@@ -102,10 +102,14 @@ func (c *Client) stepRouter(now time.Time) {
 	}
 }
 
-func (c *Client) reportArrivals() {
+func (c *Client) reportArrivals(now time.Time) {
 	for _, s := range c.sessions {
 		if s.connection != nil {
 			dataAt, replyFragmentAt, transferDuration := s.connection.GetArrivals()
+			// In a process that is short of CPU, timers fire on time while the readers are queued.
+			if s.attachments != nil && now.Sub(dataAt) >= route.SilenceTimeout && s.connection.HasUnreadData() {
+				dataAt = now
+			}
 			c.router.HandleArrivals(s.id, dataAt, replyFragmentAt, transferDuration)
 			c.router.HandlePong(s.id, s.connection.GetLastPong())
 		}

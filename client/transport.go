@@ -3,9 +3,11 @@ package client
 import (
 	"context"
 	"fmt"
+	"net"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -17,6 +19,8 @@ type connection interface {
 	DoUntil(ctx context.Context, cancelled <-chan struct{}, request *kv.Request) (*kv.Response, error)
 	// GetArrivals returns the arguments of route.Router.HandleArrivals.
 	GetArrivals() (dataAt, replyFragmentAt time.Time, transferDuration time.Duration)
+	// HasUnreadData reports whether bytes have arrived that GetArrivals does not include yet. It makes a system call.
+	HasUnreadData() bool
 	// SendPing makes a node that receives it advance GetLastPong, however long its requests take. It does not block.
 	SendPing()
 	GetLastPong() time.Time
@@ -25,6 +29,13 @@ type connection interface {
 	// Done is closed when the connection has ended.
 	Done() <-chan struct{}
 }
+
+type socketConnection struct {
+	*wire.Connection
+	conn net.Conn
+}
+
+func (c *socketConnection) HasUnreadData() bool { return socket.HasUnreadData(c.conn) }
 
 // openFunc opens a connection to an endpoint of the cluster with the given index.
 // It calls onConnect when the host has accepted the connection, before any handshake.
@@ -39,10 +50,14 @@ func newOpenFunc(config *Config) (openFunc, error) {
 		}
 	}
 	return func(ctx context.Context, cluster int, address string, hello kv.Hello, onConnect func()) (connection, error) {
-		opened, err := wire.DialSession(ctx, formats[cluster], address, hello, config.newDialer(config.Clusters[cluster], onConnect))
+		var conn net.Conn
+		opened, err := wire.DialSession(ctx, formats[cluster], address, hello, config.newDialer(config.Clusters[cluster], func(accepted net.Conn) {
+			conn = accepted
+			onConnect()
+		}))
 		if err != nil {
 			return nil, err
 		}
-		return opened, nil
+		return &socketConnection{Connection: opened, conn: conn}, nil
 	}, nil
 }

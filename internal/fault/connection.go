@@ -84,6 +84,9 @@ func (g *Gate) Wrap(conn net.Conn) net.Conn {
 // NetConn returns the wrapped connection.
 func (c *connection) NetConn() net.Conn { return c.Conn }
 
+// IsHoldingInput implements socket.InputGate.
+func (c *connection) IsHoldingInput() bool { return c.gate.state.Load() != nil }
+
 func (c *connection) notifyWaiters() {
 	if c.changed != nil {
 		close(c.changed)

@@ -69,6 +69,21 @@ func TestPartitionHoldsInboundDataAndClose(t *testing.T) {
 	}
 }
 
+func TestPartitionHidesUnreadData(t *testing.T) {
+	var gate Gate
+	gated, peer := connectPair(t, &gate)
+	_, err := peer.Write([]byte("123"))
+	testsupport.RequireNoError(t, errors.Join(err, peer.Close()))
+	for index, step := range []struct{ isBlocked, expected bool }{{true, false}, {false, true}, {false, false}} {
+		_, err = gated.Read(make([]byte, 1))
+		testsupport.RequireNoError(t, err)
+		if gate.SetBlocked(step.isBlocked); socket.HasUnreadData(gated) != step.expected {
+			t.Errorf("after byte %d, HasUnreadData is not %t", index, step.expected)
+		}
+		gate.SetBlocked(false)
+	}
+}
+
 func TestPartitionHoldsWritesAndLocalClose(t *testing.T) {
 	var gate Gate
 	gated, peer := connectPair(t, &gate)

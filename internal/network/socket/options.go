@@ -38,6 +38,28 @@ func DisableKeepAlive(conn net.Conn) {
 	})
 }
 
+// InputGate is a wrapper of a connection that emulates a faulty path.
+type InputGate interface {
+	// IsHoldingInput reports whether the bytes in the socket count as still in transit.
+	IsHoldingInput() bool
+}
+
+// HasUnreadData reports whether the kernel has received bytes on conn that this process has not read. It does not block.
+// conn may be wrapped as for MarkClient; if it has no TCP socket, the result is false.
+func HasUnreadData(conn net.Conn) (hasData bool) {
+	if gate, isGate := conn.(InputGate); isGate && gate.IsHoldingInput() {
+		return false
+	}
+	if wrapper, isWrapper := conn.(interface{ NetConn() net.Conn }); isWrapper {
+		return HasUnreadData(wrapper.NetConn())
+	}
+	controlSocket(conn, func(descriptor uintptr) {
+		count, _, err := unix.Recvfrom(int(descriptor), make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
+		hasData = err == nil && count > 0
+	})
+	return hasData
+}
+
 // controlSocket calls control with the descriptor under conn, unless there is none or it is closed.
 func controlSocket(conn net.Conn, control func(descriptor uintptr)) {
 	switch c := conn.(type) {
