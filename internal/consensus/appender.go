@@ -22,6 +22,8 @@ const commitRecordTicks = 7
 type appendTask struct {
 	message  *raftpb.Message
 	snapshot *checkpoint
+	// possiblyLost is the result of listPossiblyLost for message.
+	possiblyLost []*raftpb.Entry
 }
 
 // appender writes the log. Everything that queued during one fsync shares the next.
@@ -55,20 +57,21 @@ func newAppender(n *Node, applier *applier) *appender {
 
 // enqueue accepts a storage message from the loop. A change of the commit index
 // alone is left to tick.
-func (a *appender) enqueue(message *raftpb.Message, snapshot *checkpoint) {
+func (a *appender) enqueue(task appendTask) {
+	message := task.message
 	if message.Term != nil && (message.GetTerm() != a.queuedTerm || message.GetVote() != a.queuedVote) {
 		a.queuedTerm, a.queuedVote = message.GetTerm(), message.GetVote()
 	} else {
 		message.Term = nil
 	}
-	if message.Term == nil && snapshot == nil && len(message.GetEntries()) == 0 && a.isIdle() {
+	if message.Term == nil && task.snapshot == nil && len(message.GetEntries()) == 0 && a.isIdle() {
 		// Nothing is left to wait for. The inbox keeps the responses in order.
 		if len(message.GetResponses()) > 0 {
 			a.node.inbox.push(event{responses: message.GetResponses()})
 		}
 		return
 	}
-	a.pushTask(message, snapshot)
+	a.pushTask(task)
 }
 
 // tick writes a commitIndex that no entry has followed, because checkHistory needs it after a restart.
@@ -78,15 +81,15 @@ func (a *appender) tick(commitIndex uint64) {
 	}
 	if a.quietTickCount < commitRecordTicks && a.isIdle() {
 		if a.quietTickCount++; a.quietTickCount == commitRecordTicks {
-			a.pushTask(&raftpb.Message{Term: new(a.queuedTerm), Vote: new(a.queuedVote)}, nil)
+			a.pushTask(appendTask{message: &raftpb.Message{Term: new(a.queuedTerm), Vote: new(a.queuedVote)}})
 		}
 	}
 }
 
-func (a *appender) pushTask(message *raftpb.Message, snapshot *checkpoint) {
+func (a *appender) pushTask(task appendTask) {
 	a.pendingCount.Add(1)
-	a.pendingBytes.Add(sumEntrySizes(message))
-	a.queue.push(appendTask{message: message, snapshot: snapshot})
+	a.pendingBytes.Add(sumEntrySizes(task.message))
+	a.queue.push(task)
 }
 
 func (a *appender) isIdle() bool { return a.pendingCount.Load() == 0 }
@@ -137,6 +140,11 @@ func (a *appender) addTask(task appendTask) error {
 	skipsTerm := len(a.entries) > 0 && message.GetTerm() > a.entries[0].GetTerm()+1
 	if !isContiguous || skipsTerm {
 		if err := a.write(); err != nil {
+			return err
+		}
+	}
+	if len(task.possiblyLost) > 0 {
+		if err := a.node.saveReplacedEntries(task.possiblyLost); err != nil {
 			return err
 		}
 	}

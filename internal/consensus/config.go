@@ -63,6 +63,8 @@ type Config struct {
 	NewRestartCommand func(provenIndex uint64) []byte
 	// OnRecovered, if not nil, is called after State.Recovering has become false.
 	OnRecovered func()
+	// DecodeRequest, if not nil, returns the client's request in command for encoding/json, or nil. It may run concurrently with Machine's methods.
+	DecodeRequest func(command []byte) any
 	// MemoryBytes is the memory that the process may use, or 0 if that is unknown. It bounds the log that is retained for other members.
 	MemoryBytes int64
 	// Logger defaults to slog.Default().

@@ -422,6 +422,7 @@ func (l *loop) flush() {
 		if ready.HardState != nil && l.term != 0 && ready.GetTerm() != l.term {
 			l.checkTermStep(ready.GetTerm())
 		}
+		previousCommitIndex := l.node.getHighestCommitIndex()
 		hasCommitted := ready.HardState != nil && l.node.commitIndex.Swap(ready.GetCommit()) < ready.GetCommit()
 		if l.publishLeadership(ready); hasCommitted {
 			l.electionCount = 0
@@ -430,8 +431,9 @@ func (l *loop) flush() {
 			switch message.GetTo() {
 			case raft.LocalAppendThread:
 				l.throttle.addCredit(sumEntrySizes(message))
+				possiblyLost := l.node.storage.listPossiblyLost(message, previousCommitIndex, l.term)
 				l.replica.acceptWrite(message)
-				l.appender.enqueue(message, l.takeAcceptedSnapshot(message))
+				l.appender.enqueue(appendTask{message: message, snapshot: l.takeAcceptedSnapshot(message), possiblyLost: possiblyLost})
 			case raft.LocalApplyThread:
 				l.applier.queue.push(applyTask{message: message})
 			default:

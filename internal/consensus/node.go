@@ -29,6 +29,8 @@ type Node struct {
 	newRestartCommand func(provenIndex uint64) []byte
 	// onRecovered is Config.OnRecovered.
 	onRecovered func()
+	// decodeRequest is Config.DecodeRequest.
+	decodeRequest func(command []byte) any
 	// retentionLimit is logRetention.maxBytes.
 	retentionLimit int64
 	// corruption is why the stored state is unusable, or nil.
@@ -97,6 +99,7 @@ func Open(config Config) (*Node, error) {
 
 		newRestartCommand: config.NewRestartCommand,
 		onRecovered:       config.OnRecovered,
+		decodeRequest:     config.DecodeRequest,
 		retentionLimit:    getRetentionLimit(config.MemoryBytes),
 		recovery:          newRecoveryState(),
 	}

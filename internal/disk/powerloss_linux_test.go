@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -78,6 +79,26 @@ func TestPowerLossAfterCloseKeepsLastRecordVerifiable(t *testing.T) {
 			if _, err := readState(directory, backend); !errors.Is(err, disk.ErrCorrupt) {
 				t.Fatal(crashfs.DescribeLoss(w.files.GetPoint(), crashfs.Loss{}), "expected ErrCorrupt, got", err)
 			}
+		}
+	})
+}
+
+func TestPowerLossKeepsSavedFile(t *testing.T) {
+	crashfs.RunIsolated(t, func() {
+		const name, expected = "saved.jsonl", "contents"
+		for _, backend := range backends {
+			w := startWorkload(t, backend, openStep)
+			testsupport.RequireNoError(t, w.store.SaveFile(name, func(output io.Writer) error {
+				_, err := io.WriteString(output, expected)
+				return err
+			}))
+			point := w.files.GetPoint()
+			crashed := w.files.CutPower(point, crashfs.Loss{})
+			actual, err := os.ReadFile(filepath.Join(crashed.GetPath(dataDirectoryName), name))
+			if err = errors.Join(err, w.checkCrash(point, crashed)); err != nil || string(actual) != expected {
+				t.Fatalf("%s the file holds %q, expected %q: %v", crashfs.DescribeLoss(point, crashfs.Loss{}), actual, expected, err)
+			}
+			closeStore(t, w.store)
 		}
 	})
 }

@@ -33,6 +33,7 @@ var (
 	recoveryTest    = crashTest{"disk", "TestPowerLossAfterProcessCrashKeepsWhatWasRecovered"}
 	closeTest       = crashTest{"disk", "TestPowerLossAfterCloseKeepsLastRecordVerifiable"}
 	replacementTest = crashTest{"disk", "TestPowerLossDuringReplacementKeepsCopyAndMark"}
+	savedFileTest   = crashTest{"disk", "TestPowerLossKeepsSavedFile"}
 	votesTest       = crashTest{"consensus", "TestPowerLossKeepsIdentityAndVotes"}
 	certsTest       = crashTest{"security/certs", "TestPowerLossLeavesTreeThatCanBeCompleted"}
 	historyTest     = crashTest{"history", "TestPowerLossDropsOnlyTheLastBlocks"}
@@ -47,8 +48,9 @@ var syncSites = map[string]crashTest{
 	"consensus/join.go saveHardState AppendLog":          votesTest,
 	"disk/directory.go CreateDirectory SyncDirectory":    writesTest,
 	"disk/directory.go OpenSubdirectory SyncDirectory":   recoveryTest,
+	"disk/directory.go SaveFile SyncDirectory":           savedFileTest,
 	"disk/directory.go SyncDirectory syncPath":           writesTest,
-	"disk/directory.go WriteFile Sync":                   writesTest,
+	"disk/directory.go streamFile Sync":                  writesTest,
 	"disk/directory.go syncPath Sync":                    writesTest,
 	"disk/diskv1/database.go openDatabase Options":       writesTest,
 	"disk/diskv1/database.go openDatabase Sync":          recoveryTest,

@@ -54,6 +54,15 @@ func (n *Node) newRestartCommand(provenIndex uint64) []byte {
 	return state.EncodeCommand(n.format, state.Command{Restart: restart, UnixMicroseconds: time.Now().UnixMicro()})
 }
 
+// decodeRequest implements consensus.Config.DecodeRequest.
+func (n *Node) decodeRequest(encoded []byte) any {
+	var command state.Command
+	if err := state.DecodeCommand(n.format, encoded, &command); err != nil || command.Request == nil {
+		return nil
+	}
+	return command.Request
+}
+
 // finishRecovery implements consensus.Config.OnRecovered.
 func (n *Node) finishRecovery() {
 	n.mutex.Lock()

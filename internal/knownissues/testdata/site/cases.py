@@ -149,7 +149,8 @@ def run_first_lost_entry_is_overwritten(site):
     site.start_processes(SOURCE[:1])
     time.sleep(5)
     exit_status = site.processes[SOURCE[0]].poll()
-    return exit_status is not None, "that the only holder of the put exits", f"exit status {exit_status}"
+    saved_paths = glob.glob(f"{site.get_data_directory(SOURCE[0])}/replaced-*.jsonl")
+    return exit_status is not None, "that the only holder of the put exits", f"exit status {exit_status} and {len(saved_paths)} files of replaced entries"
 
 
 def run_torn_logs_wait_for_absent_node(site):
