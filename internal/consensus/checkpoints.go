@@ -12,7 +12,7 @@ import (
 type checkpoint struct {
 	id   entryID
 	root disk.Root
-	// freshStarts lists the first entry of each fresh term up to id. They show where lost histories fork from this one.
+	// freshStarts lists the first entry of each fresh term up to id, and the entry before it. They show where lost histories fork from this one.
 	freshStarts []entryID
 }
 

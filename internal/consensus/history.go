@@ -8,43 +8,49 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// maxFreshStartCount bounds checkpoint.freshStarts.
-const maxFreshStartCount = 1024
+// maxFreshStartCount bounds checkpoint.freshStarts, which has two elements for each fresh term.
+const maxFreshStartCount = 2 * 1024
 
 var errAbandonedHistory = errors.New("this node has applied entries that its cluster has lost, most likely in a restore from a backup; " +
 	"its data directory may hold the only copy of those writes, so keep a copy, and start the node with an empty one")
 
 // isHistoryAbandoned reports whether the current leader's log, which has the entry theirs, lacks the entry applied.
-// Terms never decrease along a log.
-func isHistoryAbandoned(applied, theirs entryID) bool {
+// That log reaches lastTerm. Terms never decrease along a log.
+func isHistoryAbandoned(applied, theirs entryID, lastTerm uint64) bool {
+	if theirs.Term < applied.Term {
+		// The uncommitted entries of a backup can extend past the lost history.
+		return theirs.Index >= applied.Index && lastTerm > applied.Term
+	}
 	return theirs.Index <= applied.Index && theirs.Term > applied.Term
 }
 
 // findAbandoningEntry returns the entry in a peer's envelope that is the most likely to satisfy isHistoryAbandoned
-// for a node that has applied appliedIndex in currentTerm, or a zero entryID.
-func findAbandoningEntry(received *envelope, appliedIndex, currentTerm uint64) entryID {
+// for a node that has applied appliedIndex in currentTerm, or a zero entryID. leaderTerm is the term of its sender.
+func findAbandoningEntry(received *envelope, appliedIndex, currentTerm uint64) (theirs entryID, leaderTerm uint64) {
 	message := received.Message
 	switch {
 	case received.ReadReply != 0:
-		return entryID{Term: received.ReadTerm, Index: received.ReadIndex}
+		return entryID{Term: received.ReadTerm, Index: received.ReadIndex}, received.ReadTerm
 	case message == nil || message.Term < currentTerm || message.Type != raftpb.MsgApp && message.Type != raftpb.MsgSnap:
-		return entryID{}
+		return entryID{}, 0
 	case message.Index >= appliedIndex || len(message.Entries) == 0:
-		return entryID{Term: message.LogTerm, Index: message.Index}
+		return entryID{Term: message.LogTerm, Index: message.Index}, message.Term
 	}
 	count := min(appliedIndex-message.Index, uint64(len(message.Entries)))
-	return entryID{Term: message.Entries[count-1].Term, Index: message.Index + count}
+	return entryID{Term: message.Entries[count-1].Term, Index: message.Index + count}, message.Term
 }
 
 // checkHistory returns errAbandonedHistory if the envelope or the checkpoint of received contradicts an entry that this node has committed.
 func (l *loop) checkHistory(received event) error {
 	appliedIndex := l.node.getHighestCommitIndex()
 	if received.envelope != nil {
-		return l.checkEntry(appliedIndex, findAbandoningEntry(received.envelope, appliedIndex, l.term))
+		// l.term is 0 until Raft's first output.
+		theirs, leaderTerm := findAbandoningEntry(received.envelope, appliedIndex, max(l.term, l.appender.queuedTerm))
+		return l.checkEntry(appliedIndex, theirs, leaderTerm)
 	}
 	if received.fetched != nil && received.fetched.checkpoint != nil {
 		for _, theirs := range received.fetched.checkpoint.freshStarts {
-			if err := l.checkEntry(appliedIndex, theirs); err != nil {
+			if err := l.checkEntry(appliedIndex, theirs, received.fetched.checkpoint.id.Term); err != nil {
 				return err
 			}
 		}
@@ -52,11 +58,11 @@ func (l *loop) checkHistory(received event) error {
 	return nil
 }
 
-func (l *loop) checkEntry(appliedIndex uint64, theirs entryID) error {
-	if theirs.Term == 0 || theirs.Index > appliedIndex {
+func (l *loop) checkEntry(appliedIndex uint64, theirs entryID, lastTerm uint64) error {
+	if theirs.Term == 0 {
 		return nil
 	}
-	if term, err := l.node.storage.Term(appliedIndex); err == nil && isHistoryAbandoned(entryID{Term: term, Index: appliedIndex}, theirs) {
+	if term, err := l.node.storage.Term(appliedIndex); err == nil && isHistoryAbandoned(entryID{Term: term, Index: appliedIndex}, theirs, lastTerm) {
 		return fmt.Errorf("%w: it applied index %d in term %d, but the leader has index %d in term %d",
 			errAbandonedHistory, appliedIndex, term, theirs.Index, theirs.Term)
 	}
@@ -87,5 +93,5 @@ func appendFreshStart(starts []entryID, previous, next entryID) []entryID {
 	if !isFreshStep(previous.Term, next.Term) {
 		return starts
 	}
-	return append(slices.Clip(starts[max(len(starts)+1-maxFreshStartCount, 0):]), next)
+	return append(slices.Clip(starts[max(len(starts)+2-maxFreshStartCount, 0):]), previous, next)
 }

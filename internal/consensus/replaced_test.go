@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,17 +11,15 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/zorvanne/cutover/internal/disk"
 	"github.com/zorvanne/cutover/internal/testsupport"
 )
 
 // lowerCommitIndex leaves a stopped node's disk as after a power loss that preceded the record of any later commit index.
 func (c *testCluster) lowerCommitIndex(index int, commitIndex uint64) {
-	store, err := OpenDisk(c.t.Context(), c.format, c.nodes[index].directory, slog.New(slog.DiscardHandler))
-	testsupport.RequireNoError(c.t, err)
-	defer store.Close()
-	stored, err := loadStoredState(store)
-	testsupport.RequireNoError(c.t, err)
-	testsupport.RequireNoError(c.t, store.AppendLog(&raftpb.HardState{Term: &stored.term, Vote: &stored.vote, Commit: &commitIndex}, nil, true))
+	c.modifyStoredState(index, func(store *disk.Store, stored storedState) error {
+		return store.AppendLog(&raftpb.HardState{Term: &stored.term, Vote: &stored.vote, Commit: &commitIndex}, nil, true)
+	})
 }
 
 // listReplacedIDs returns the commands that a node has saved with saveReplacedEntries.
@@ -56,30 +53,13 @@ func TestLostEntryWithoutStoredCommitIndexIsSaved(t *testing.T) {
 				backups[index] = c.copyDirectory(index)
 			}
 			c.startAll()
-			lostID := c.write(4, 1)
-			lostIndex := c.getProcess(4).GetState().CommitIndex
-			testsupport.WaitUntil(t, testTimeout, "the disk has the entry", func() bool {
-				_, last := c.getProcess(4).storage.getPosition()
-				return last.Index >= lostIndex
-			})
+			lostID, lostIndex := c.writeDurably(4)
 			c.stopAll()
 			c.lowerCommitIndex(4, commitIndex)
-			if replacement == "checkpoint" {
-				c.useSmallLimits()
-			}
 			for index, backup := range backups {
 				c.restoreDirectory(index, backup)
-				c.start(index)
 			}
-			c.acknowledged = nil
-			c.write(0, 1)
-			for index := 0; replacement == "checkpoint" && index < len(backups); index++ {
-				testsupport.WaitUntil(t, testTimeout, "the log is trimmed past the lost entry", func() bool {
-					c.write(0, 1)
-					firstIndex, _ := c.getProcess(index).storage.FirstIndex()
-					return firstIndex > lostIndex+1
-				})
-			}
+			c.startRestored(len(backups), replacement == "checkpoint", lostIndex+1)
 			c.start(4)
 			c.waitForRecovery(4)
 			c.verify()

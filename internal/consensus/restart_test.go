@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/disk"
 	"github.com/zorvanne/cutover/internal/testsupport"
@@ -200,6 +202,91 @@ func TestNodeThatMissedARestoreNeverMixesHistories(t *testing.T) {
 			if c.verify(); c.getProcess(4).machine.hasApplied(lostID) {
 				t.Fatalf("the node has applied the lost command %d", lostID)
 			}
+		})
+	}
+}
+
+// The backup's uncommitted entries outnumber the lost ones, so the fresh term starts after the last lost index.
+func TestLostHistoryShorterThanTheBackupIsNotReplaced(t *testing.T) {
+	t.Parallel()
+	for _, replacement := range []string{"entries", "checkpoint"} {
+		t.Run(replacement, func(t *testing.T) {
+			c := newRecordingCluster(t, 5)
+			c.startAll()
+			c.write(0, 1)
+			c.stopAll()
+			var backups [4]string
+			for index := range backups {
+				backups[index] = c.copyDirectory(index)
+			}
+			c.startAll()
+			_, lostIndex := c.writeDurably(4)
+			c.stopAll()
+			for index, backup := range backups {
+				c.restoreDirectory(index, backup)
+				c.extendLog(index, lostIndex+10)
+			}
+			c.startRestored(len(backups), replacement == "checkpoint", lostIndex+20)
+			c.start(4)
+			if err := c.waitForFailure(4); !errors.Is(err, errAbandonedHistory) {
+				t.Fatalf("the node stopped with %v, expected errAbandonedHistory", err)
+			}
+		})
+	}
+}
+
+// writeDurably commits a command through a node, waits until that node has synced it, and returns its commit index.
+func (c *testCluster) writeDurably(index int) (id, commitIndex uint64) {
+	id = c.write(index, 1)
+	process := c.getProcess(index)
+	commitIndex = process.GetState().CommitIndex
+	testsupport.WaitUntil(c.t, testTimeout, "the disk has the entry", func() bool {
+		_, last := process.storage.getPosition()
+		return last.Index >= commitIndex
+	})
+	return id, commitIndex
+}
+
+// modifyStoredState calls modify with the disk of a stopped node.
+func (c *testCluster) modifyStoredState(index int, modify func(*disk.Store, storedState) error) {
+	store, err := OpenDisk(c.t.Context(), c.format, c.nodes[index].directory, slog.New(slog.DiscardHandler))
+	testsupport.RequireNoError(c.t, err)
+	defer store.Close()
+	stored, err := loadStoredState(store)
+	testsupport.RequireNoError(c.t, err)
+	testsupport.RequireNoError(c.t, modify(store, stored))
+}
+
+// extendLog appends uncommitted entries of its last term to a stopped node's log, up to lastIndex. An empty log has no such term, and stays empty.
+func (c *testCluster) extendLog(index int, lastIndex uint64) {
+	c.modifyStoredState(index, func(store *disk.Store, stored storedState) error {
+		if len(stored.entries) == 0 {
+			return nil
+		}
+		last := getEntryID(stored.entries[len(stored.entries)-1])
+		var entries []*raftpb.Entry
+		for next := last.Index + 1; next <= lastIndex; next++ {
+			entries = append(entries, &raftpb.Entry{Index: new(next), Term: &last.Term})
+		}
+		return store.AppendLog(nil, entries, true)
+	})
+}
+
+// startRestored starts the first nodeCount nodes and commits a command. If trimsLogs is set, it writes until their logs start after trimIndex.
+func (c *testCluster) startRestored(nodeCount int, trimsLogs bool, trimIndex uint64) {
+	if trimsLogs {
+		c.useSmallLimits()
+	}
+	c.acknowledged = nil
+	for index := range nodeCount {
+		c.start(index)
+	}
+	c.write(0, 1)
+	for index := 0; trimsLogs && index < nodeCount; index++ {
+		testsupport.WaitUntil(c.t, testTimeout, "the log is trimmed", func() bool {
+			c.write(0, 1)
+			firstIndex, _ := c.getProcess(index).storage.FirstIndex()
+			return firstIndex > trimIndex
 		})
 	}
 }
