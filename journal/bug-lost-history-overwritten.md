@@ -14,18 +14,26 @@ record before the exit. Only this check reads it.
 At first the stored index lagged by one write for as long as no other followed, so a lost history of one entry was overwritten however long ago it had been acknowledged.
 Now a node whose commit index has not changed for 105 ms writes it by itself, and so does one that shuts down.
 
-**Still open:** a node that crashes within that time and one sync after the first entry of the lost history lets the leader replace it. Its disk then equals that of a leader
+A node that crashed within that time and one sync after the first entry of the lost history still let the leader replace it. Its disk then equals that of a leader
 that logged an entry and never committed it, which must rejoin unaided after a plain restart. Closing the interval takes a second sync before every reply.
 
-Two cheaper variants were rejected on paper. A record without a sync makes a power loss likelier to leave a damaged end, and a later `ENOSPC` at a sync permanent.
-A write from the Raft loop would let a stalled disk stop the node's heartbeats.
+So the node keeps both copies: before a leader of a fresh term replaces an entry, the appender syncs it to a file. That also covers a power loss, and a follower that never heard of the commit.
+
+**Still open:** such a node rejoins instead of exiting, and only its log names the file.
+
+Three other ways to store the index sooner were rejected on paper. A record without a sync makes a power loss likelier to leave a damaged end, and a later `ENOSPC` at a sync permanent.
+A write from the Raft loop would let a stalled disk stop the node's heartbeats. An unsynced file that is written before each reply would let it stop the replies, and would not survive a power loss.
 
 ## Cost
 
 A few bytes in each record, and one more sync after each burst of writes, behind which an entry may wait, and at a shutdown. A node that was stopped during a restore now exits too, and needs an empty directory.
 
+A plain restart can leave a file that nobody needs. Under load, 40 restarts of a quorum with one node cut off beforehand, mostly the leader, left 23 files of at most 5.7 KB.
+No node exited, and all 3,077 acknowledged puts were kept.
+
 ## Test
 
-`TestNodeThatMissedARestoreNeverMixesHistories`, `TestIdleNodeStoresItsCommitIndex`, `TestStoppedNodeStoresItsCommitIndex`
+`TestNodeThatMissedARestoreNeverMixesHistories`, `TestIdleNodeStoresItsCommitIndex`, `TestStoppedNodeStoresItsCommitIndex`,
+`TestLostEntryWithoutStoredCommitIndexIsSaved`, `TestOnlyEntriesBeforeAFreshTermArePossiblyLost`, `TestPowerLossKeepsSavedFile`
 
-The script `first-lost-entry-is-overwritten.sh` kills the node at once, and is expected to fail. Its control waits 0.5 s, which failed before.
+The script `first-lost-entry-is-overwritten.sh` kills the node at once. The file then holds the put, but the script requires the exit, and is expected to fail. Its control waits 0.5 s, which failed before.
