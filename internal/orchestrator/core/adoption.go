@@ -193,6 +193,7 @@ func (t *tick) adoptConfiguration(newest replication.Configuration, source, targ
 		}
 	}
 	t.next.MayLackRollback = t.next.Transition.To.Mode == replication.ModeSync && source != nil && !source.Control.IsUsable()
+	t.requireBakeAfterAdoptedMove(source, target)
 	t.endAdoption()
 	t.decide(DecisionAdopt, "the clusters are at epoch %d (%s, %s)", newest.Epoch, newest.Primary, newest.Mode)
 	lacksStep, lacksEpoch := t.adoptLastStep(source, target, t.source.latest, t.target.latest), decided.Epoch != 0 && newest.Epoch > decided.Epoch

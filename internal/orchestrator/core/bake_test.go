@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -99,27 +100,55 @@ func TestRepeatedRunRepeatsTheLastBakeAfterADetach(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRestoreForgetsAGroupsBake(t *testing.T) {
-	measureRepeatedRun := func(isRestored bool) (elapsed, bakeTime time.Duration) {
-		s := newSimulation(t, 1)
-		s.plan.PromoteFirst, s.plan.BakeTime = true, new(10*time.Second)
-		s.runSteps("seed", "promote")
-		backup := s.state
-		s.submitStep("run")
-		s.runUntil("the last bake begins", func() bool { return s.getRecord().Operation.TaskIndex == len(s.getRecord().Operation.Tasks)-1 })
-		if !isRestored {
-			backup = s.state
+// listBakedGroups executes a run, and returns the groups that it baked.
+func (s *simulation) listBakedGroups() (groups []string) {
+	id := s.submitStep("run")
+	s.runUntil("the run ends", func() bool {
+		operation := s.getRecord().Operation
+		if operation.isAtTask(taskBake) && operation.Tasks[operation.TaskIndex].Group != "" {
+			groups = append(groups, operation.Tasks[operation.TaskIndex].Group)
 		}
-		s.restoreLog(backup)
-		start := s.now
-		s.runSteps("run")
-		return s.now.Sub(start), *s.plan.BakeTime
+		return operation == nil
+	})
+	s.expectOutcome(id, OutcomeDone)
+	return slices.Compact(groups)
+}
+
+func TestRunBakesAMoveThatTheLogHasLost(t *testing.T) {
+	for name, test := range map[string]struct {
+		prepare        func(s *simulation)
+		expectedGroups []string
+	}{
+		"restore during the last bake": {func(s *simulation) {
+			backup := s.state
+			s.submitStep("run")
+			s.runUntil("the last bake begins", func() bool { return s.getRecord().Operation.TaskIndex == len(s.getRecord().Operation.Tasks)-1 })
+			s.restoreLog(backup)
+		}, []string{"routing"}},
+		"restore to before a second move": {func(s *simulation) {
+			s.runSteps("run")
+			backup := s.state
+			s.runSteps("rollback billing")
+			s.submitStep("run")
+			s.runUntil("the bake begins", func() bool { return s.getRecord().Operation.isAtTask(taskBake) })
+			s.restoreLog(backup)
+		}, []string{"billing"}},
+		"empty log":              {func(s *simulation) { s.runSteps("run"); s.eraseLog() }, []string{"routing"}},
+		"restart after run":      {func(s *simulation) { s.runSteps("run"); s.restoreLog(s.state) }, nil},
+		"restart after move all": {func(s *simulation) { s.runSteps("move all"); s.restoreLog(s.state) }, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSimulation(t, 1)
+			s.plan.PromoteFirst = true
+			s.runSteps("seed", "promote")
+			test.prepare(s)
+			if groups := s.listBakedGroups(); !slices.Equal(groups, test.expectedGroups) {
+				t.Errorf("the run baked %q, expected %q", groups, test.expectedGroups)
+			}
+			s.restoreLog(s.state)
+			if groups := s.listBakedGroups(); len(groups) > 0 {
+				t.Errorf("after another restart the run baked %q, expected no group", groups)
+			}
+		})
 	}
-	if elapsed, bakeTime := measureRepeatedRun(false); elapsed < bakeTime {
-		t.Fatalf("after a restart the run took %v, expected at least bake_time %v", elapsed, bakeTime)
-	}
-	if elapsed, bakeTime := measureRepeatedRun(true); elapsed < bakeTime {
-		t.Skipf("expected failure: after a restore the run took %v, less than bake_time %v", elapsed, bakeTime)
-	}
-	t.Error("the bake was repeated; remove the expected failure and the known issue")
 }

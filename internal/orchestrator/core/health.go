@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/zorvanne/cutover/internal/replication"
 )
 
 const (
@@ -214,6 +216,35 @@ func (t *tick) requireBakeAfterPromote() {
 		t.next.HasPendingBake, t.next.PendingBakeBaseline = true, nil
 	case t.record.Operation.hasTask(taskBake):
 		t.recordPendingBake("")
+	}
+}
+
+func (r Record) getMovedRoutes() replication.Routes {
+	return *cmp.Or(r.MovedRoutes, &replication.Routes{})
+}
+
+func (t *tick) recordMovedRoute(group string) {
+	routes, planned := t.record.getMovedRoutes().With(t.getRoute(group)), t.site.ListGroups()
+	routes.Groups = slices.DeleteFunc(routes.Groups, func(route replication.Route) bool { return !slices.Contains(planned, route.Group) })
+	t.next.MovedRoutes = &routes
+}
+
+// requireBakeAfterAdoptedMove adds a pending bake if statuses show a move that the log lacks, because the outcome of its bake is lost too.
+// One bake observes the whole site, so one that is already pending suffices. A status may be nil.
+func (t *tick) requireBakeAfterAdoptedMove(statuses ...*replication.Status) {
+	groups := t.site.ListGroups()
+	if bake := t.record.PendingGroupBake; bake != nil && slices.Contains(groups, bake.Group) {
+		return
+	}
+	for _, group := range groups {
+		for _, status := range statuses {
+			if status == nil {
+				continue
+			}
+			if route := status.Control.Routes.Get(group); route.Home == t.target.Name && route.Epoch != t.record.getMovedRoutes().Get(group).Epoch {
+				t.next.PendingGroupBake = &GroupBake{Group: group}
+			}
+		}
 	}
 }
 

@@ -131,6 +131,8 @@ func (t *tick) completeMove(group string, destination *clusterFacts) {
 	}
 	if destination == t.source {
 		t.clearPendingBake(group)
+	} else {
+		t.recordMovedRoute(group)
 	}
 	// The fence also applies to uncounted clients, and they must not block a rollback of the other groups.
 	if uncounted != "" && !t.isStandalone() {

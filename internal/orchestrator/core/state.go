@@ -96,8 +96,10 @@ type Record struct {
 	// HasPendingBake is true from a run's promote, or an adopted one, until a promote's bake passes. PendingBakeBaseline, if known, precedes that promote.
 	HasPendingBake      bool          `json:"has_pending_bake,omitempty"`
 	PendingBakeBaseline *HealthLevels `json:"pending_bake_baseline,omitempty"`
-	// PendingGroupBake is set from the start of a run's move until its bake passes, its group moves back, or a run starts another move.
+	// PendingGroupBake is set from the start of a run's move, or the adoption of a move, until its bake passes, its group moves back, or a run starts another move.
 	PendingGroupBake *GroupBake `json:"pending_group_bake,omitempty"`
+	// MovedRoutes holds the route of each planned group after its latest finished move to the target.
+	MovedRoutes *replication.Routes `json:"moved_routes,omitempty"`
 	// LastRecovery describes the latest automatic action.
 	LastRecovery string     `json:"last_recovery,omitempty"`
 	Operation    *Operation `json:"operation,omitempty"`
