@@ -18,6 +18,7 @@ time, or repeats an attempt only after such a stall. On a machine that stalls th
 | Simulation, `run` | a second `move all` after a restore | that `run` moves every group; see below |
 | Audit, waits | any wait | 2 s for a library request that meets at most one covered fault |
 | Audit, lossy restores | overlapping holds with lost tokens, and 60 s for a lost lock to end | one holder within the lost history, and 2 s from the reconnection |
+| Audit, lock keys | any value, once the library's keys had a random one | an empty value for a stock lock, and for the library's a hexadecimal one that no other key has |
 | Restore of a sole primary | any low resume point of a stock watch | one at or above its last event |
 | Scenarios and the matrix | a dead lease for 32 s | 3 s without faults, and 6 s with a fault or paused holders; 32 s only in overload |
 | `flow-large-move` | twice the CPU, after a collapse | the same, and `flow-large-move-starved` has the original limit |

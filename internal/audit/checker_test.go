@@ -155,6 +155,15 @@ func (c *checker) evaluateCondition(o *operation, revision int64) bool {
 	return true
 }
 
+// matchesValue reports whether o writes value. A random value is a 64-bit hexadecimal number that no other key has.
+func (c *checker) matchesValue(o *operation, value string) bool {
+	if !o.HasRandomValue {
+		return value == o.Value
+	}
+	_, err := strconv.ParseUint(value, 16, 64)
+	return err == nil && !slices.ContainsFunc(c.valueRevisions[value], func(revision int64) bool { return c.revisions[revision][0].Key != o.Key })
+}
+
 func (c *checker) checkOperations() {
 	claimed, unknownDeleteCounts := map[int64]bool{}, map[string]int{}
 	for i := range c.Operations {
@@ -184,9 +193,7 @@ func (c *checker) checkOperations() {
 			executions = []int64{o.Revision}
 		case o.HadEffect:
 			events := c.revisions[o.Revision]
-			// The library chooses the value of a lock's key.
-			isLock := o.Kind == kindLock || o.Kind == kindTryLock
-			c.require(len(events) == 1 && events[0].Key == o.Key && (isLock || events[0].Value == o.Value) && !claimed[o.Revision],
+			c.require(len(events) == 1 && events[0].Key == o.Key && c.matchesValue(o, events[0].Value) && !claimed[o.Revision],
 				"P1 acknowledged write", "%+v, but that revision is %+v", o, events)
 			executions = []int64{o.Revision}
 		default:

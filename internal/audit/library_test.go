@@ -222,7 +222,7 @@ func (c libraryContender) executeOperation(ctx context.Context, o *operation) (e
 	case kindProclaim:
 		revision, err = c.election.Proclaim(ctx, []byte(o.Value))
 	}
-	o.Revision, o.HadEffect = int64(revision), err == nil
+	o.Revision, o.HadEffect, o.HasRandomValue = int64(revision), err == nil, o.Kind == kindLock || o.Kind == kindTryLock
 	if errors.Is(err, concurrency.ErrLocked) || errors.Is(err, concurrency.ErrNotHeld) {
 		return nil
 	}

@@ -110,11 +110,30 @@ func TestCheckerRejectsPlantedViolations(t *testing.T) {
 		r.FinalRevision++
 		editEvents(r, func(events []entry) []entry { return append(events, event) })
 	}
+	setLockValues := func(r *record, hasRandomValue bool, value string, keys ...string) {
+		r.Operations[tryLockIndex].HasRandomValue = hasRandomValue
+		editEvents(r, func(events []entry) []entry {
+			for index, event := range events {
+				if event.Version > 0 && slices.Contains(keys, event.Key) {
+					events[index].Value = value
+				}
+			}
+			return events
+		})
+	}
+	withLibraryLock := createValidRecord()
+	setLockValues(withLibraryLock, true, "1f", lockKey)
+	if violations := checkRecord(withLibraryLock); len(violations) > 0 {
+		t.Fatalf("the record with a library lock has violations: %v", violations)
+	}
 	for _, planted := range []struct {
 		name, rule string
 		plant      func(*record)
 	}{
 		{"lost write", "P1 acknowledged write", func(r *record) { r.Operations[putIndex].Value = "0 lost" }},
+		{"stock lock key with a value", "P1 acknowledged write", func(r *record) { setLockValues(r, false, "1f", lockKey) }},
+		{"library lock key without a value", "P1 acknowledged write", func(r *record) { setLockValues(r, true, "", lockKey) }},
+		{"library lock key with another key's value", "P1 acknowledged write", func(r *record) { setLockValues(r, true, "1f", lockKey, candidateKey) }},
 		{"write past the final state", "P1 acknowledged write", func(r *record) { r.Operations[readIndex].Revision = nextRevision }},
 		{"two histories", "P1 one history", func(r *record) { r.Watches[1].Batches[0].Events[0].Value = "0 other" }},
 		{"missing revision", "P1 no gap", func(r *record) { r.FinalRevision++ }},

@@ -84,6 +84,8 @@ type operation struct {
 	// ExpectedRevision is the mod revision of Key for a compare-and-swap, and the create revision of GuardKey for a guarded put or a proclaim.
 	ExpectedRevision int64
 	GuardKey         string
+	// HasRandomValue is set for a lock of the library, which chooses the key's value. That of a stock lock is empty.
+	HasRandomValue bool
 	// MustSucceed is set if the client promises to retry through every injected fault.
 	MustSucceed bool
 	// IsUnauthorized is set if the client lacks a client certificate.
