@@ -21,4 +21,5 @@ It holds one full gateway, or 2.5 times the planned watches of a site.
 A stock client that reconnects straight to a full node creates its watches again, and they count as new.
 So does a library watch whose start revision is still in the future, as a model tester of this fix showed: it sends no `Resume` before its first event or catch-up.
 
-**Test.** `TestFullNodeRefusesOnlyNewWatches` in `internal/watch`, whose last step is expected to fail.
+**Test.** `TestFullNodeRefusesOnlyNewWatches` in `internal/watch`, whose last step is expected to fail. So are the three tests of
+`internal/wire/etcdapi/full_node_known_issues_test.go`, where real clients and a gateway meet a node whose limit is simulated.

@@ -1,0 +1,21 @@
+package route
+
+import "testing"
+
+// See journal/bug-overload-adds-dials-and-elections.md.
+func TestKnownIssueOverloadAddsDials(t *testing.T) {
+	for name, injectTrigger := range map[string]func(node *simulatedNode){
+		"a renewal times out": func(node *simulatedNode) { node.isStuck = true },
+		"one node is slower":  func(node *simulatedNode) { node.flow.ShouldLeave = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startOverloadedSimulation(t, 1, false)
+			s.renewUntilAnswered()
+			s.requireTrue(s.dialCount == 0, "%d dials before the trigger, expected none", s.dialCount)
+			injectTrigger(s.getActiveNode())
+			s.renewUntilAnswered()
+			s.requireTrue(s.dialCount > 0, "no dial, expected the known issue that the client dials another node")
+			t.Skipf("expected failure: dialCount is %d", s.dialCount)
+		})
+	}
+}

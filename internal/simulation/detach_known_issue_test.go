@@ -1,0 +1,33 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/orchestrator/core"
+)
+
+// See journal/bug-detached-target-loses-writes.md.
+func TestKnownIssueTargetDestroyedAfterADetachLosesWrites(t *testing.T) {
+	runSequence(t, func(s *site) {
+		s.requireSteps(core.ActionRun)
+		syncRevision := s.checker.head
+		s.source.isolated, s.target.isolated, s.source.hidden = true, true, true
+		s.runUntil("the source is detached", func() bool { return s.target.committed.IsAuthoritative() })
+		s.requireWrites()
+		detachedRevision := s.checker.head
+
+		s.replaceDisks(s.target, backup{})
+		s.source.hidden = false
+		s.requireNoWrite(15 * time.Second)
+		s.requireStep(core.Step{Action: core.ActionRecover, Primary: s.source.Name})
+		s.requireWrites()
+		if !s.checker.isAncestor(syncRevision, s.checker.head) {
+			failf("revision %d, which was acknowledged in sync mode, is lost", syncRevision)
+		}
+		if s.checker.isAncestor(detachedRevision, s.checker.head) {
+			failf("revision %d survived, expected the known issue that it is lost", detachedRevision)
+		}
+	})
+	t.Skip("expected failure: the writes that were acknowledged after the detach are lost")
+}
