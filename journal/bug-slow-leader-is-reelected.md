@@ -11,7 +11,8 @@ In two runs it never stepped down. Those were not traced.
 
 ## Fix
 
-None was attempted.
+None. A `campaignBackoffTicks` of 10 s instead of 2 s was tried and not kept: with either value, three runs of three had a wait over 2 s or a lapsed lease.
+No leader was elected again in those six runs. In three it never stepped down, and the other three failed although another node replaced it. So the detection would have to change first.
 
 ## Test
 

@@ -27,12 +27,24 @@ After a plain restart too, a watch that starts just after such a revision ends a
 An unknown outcome for every write at an uncertain revision passed all reproductions. But it fails case 1: in 2 of the audit's 54 restart cases a library write failed
 after a plain restart, against the promise of the original reply. We withdrew it.
 
-Two complete fixes exist outside the restart. Neither was built:
+Two complete fixes exist outside the restart. The first was built as a prototype, and the second was not:
 
 | Change | Effect | Price |
 |---|---|---|
 | Jump at every election | Case 3 uses other numbers. | Each election makes a gap and a branch, and clients that compact by distance lose all history. |
 | Release only once a quorum has synced the commit index | Case 2 leaves a record on two disks, so any entry without one can be dropped. | A second round of syncs before every reply, read and event. |
+
+The prototype had 18 lines. A leader put one more command before its first batch of each term, and at feature version 3 a primary applied it as a lossless jump to the leader's clock.
+
+| Check | Without | With |
+|---|---|---|
+| `uncommitted-write-keeps-revision.sh`; three of the runs first waited 5 s for feature version 3 | fails 4 of 4 | passes 4 of 4 |
+| Revision of the put after revision 2 and a SIGKILL of the leader | 3 | 1,799,504,306,736,556 |
+| Three puts later, a compaction to the head minus 10,000 if that is positive, and a read at revision 2 | succeeds | compacted |
+| Tests of `state`, `store`, `bridge`, `gateway` and `client` | | pass |
+
+So it fixes the script's case, and the package tests do not notice its price; the fault suites were not run. It was not kept, because the released manual names only a forced rollback and a restart of a quorum as causes of a jump.
+With the prototype, the loss of one node makes a job that compacts by distance keep only the changes since that election, and so ends every watch that lags.
 
 A restore from copies of one directory can be recognized by their common owner, and might drop the entries after the stored commit index. That index lags,
 so a backup that was taken under load would lose acknowledged writes that it holds. We rejected that on paper.
