@@ -41,7 +41,7 @@ A seed of 400,000 keys at 400 writes a second, with 4 ms added to each source no
 | Seed, s | 15.6, 19.7, 13.6 | 10.2, 11.6, 12.2 |
 | Longest wait in it, ms | 176, 169, 154 | 111, 116, 101 |
 
-On separate machines at the planned load, one run with all of this round's changes seeded in 42 s. Moving 10,000 clients of an idle site takes 2.59, 2.58 and 2.64 s (0, 0 and 2.9% stolen).
+On separate machines at the planned load, one run of a later build seeded in 42 s. Moving 10,000 clients of an idle site takes 2.59, 2.58 and 2.64 s (0, 0 and 2.9% stolen).
 
 `flow-large-move` at scale 0.2, with the share forced to 1 or not. Longest wait of the move, in ms; at most 0.6% stolen. None had an election, a failed request or a lost lease.
 

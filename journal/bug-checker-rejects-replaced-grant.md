@@ -1,6 +1,6 @@
 # The checker rejected a lease that `Grant` had replaced
 
-**Found by** a developer, in `flow-half-cpu` with one follower at a lower CPU priority: six false violations of `lease_state`, "has 0 acknowledged grants".
+**Found by** a model developer, in `flow-half-cpu` with one follower at a lower CPU priority: six false violations of `lease_state`, "has 0 acknowledged grants".
 
 **Cause.** If a grant's reply is late, [`Grant` renews the lease and replaces it if it has expired](bug-overload-loses-live-lease.md). The history then has that renewal, but only the second lease's grant.
 

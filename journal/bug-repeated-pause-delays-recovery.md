@@ -1,6 +1,6 @@
 # A loop of `pause` or `resume` delayed a recovery
 
-**Found by** the developer who fixed [refused steps](bug-refused-steps-delay-recovery.md), from reading. In the simulation, a site whose clusters had both restarted
+**Found by** the model developer who fixed [refused steps](bug-refused-steps-delay-recovery.md), from reading. In the simulation, a site whose clusters had both restarted
 did not recover while `pause` was submitted every 50 ms. On real processes, with 200 to 300 such calls of the API a second, the recovery took 4.0 s, and `rollback all` did not end in 30 s.
 Eight loops of the commands were too slow to show it.
 

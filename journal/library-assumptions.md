@@ -15,8 +15,8 @@ Each test in the first table failed before its fix.
 | A context error from the store is the caller's own. | The same interceptor. | A mock's internal timeout gave 100 executions. No such path was found in the store or the gateway. It now gives `Unavailable`. | `TestWriteIsNotRepeatedAfterInternalContextError` |
 | A sync at the next start makes the log's tail durable. | After a failed sync Linux does not write the pages again, and the next sync succeeds (PostgreSQL's "fsyncgate" thread). | **Could lose data.** A restarted node could acknowledge records that only the page cache held. They are now truncated when the sync fails. The test injects the error; no failing device was used. | `TestRecordsOfFailedSyncAreNotRecovered` |
 | bbolt creates its file atomically. | README, "Caveats & Limitations"; `DB.init`. | A full disk at the first start left a "corrupt" directory, whose node never helps to create a cluster. The file is now created under another name. | `TestFailedCreationIsNotCorruption` |
-| Renaming the data directory moves its data. | rename(2) renames a symbolic link itself. | After corruption the node continued on the link's file system, not its volume. The target is now renamed. | `TestCorruptDirectoryIsReplacedAtTargetOfLink` |
-| A synced and renamed key is durable. | fsync(2): the directory needs its own sync. | A power loss could keep a certificate without its key or authority. Each file is now followed by a directory sync. | `TestDirectoryIsSyncedAfterEachFile` |
+| Renaming the data directory moves its data. | rename(2) renames a symbolic link itself. | After corruption the node continued on the link's file system, not its volume. The target is now renamed. | superseded: `TestCorruptContentsAreSetAsideInsideTheDirectory` |
+| A synced and renamed key is durable. | fsync(2): the directory needs its own sync. | A power loss could keep a certificate without its key or authority. Each file is now followed by a directory sync. | `TestPowerLossLeavesTreeThatCanBeCompleted` |
 
 The first was almost left as a documented limit, because a server cannot know the client's clock. It need not: it only has to
 answer before its own timer. The cost is that such a write fails with `rpctypes.ErrTimeout` instead of `context.DeadlineExceeded`.
@@ -56,7 +56,7 @@ A server that is descheduled for the whole margin still loses that race, which m
 | A gRPC proxy with a shorter timeout can make clientv3 repeat a write. | `unaryClientInterceptor` | The copy has no identity, as with etcd. It is documented. | read |
 | A watch from revision 0 whose connection breaks before any response resumes one revision early. | `serveSubstream` | It is the same with etcd, and documented. A drain sends a progress response first. | read |
 | clientv3 repeats `LeaseGrant` and `LeaseRevoke`. | `retry.go` | An extra lease expires; a second revocation reports that the lease is gone. | read |
-| A damaged meta page silently undoes bbolt's last commit. | `DB.mmap` | The node has an old disk or a gap before its log, and recovers from either. | `TestDamagedMetaPageUndoesAtMostTheLastCommit` |
+| A damaged meta page silently undoes bbolt's last commit. | `DB.mmap` | The node has an old disk or a gap before its log, and recovers from either. | [fixed later](bug-damaged-log-counts-as-intact.md): `TestDamagedMetaPageIsCorruption` |
 | After a failed sync of its meta page, bbolt reuses pages that the durable one names. | `Tx.rollback` | A crash then can damage chunks, which their checksums expose. | read |
 | bbolt can be corrupted by ext4's fast commit before Linux 5.10.94 and 5.15.27. | README, "Known Issues" | The same checksums. | read |
 | An append rewrites the sector that holds the end of the previous record. | nowhere; it depends on the device | A device that damages those bytes at a power loss leaves an old or corrupt disk. | read |

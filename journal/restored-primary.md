@@ -26,7 +26,7 @@ The existing check for a restored standby did not fire. It needs a position that
 The timer is keyed by the standby's position, which stands still while it skips changes. The statuses of the two clusters can be
 500 ms apart, so a cancel waits 1 s. In sync mode the check only replaces a detach that was already due.
 
-Tests: `TestSourceRestoredAsPrimaryCancelsTheMigration` and `TestTargetRestoredInSyncModeIsRolledBack`, which both failed without the fix.
+Tests: one of the cancel, since deleted with it, and `TestTargetRestoredInSyncModeIsRolledBack`, which both failed without the fix.
 
 ## The second before the orchestrator acts
 

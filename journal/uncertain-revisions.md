@@ -28,7 +28,7 @@ and the gap records it. It took four more pieces than we expected:
 
 A wrong guess: we thought that a late poll could only prove too much, and let the lowest result count. In a run of `all-processes-killed`, two nodes polled 60 ms after the other three had moved
 to the clock's term. Their reports proved nothing, so everything after the checkpoint became uncertain, and 11,980 watches were compacted after a plain restart. A node now takes the result of
-a peer that polled earlier and is still unproven (`TestLatePollTakesTheProofOfAnEarlierOne`).
+a peer that polled earlier and is still unproven. Commit `5ebb80e` later removed the test of that rule.
 
 The leader applies its whole log before it proposes the restart command, because only the state machine knows which revisions the tail took.
 
