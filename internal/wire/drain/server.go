@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/zorvanne/cutover/internal/replication"
 )
@@ -50,18 +52,18 @@ func (s *Server) Serve(listener net.Listener) error {
 		if err != nil {
 			return err
 		}
-		goroutines.Go(func() { s.serveConnection(ctx, conn) })
+		goroutines.Go(func() { s.serveConnection(ctx, conn, listener.Addr().String()) })
 	}
 }
 
 // Stop does nothing: Serve stops when its listener fails.
 func (s *Server) Stop() {}
 
-func (s *Server) serveConnection(ctx context.Context, conn net.Conn) {
+func (s *Server) serveConnection(ctx context.Context, conn net.Conn, listenAddress string) {
 	defer conn.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c := &connection{address: conn.RemoteAddr().String()}
+	c := &connection{address: conn.RemoteAddr().String(), listenAddress: listenAddress, openedAt: time.Now()}
 	c.host, _, _ = net.SplitHostPort(c.address)
 	var server *grpc.Server
 	created := make(chan struct{})
@@ -106,6 +108,7 @@ func (c *connection) recordCall(ctx context.Context, method string) replication.
 	defer c.usageMutex.Unlock()
 	if c.usage.library == "" {
 		c.usage.library = IdentifyLibrary(ctx)
+		c.isDirect.Store(slices.Contains(metadata.ValueFromIncomingContext(ctx, ":authority"), c.listenAddress))
 	}
 	if !strings.HasPrefix(method, maintenanceMethodPrefix) {
 		c.usage.recordCall(time.Now())

@@ -15,6 +15,8 @@ const (
 	longStreamLifetime  = 10 * time.Second
 	// slowReturnWeight is how many streams one counts for whose client takes about 0.5 s longer to return.
 	slowReturnWeight = 4
+	// recountPeriod exceeds the time in which a source-only client's stream makes isReturning true on some node: about 2 s for each node.
+	recountPeriod = 20 * time.Second
 	// persistentStreamAge is how long a stream must stay on a draining connection to be reported.
 	persistentStreamAge = time.Second
 	// reopenPeriod exceeds the time that a client takes to reopen a stream, and persistentStreamAge after that.

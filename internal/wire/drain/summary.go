@@ -83,7 +83,7 @@ func (t *Table) addToSummary(summary hostSummary, c *connection, now time.Time) 
 	used, isPersistent := c.getUsage(), c.isPersistent(now)
 	clients := summary.getClients(c.host, used.getLibrary())
 	summary.addStreams(c, now)
-	if c.isReturning() {
+	if c.isReturning() || now.Before(used.returningUntil) {
 		clients.ReturningCount++
 	}
 	// The departure of a closing connection, or its replacement, stands for the client.

@@ -1,9 +1,9 @@
 // Package drain tracks the gRPC connections of stock etcd clients, and moves the clients off a server.
 //
 // A server cannot tell whether a connecting client has another endpoint, so until it is retired it
-// refuses no connection and fails no call. If the client's library is known to continue elsewhere, it closes
-// the connection gracefully, about once a minute, and keeps ending long-lived streams, which the client reopens
-// on the next of its endpoints. It only reports the clients of other libraries.
+// refuses no connection and fails no call. If the client's library is known to continue elsewhere, it keeps
+// ending long-lived streams, which the client reopens on the next of its endpoints. About once a minute it also closes
+// the connection gracefully, if a redial may reach another server. It only reports the clients of other libraries.
 // A server that can serve no call at all sends its clients to their other endpoints.
 package drain
 
@@ -68,7 +68,12 @@ type Table struct {
 
 // connection is guarded by the mutex of its Table.
 type connection struct {
-	address, host string
+	address, host, listenAddress string
+	openedAt                     time.Time
+	// isDirect is true if the :authority of the first call is listenAddress. clientv3 sets it to the endpoint that it dialed.
+	isDirect atomic.Bool
+	// hasRefusedCall is true if the connection must close, so that its client uses its other endpoints.
+	hasRefusedCall bool
 	// rank orders the connections for a paced drain, in thousandths.
 	rank uint32
 	// requestClose sends GOAWAY, and closes the connection when its calls have ended.
@@ -208,13 +213,29 @@ func (c *connection) cancelDrain() {
 	}
 }
 
+// shouldStayOpen reports whether a redial would reach this server again, or a new connection has yet to show that by a call.
+// A redial cannot be distinguished from the start of another client of the host, so a needless one can block a retire.
+func (c *connection) shouldStayOpen(used usage) bool {
+	if used.library == "" {
+		return time.Since(c.openedAt) < minConnectionLifetime
+	}
+	return used.library == replication.LibraryClientv3 && c.isDirect.Load() && !c.hasRefusedCall
+}
+
 // drainConnection closes c only if its client will dial again at once. A client that
 // waits for its next call would be invisible until then, although it depends on this server.
 func (t *Table) drainConnection(c *connection) {
+	if c.isReturning() {
+		c.updateUsage(func(used *usage) { used.returningUntil = time.Now().Add(recountPeriod) })
+	}
 	used := c.getUsage()
 	library := used.getLibrary()
 	switch c.draining = true; {
 	case c.isClosing:
+	case !t.state.Retired && c.shouldStayOpen(used):
+		// Without this reset, any client that keeps opening new streams would reach maxShortStreamCount.
+		c.endedStreamCount, c.slowReturnCount = 0, 0
+		t.scheduleNextDrain(c)
 	case !t.state.Retired && t.hostCounts[c.host] <= 2*replication.MaxListedConnectionCount && t.departures.isRedialDue(c.host, time.Now()):
 		// Two clients that redial together could exchange their usage. A host's count includes the closing connections.
 		t.scheduleDrain(c, pollInterval)

@@ -122,30 +122,41 @@ func TestFewSlowReturnsAreReportedAndProlongNoStream(t *testing.T) {
 	})
 }
 
-func TestKnownIssueReplacedConnectionHidesAReturningStream(t *testing.T) {
+func TestReturningStreamIsReportedWhileItsCountStartsAgain(t *testing.T) {
+	for _, isDirect := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			var table Table
+			table.SetState(fullDrain)
+			c := addConnection(t, &table)
+			recordRange(t, c, "client-api-version", "3.7")
+			c.isDirect.Store(isDirect)
+			c.endedStreamCount, c.slowReturnCount = maxShortStreamCount, maxShortStreamCount
+			table.mutex.Lock()
+			table.drainConnection(c)
+			table.mutex.Unlock()
+			if !isDirect {
+				table.remove(c)
+				addConnection(t, &table)
+			}
+			for _, expected := range []int64{1, 1, 0} {
+				if actual := listHosts(&table)[0].ReturningCount; actual != expected {
+					t.Errorf("with isDirect %t, ReturningCount is %d, expected %d", isDirect, actual, expected)
+				}
+				time.Sleep(recountPeriod - time.Second)
+			}
+		})
+	}
+}
+
+func TestNewConnectionWithoutACallIsClosedLater(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var table Table
+		closed, start := make(chan time.Time, 1), time.Now()
+		table.add(&connection{openedAt: start, requestClose: func() { closed <- time.Now() }})
 		table.SetState(fullDrain)
-		returnStream := func(c *connection) (returningCount int64) {
-			s := table.addStream(c, replication.LibraryClientv3)
-			<-s.moveSignal
-			s.RecordSlowReturn()
-			table.removeStream(s)
-			return listHosts(&table)[0].ReturningCount
+		if lifetime := (<-closed).Sub(start); lifetime < minConnectionLifetime || lifetime > 2*minConnectionLifetime {
+			t.Errorf("the connection lasted %s, expected 1 to 2 times %s", lifetime, minConnectionLifetime)
 		}
-		c := addConnection(t, &table)
-		for range 3 {
-			returnStream(c)
-		}
-		if returnStream(c) != 1 {
-			t.Fatal("the fourth stream was not reported as returning")
-		}
-		time.Sleep(2*minConnectionLifetime + time.Second)
-		table.remove(c)
-		if returnStream(addConnection(t, &table)) == 0 {
-			t.Skip("expected failure: the client's next connection no longer blocks retire; see journal/bug-retire-scenario-times-out.md")
-		}
-		t.Error("the report outlasted the connection; remove the expected failure")
 	})
 }
 

@@ -60,6 +60,7 @@ func (t *Table) refuseCall(c *connection, library replication.EtcdLibrary, metho
 	defer t.mutex.Unlock()
 	if library == replication.LibraryClientv3 {
 		if _, found := t.connections[c]; found {
+			c.hasRefusedCall = true
 			t.drainConnection(c)
 		}
 		if slices.Contains(unrepeatedMethods, method) {

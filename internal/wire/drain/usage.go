@@ -20,6 +20,8 @@ type usage struct {
 	// calledAt is zero until the first call. callWeight is the weight of all calls at that time.
 	calledAt   time.Time
 	callWeight float64
+	// returningUntil prolongs the report of isReturning after the counts of ended streams have started again.
+	returningUntil time.Time
 }
 
 func (u *usage) getLibrary() replication.EtcdLibrary {

@@ -3,6 +3,7 @@ package etcdapi_test
 import (
 	"context"
 	"fmt"
+	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -206,6 +207,38 @@ func TestAnotherClientDoesNotReplaceARecentCaller(t *testing.T) {
 	time.Sleep(500 * time.Millisecond)
 	startCaller()
 	requireEqual(t, "count of recent callers", len(waitForConnections(1).CloseAges), 1)
+}
+
+func TestDrainClosesNoConnectionToTheListenAddress(t *testing.T) {
+	t.Parallel()
+	node := startNode(t)
+	for _, isDirect := range []bool{true, false} {
+		address, table := serveDrainable(t, node)
+		endpoint, expectedDialCount := address, int64(1)
+		if !isDirect {
+			endpoint, expectedDialCount = "etcd.invalid:2379", 2
+		}
+		var dialCount atomic.Int64
+		dial := grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+			dialCount.Add(1)
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		})
+		client, err := clientv3.New(clientv3.Config{Endpoints: []string{endpoint}, DialOptions: []grpc.DialOption{dial}})
+		testsupport.RequireNoError(t, err)
+		t.Cleanup(func() { client.Close() })
+		_, err = client.Get(newContext(t), "k")
+		testsupport.RequireNoError(t, err)
+		stream, err := pb.NewLeaseClient(client.ActiveConnection()).LeaseKeepAlive(newContext(t))
+		testsupport.RequireNoError(t, err)
+		table.SetState(fullDrain)
+		// A GOAWAY precedes the end of the stream.
+		_, err = stream.Recv()
+		requireEqual(t, "status code", status.Code(err), codes.Unavailable)
+		testsupport.WaitUntil(t, testTimeout, fmt.Sprint("a call succeeds with a dial count of ", expectedDialCount), func() bool {
+			_, err := client.Get(newContext(t), "k")
+			return err == nil && dialCount.Load() == expectedDialCount
+		})
+	}
 }
 
 // slowRevisionService reads the revision as a standby does on a slow link.
