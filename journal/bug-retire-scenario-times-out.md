@@ -26,8 +26,8 @@ and delays the drain, and so the detection of a source-only client, by up to 4 s
 
 **Cost.** A source-only client's streams reopen 12 times on each node, as with `f45320d`. Its refusal can take 12 s, not 2 s.
 
-**Left open.** The second cause, or a stream that needs over 10 s, still fails the scenario in about a third of the runs on three cores. And the counts start again when the drain replaces a connection. Beside ten other clients of its host, a source-only
+**Left open,** until [a later fix](bug-retire-needless-redials.md). The second cause, or a stream that needs over 10 s, still fails the scenario in about a third of the runs on three cores. And the counts start again when the drain replaces a connection. Beside ten other clients of its host, a source-only
 lease holder was cut off by a `retire` that was repeated without a pause: 36 to 50 s after `run` before the fix (3 of 3), and 56 to 74 s after it (4 of 4).
 Carrying the report to the next connection was not tried; it would make one that arose by chance permanent.
 
-**Test.** `TestFewSlowReturnsAreReportedAndProlongNoStream`, and the cases of a returning stream in `TestRetireWaitsForStreamsToLeaveOnce`. `TestKnownIssueReplacedConnectionHidesAReturningStream` is expected to fail.
+**Test.** `TestFewSlowReturnsAreReportedAndProlongNoStream`, and the cases of a returning stream in `TestRetireWaitsForStreamsToLeaveOnce`.

@@ -78,10 +78,21 @@ type hostRecords struct {
 	hasChurn bool
 }
 
+// hasRecentMove reports whether some host's streams left the source in the last streamMoveTimeout. Each attempt of a client reaches a
+// gateway by chance, so the time until the last host's streams leave grows with the number of hosts, but the interval between two hosts does not.
+func (r *hostRecords) hasRecentMove(now time.Time) bool {
+	for _, evidence := range r.byHost {
+		if evidence.streams.hasPassed && now.Sub(evidence.streams.clearSince) < streamMoveTimeout {
+			return true
+		}
+	}
+	return false
+}
+
 // findPassedEtcdHosts returns the hosts whose dependent clients are newer than the oldest status that the gate accepts. For streamMoveTimeout,
-// from the start of the retire or of a new client, they include pendingCount hosts whose streams have not left the source, for which the retire must wait.
+// from the start of the retire or of a new client, or from the last move of a host's streams, they include pendingCount hosts whose streams have not left the source, for which the retire must wait.
 func (t *tick) findPassedEtcdHosts() (passed map[etcdHostKey]bool, pendingCount int) {
-	canWait := t.measureCondition("etcd streams", t.task.serial) < streamMoveTimeout
+	waitDuration := t.measureCondition("etcd streams", t.task.serial)
 	if t.checkClientCounts(t.source) != nil || t.source.checkNodesObserved() != nil || t.source.describeUncountedNodes() != "" {
 		return nil, 0
 	}
@@ -89,6 +100,7 @@ func (t *tick) findPassedEtcdHosts() (passed map[etcdHostKey]bool, pendingCount 
 	if elapsed == 0 {
 		*records = hostRecords{byHost: map[etcdHostKey]*hostEvidence{}}
 	}
+	canWait := waitDuration < streamMoveTimeout || waitDuration < 2*streamMoveTimeout && records.hasRecentMove(t.now)
 	var statusAge time.Duration
 	for _, view := range t.source.views {
 		if t.source.isFresh(view) {
@@ -105,7 +117,7 @@ func (t *tick) findPassedEtcdHosts() (passed map[etcdHostKey]bool, pendingCount 
 		}
 		host := describeEtcdHost(key, *reports)
 		isDependent[key], hasStream[key] = host.DependentCount > 0 && host.Reason != unmovedStreamReason, reports.hasUnmovedStream(elapsed)
-		isReturning[key] = reports.countReturningClients() > 0
+		isReturning[key] = reports.countReturningClients() > 0 && (!records.hasChurn || !reports.isChanceReturnOfNewClient(elapsed))
 		if records.byHost[key] == nil {
 			records.byHost[key] = new(records.others)
 		}

@@ -148,3 +148,84 @@ func TestRetireEndsWhileClientsKeepStartingOnNewHosts(t *testing.T) {
 		}
 	}
 }
+
+func TestChanceReturnOfANewClientDoesNotBlockRetireUnderChurn(t *testing.T) {
+	for _, test := range []struct {
+		name                                string
+		listedNodeCount, returningNodeCount int
+		isOwnerOld                          bool
+		expected                            Outcome
+	}{
+		{"one of three nodes", 3, 1, false, OutcomeDone},
+		{"two of three nodes", 3, 2, false, OutcomeRefused},
+		{"only node of the client", 1, 1, false, OutcomeRefused},
+		{"client that is older than the retire", 3, 1, true, OutcomeRefused},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			s := newSimulation(t, 1)
+			s.runSteps("run")
+			start, nodeIndexes := s.now, map[string]int{}
+			listHosts := func() (hosts []hostClients) {
+				for index := range minChurnHostCount {
+					clients := newClients(0, 1000)
+					clients.Host, clients.Connections[0].Age = fmt.Sprint("host-", index), max(0, s.now.Sub(start)-300*time.Millisecond)
+					hosts = append(hosts, clients)
+				}
+				return hosts
+			}
+			s.source.modifyStatus = func(status *replication.Status) {
+				if status.Control.Configuration.Mode == replication.ModeStandalone {
+					return
+				}
+				if _, found := nodeIndexes[status.Node]; !found {
+					nodeIndexes[status.Node] = len(nodeIndexes)
+				}
+				hosts, elapsed, nodeIndex := listHosts(), s.now.Sub(start), nodeIndexes[status.Node]
+				s.views[RoleGateway], status.UnmanagedHosts = []NodeView{{Status: &replication.Status{UnmanagedHosts: listHosts()}}}, hosts
+				// This host delays the decision until the other's stream has returned.
+				hosts[1].HasStream = elapsed < 5*time.Second
+				if node := &hosts[0]; nodeIndex >= test.listedNodeCount {
+					node.ConnectionCount, node.Connections = 1, node.Connections[1:]
+				} else if nodeIndex < test.returningNodeCount && elapsed > 3*time.Second {
+					if node.HasStream, node.ReturningCount, node.StreamDialAge = true, 1, node.Connections[0].Age; test.isOwnerOld {
+						node.StreamDialAge = node.Connections[1].Age
+					}
+				}
+			}
+			if id := s.submitStep("retire"); test.expected == OutcomeRefused {
+				s.expectOutcome(id, OutcomeRefused, "stream has not left the source")
+			} else {
+				s.expectOutcome(id, test.expected)
+			}
+		})
+	}
+}
+
+func TestRetireWaitsWhileStreamsKeepLeaving(t *testing.T) {
+	for _, test := range []struct {
+		// moveSeconds tells when each host's stream leaves the source.
+		moveSeconds []time.Duration
+		expected    Outcome
+	}{
+		{[]time.Duration{8, 16}, OutcomeDone},
+		{[]time.Duration{0, 16}, OutcomeRefused},
+		{[]time.Duration{8, 16, 24}, OutcomeRefused},
+	} {
+		s := newSimulation(t, 1)
+		s.runSteps("run")
+		start := s.now
+		s.source.modifyStatus = func(status *replication.Status) {
+			if status.Control.Configuration.Mode == replication.ModeStandalone {
+				return
+			}
+			var hosts []hostClients
+			for index, seconds := range test.moveSeconds {
+				clients := newClients(0, 1000)
+				clients.Host, clients.HasStream = fmt.Sprint("host-", index), s.now.Sub(start) < seconds*time.Second
+				hosts = append(hosts, clients)
+			}
+			s.views[RoleGateway], status.UnmanagedHosts = []NodeView{{Status: &replication.Status{UnmanagedHosts: hosts}}}, hosts
+		}
+		s.expectOutcome(s.submitStep("retire"), test.expected)
+	}
+}

@@ -127,3 +127,14 @@ func TestKnownIssueExchangedAgeBlocksRetire(t *testing.T) {
 	}
 	t.Skipf("expected failure: %q lists the gateways", clients)
 }
+
+// The client made its first calls while only one connection was ready. See journal/bug-retire-needless-redials.md.
+func TestKnownIssueInitialCallBurstBlocksRetire(t *testing.T) {
+	first, other := newClients(15), newClients(15)
+	first.RecentCallCount, other.RecentCallCount = 19, 3
+	clients := newEtcdFacts([]hostClients{first, other, other}, []hostClients{other, other}).describeDependentEtcdClients()
+	if len(clients) == 0 {
+		t.Fatal("no client is dependent, expected the known issue that one with an initial burst of calls is")
+	}
+	t.Skipf("expected failure: %q lists the gateways", clients)
+}

@@ -85,6 +85,23 @@ func (r etcdReports) countReturningClients() int64 {
 	return findMaxCount(r.nodes, func(node etcdReport) int64 { return node.ReturningCount })
 }
 
+// isChanceReturnOfNewClient reports whether only clients younger than maxClientAge have a stream on the source, and streams have come back
+// to under half of their nodes. Under churn that holds for some host most of the time. Round robin brings a source-only client back to all its nodes.
+func (r etcdReports) isChanceReturnOfNewClient(maxClientAge time.Duration) bool {
+	returningNodeCount, minConnectionCount := 0, int64(math.MaxInt64)
+	for _, node := range r.nodes {
+		if node.HasStream && !r.areStreamOwnersYounger(node, maxClientAge) {
+			return false
+		}
+		if node.ReturningCount > 0 {
+			returningNodeCount, minConnectionCount = returningNodeCount+1, min(minConnectionCount, node.ConnectionCount)
+		}
+	}
+	// The client may not list a node that has fewer connections of its host.
+	listedNodes := slices.DeleteFunc(slices.Clone(r.nodes), func(node etcdReport) bool { return node.ConnectionCount < minConnectionCount })
+	return 2*returningNodeCount < len(listedNodes)
+}
+
 // hasUnmovedStream reports whether one of a few clients has a stream on the source, or is about to reopen one. A node reports a stream as
 // persistent only after many returns. Equal calls show that the clients use the gateways, even if they keep opening new streams.
 // It ignores the clients that started less than minClientAge ago.
