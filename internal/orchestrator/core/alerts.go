@@ -123,7 +123,11 @@ func (c *clusterFacts) describeDatabaseSize() string {
 
 func (f *statusFacts) checkPlan() *refusal {
 	running := f.orchestrator.Orchestration
-	if running == nil || running.Running == nil && f.isStandalone() {
+	if running == nil {
+		return nil
+	}
+	isOtherSiteMigrating := running.Site.Name != f.site.Name && running.Transition.To.Mode != replication.ModeStandalone
+	if running.Running == nil && f.isStandalone() && !isOtherSiteMigrating {
 		return nil
 	}
 	return checkPlanIsRunning(plan.SitePlan{Site: running.Site, Settings: running.Settings}, f.givenPlan)

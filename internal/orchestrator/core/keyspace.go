@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -39,9 +40,10 @@ func CheckInit(site plan.Site, observation Observation, orchestrator Orchestrato
 		return fmt.Errorf("cluster %s holds the site's keyspace %d, and a second keyspace on cluster %s would split the clients; see %s for the next step",
 			f.target.Name, keyspace, f.source.Name, commandStatus)
 	}
-	if known := orchestrator.Orchestration; known != nil && known.Transition.To.Epoch != 0 {
-		return fmt.Errorf("the orchestrator has recorded epoch %d of this site's keyspace; restore a cluster from a backup, or give the site another name in the plan to start without its data",
-			known.Transition.To.Epoch)
+	if known := orchestrator.Orchestration; known != nil && max(known.Transition.To.Epoch, known.EarlierEpoch) != 0 {
+		return fmt.Errorf("the orchestrator has recorded epoch %d of this site's keyspace; restore a cluster from a backup; "+
+			"or, to start without its data, give the site another name in the plan, repeat init, and then run cutover resume --replace-plan",
+			cmp.Or(known.Transition.To.Epoch, known.EarlierEpoch))
 	}
 	if failed := f.target.checkHealth(); failed != nil {
 		return fmt.Errorf("%w: %s", ErrEmptinessUnknown, failed.reason)
@@ -60,6 +62,24 @@ func (c *clusterFacts) findKeyspace() (keyspace kv.KeyspaceID, found bool) {
 		}
 	}
 	return keyspace, found
+}
+
+// checkCopyExists fails if the orchestrator knows the site's keyspace, the primary is empty, and the standby shows no copy either.
+func (f *siteFacts) checkCopyExists() *refusal {
+	isEmpty := func(c *clusterFacts) bool { return c.isHealthy() && c.getPhase() == replication.PhaseEmpty }
+	// Before an adoption, a cluster that does not answer may be the primary.
+	lacksStandby := isEmpty(f.standby) || !f.standby.hasQuorum() && !f.needsAdoption()
+	if cmp.Or(f.record.Keyspace, f.record.EarlierKeyspace) == 0 || !isEmpty(f.primary) || !lacksStandby {
+		return nil
+	}
+	return refuseTemporarily(fmt.Sprintf("check --data-dir of the nodes of cluster %s, or restore their disks", f.primary.Name),
+		"cluster %s has lost the keyspace, and cluster %s shows no copy", f.primary.Name, f.standby.Name)
+}
+
+// isRecreated reports whether the source holds another keyspace than the record's, and the target is empty.
+func (f *siteFacts) isRecreated() bool {
+	return f.record.Keyspace != 0 && f.source.acceptsWritesAlone() && f.source.getLink().Keyspace != f.record.Keyspace &&
+		f.target.isHealthy() && f.target.getPhase() == replication.PhaseEmpty
 }
 
 // acceptsWritesAlone reports whether the cluster acknowledges writes without the other one.

@@ -76,7 +76,7 @@ func (f *siteFacts) isAsyncPrimaryLost() bool {
 		f.standby.isHealthy() && f.holdsCopy(f.standby, f.standby.latest)
 }
 
-// checkVouching is checkProof, and also fails while a restarted cluster waits for an orchestrator that cannot answer it.
+// checkVouching is checkProof and checkCopyExists, and also fails while a restarted cluster waits for an orchestrator that cannot answer it.
 func (f *statusFacts) checkVouching() *refusal {
 	const resume = "cutover resume, which gives the orchestrator the plan"
 	for _, cluster := range []*clusterFacts{f.primary, f.standby} {
@@ -95,7 +95,7 @@ func (f *statusFacts) checkVouching() *refusal {
 	}
 	switch {
 	case f.orchestrator.HasLeader && f.orchestrator.Orchestration != nil || f.configuration.Mode != replication.ModeSync:
-		return f.checkProof()
+		return cmp.Or(f.checkProof(), f.checkCopyExists())
 	case f.describeWriteBlock() == "":
 		return nil
 	case f.orchestrator.HasLeader:

@@ -64,13 +64,16 @@ func (f *siteFacts) checkReattach() *refusal {
 	return failed
 }
 
+func (f *statusFacts) hasRunningStep() bool {
+	return f.orchestrator.Orchestration != nil && f.orchestrator.Orchestration.Running != nil
+}
+
 // hasChangesToUndo reports whether "rollback all" would interrupt a step, or return write authority, a route or a client.
 func (f *statusFacts) hasChangesToUndo() bool {
-	orchestration := f.orchestrator.Orchestration
 	isMoved := func(group string) bool {
 		return !f.isRoutedTo(group, f.source) || f.target.sumClients(group).ActiveCount > 0
 	}
-	return f.primary == f.target || f.isTransitionPending() || orchestration != nil && orchestration.Running != nil ||
+	return f.primary == f.target || f.isTransitionPending() || f.hasRunningStep() ||
 		slices.ContainsFunc(slices.Concat(f.site.ListGroups(), f.listUnplannedRoutes()), isMoved)
 }
 
@@ -81,7 +84,7 @@ func (f *statusFacts) describeRollback() (state RollbackState, reason string) {
 		return RollbackUnavailable, "the source is retired"
 	case failed != nil:
 		return RollbackUnavailable, failed.reason
-	case f.isStandalone():
+	case f.isStandalone() && !f.hasRunningStep():
 		return RollbackUnnecessary, ""
 	case f.orchestrator.describeOutage() != "":
 		return RollbackUnavailable, f.orchestrator.describeOutage()

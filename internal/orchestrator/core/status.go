@@ -202,6 +202,9 @@ func newStatusFacts(site plan.Site, settings plan.Settings, observation Observat
 	var record Record
 	if running := orchestrator.Orchestration; running != nil && running.Site.Source.Name == site.Source.Name && running.Site.Target.Name == site.Target.Name {
 		record, settings = running.Record, running.Settings
+		if running.Site.Name != site.Name && newSiteFacts(site, settings, record, observation).isRecreated() {
+			record = Record{}
+		}
 	}
 	settings = settings.ApplyDefaults()
 	undecided := record

@@ -107,3 +107,15 @@ func TestReplicaWithoutALeaderAgreesWithTheCommand(t *testing.T) {
 	s.runFor(2 * time.Second)
 	compareViews(views)
 }
+
+func TestRollbackIsAvailableIfItWouldEndAWaitingRun(t *testing.T) {
+	s := newSimulation(t, 1)
+	if state := s.describeSite().Rollback; state != RollbackUnnecessary {
+		t.Errorf("rollback is %s before the run, expected unnecessary", state)
+	}
+	s.submitStep("run")
+	s.runSteps("pause")
+	if status := s.describeSite(); status.IsMigrating || status.Rollback != RollbackAvailable {
+		t.Errorf("mode is %s and rollback is %s, expected standalone and available", status.Mode, status.Rollback)
+	}
+}
