@@ -7,6 +7,6 @@ It also skipped the bake of a promote that a leader of feature version 2 had dec
 
 **Fix.** A run's move records its bake and baseline too. A bake that finds no record of itself adds one.
 
-**Cost.** One field in log format 3. It holds one group, because a later move's bake observes the whole site. Only the log holds it, so a restore from before the move needed [another fix](bug-restore-skips-group-bake.md).
+**Cost.** One field in log format 3. It held one group, which [was too few](bug-rollback-of-other-group-skips-bake.md). Only the log holds it, so a restore from before the move needed [another fix](bug-restore-skips-group-bake.md).
 
 **Test.** `core` TestRepeatedRunRepeatsTheLastBakeAfterADetach.

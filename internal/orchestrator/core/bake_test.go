@@ -152,3 +152,23 @@ func TestRunBakesAMoveThatTheLogHasLost(t *testing.T) {
 		})
 	}
 }
+
+func TestMoveOfAnotherGroupKeepsAFailingBake(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.startStrictRun("run")
+	s.runUntil("the second group bakes", func() bool { return s.getRecord().Operation.DescribeActiveTask() == "bake routing" })
+	s.runSteps("rollback billing")
+	start := s.now
+	s.runUntil("the expiries are part of a new baseline", func() bool {
+		s.source.expiredLeaseCount++
+		return s.now.Sub(start) > time.Minute
+	})
+	s.plan.Gates.MaxLeaseExpiryRate = new(10.0)
+	id := s.submitStep("run --retire")
+	s.runUntil("the run ends", func() bool {
+		s.source.expiredLeaseCount++
+		return s.getRecord().Operation == nil
+	})
+	s.expectOutcome(id, OutcomeInterrupted, "lease expiries rose from 0/s")
+	s.expectHome("routing", s.source.Name)
+}

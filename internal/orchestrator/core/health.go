@@ -182,12 +182,28 @@ func (t *tick) pauseIfUnhealthy(group string) bool {
 type GroupBake struct {
 	Group    string        `json:"group"`
 	Baseline *HealthLevels `json:"baseline,omitempty"`
+	// Next continues an immutable list, which has each group at most once.
+	Next *GroupBake `json:"next,omitempty"`
+}
+
+// removeGroups returns the list from b without the groups that shouldRemove selects. b may be nil.
+func (b *GroupBake) removeGroups(shouldRemove func(group string) bool) *GroupBake {
+	if b == nil {
+		return nil
+	}
+	next := b.Next.removeGroups(shouldRemove)
+	if shouldRemove(b.Group) {
+		return next
+	}
+	return &GroupBake{Group: b.Group, Baseline: b.Baseline, Next: next}
 }
 
 // findPendingBake reports whether the bake of group, or of the promote if group is empty, has yet to pass.
 func (r Record) findPendingBake(group string) (baseline *HealthLevels, isPending bool) {
-	if bake := r.PendingGroupBake; bake != nil && bake.Group == group {
-		return bake.Baseline, true
+	for bake := r.PendingGroupBake; bake != nil; bake = bake.Next {
+		if bake.Group == group {
+			return bake.Baseline, true
+		}
 	}
 	return r.PendingBakeBaseline, group == "" && r.HasPendingBake
 }
@@ -196,15 +212,21 @@ func (t *tick) recordPendingBake(group string) {
 	if group == "" {
 		t.next.HasPendingBake, t.next.PendingBakeBaseline = true, t.next.Operation.Baseline
 	} else {
-		t.next.PendingGroupBake = &GroupBake{Group: group, Baseline: t.next.Operation.Baseline}
+		t.recordGroupBake(group, t.next.Operation.Baseline)
 	}
+}
+
+// recordGroupBake replaces the pending bake of group, and drops those of groups that have left the plan.
+func (t *tick) recordGroupBake(group string, baseline *HealthLevels) {
+	others := t.record.PendingGroupBake.removeGroups(func(other string) bool { return other == group || !slices.Contains(t.site.ListGroups(), other) })
+	t.next.PendingGroupBake = &GroupBake{Group: group, Baseline: baseline, Next: others}
 }
 
 func (t *tick) clearPendingBake(group string) {
 	if group == "" {
 		t.next.HasPendingBake, t.next.PendingBakeBaseline = false, nil
-	} else if _, isPending := t.record.findPendingBake(group); isPending {
-		t.next.PendingGroupBake = nil
+	} else {
+		t.next.PendingGroupBake = t.record.PendingGroupBake.removeGroups(func(other string) bool { return other == group })
 	}
 }
 
@@ -230,19 +252,18 @@ func (t *tick) recordMovedRoute(group string) {
 }
 
 // requireBakeAfterAdoptedMove adds a pending bake if statuses show a move that the log lacks, because the outcome of its bake is lost too.
-// One bake observes the whole site, so one that is already pending suffices. A status may be nil.
+// The baselines are lost as well, so the last such group's bake suffices. A status may be nil.
 func (t *tick) requireBakeAfterAdoptedMove(statuses ...*replication.Status) {
-	groups := t.site.ListGroups()
-	if bake := t.record.PendingGroupBake; bake != nil && slices.Contains(groups, bake.Group) {
-		return
-	}
-	for _, group := range groups {
+	for _, group := range slices.Backward(t.site.ListGroups()) {
 		for _, status := range statuses {
 			if status == nil {
 				continue
 			}
 			if route := status.Control.Routes.Get(group); route.Home == t.target.Name && route.Epoch != t.record.getMovedRoutes().Get(group).Epoch {
-				t.next.PendingGroupBake = &GroupBake{Group: group}
+				if _, isPending := t.record.findPendingBake(group); !isPending {
+					t.recordGroupBake(group, nil)
+				}
+				return
 			}
 		}
 	}

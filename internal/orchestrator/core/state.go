@@ -96,7 +96,7 @@ type Record struct {
 	// HasPendingBake is true from a run's promote, or an adopted one, until a promote's bake passes. PendingBakeBaseline, if known, precedes that promote.
 	HasPendingBake      bool          `json:"has_pending_bake,omitempty"`
 	PendingBakeBaseline *HealthLevels `json:"pending_bake_baseline,omitempty"`
-	// PendingGroupBake is set from the start of a run's move, or the adoption of a move, until its bake passes, its group moves back, or a run starts another move.
+	// PendingGroupBake lists a group from the start of its move by a run, or the adoption of its move, until its bake passes or it moves back.
 	PendingGroupBake *GroupBake `json:"pending_group_bake,omitempty"`
 	// MovedRoutes holds the route of each planned group after its latest finished move to the target.
 	MovedRoutes *replication.Routes `json:"moved_routes,omitempty"`
