@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zorvanne/cutover/client/internal/leaseinfo"
 	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -120,10 +121,9 @@ func getTimeUntilLapse(due []*Lease) time.Duration {
 	return shortest.getValidityDuration() - shortest.getRenewalPeriod()
 }
 
-// matchesGrant reports whether stored, from the reply to a renewal, is l. A missing lease has TTL 0.
-// Before feature version 3, only the TTL can reveal a later lease with the same ID.
+// matchesGrant reports whether stored, from the reply to a renewal, is l.
 func (l *Lease) matchesGrant(stored kv.Lease) bool {
-	return stored.GrantID == l.grantID && time.Duration(stored.TTLSeconds)*time.Second == l.ttl
+	return leaseinfo.MatchesGrant(stored, l.grantID, l.ttl)
 }
 
 // executeCallerRenewal is Do for a renewal. The reply says nothing of a Lease that is granted during the call.

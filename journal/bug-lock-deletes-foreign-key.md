@@ -17,9 +17,9 @@ all nodes were killed while a clientv3 acquisition and a `TryLock` with its leas
 
 Such a key must now also have the put's value, and a `Lock` writes a random one. A random suffix was rejected, because `f45320d` documents the key `NAME/LEASE`.
 An election's value is the application's, and a replacement may well use the same. So before the library deletes a key that no random value identifies,
-it renews the lease, and a reply that names another grant ends the `Lease`. Before feature version 3, only another TTL shows that.
+it [checks the lease](bug-grant-check-renews-lease.md), and a reply that names another grant ends the `Lease`. Before feature version 3, only another TTL shows that.
 
-This costs up to 16 bytes in each lock key, and that renewal. The audit no longer expects an empty value there.
+This costs up to 16 bytes in each lock key, and that check. The audit no longer expects an empty value there.
 If a `Campaign` of a replaced lease did write the key, that stays until the later lease ends.
 
 **Still open.** A stock candidate with the same lease and the same value. Nothing in the key differs, and keeping it would bring back the ownerless key.

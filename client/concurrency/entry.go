@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -215,10 +216,29 @@ func deleteRevivedKey(ctx context.Context, lease *client.Lease, stored kv.KeyVal
 // confirmGrant returns nil if the store still has the lease, so that no later one with its ID can have written the key.
 func (e *entry) confirmGrant() error {
 	lifetime, renewal := e.lease.GetLifetime(), &kv.Request{Renew: &kv.RenewRequest{IDs: []kv.LeaseID{e.lease.GetID()}}}
+	// A renewal that arrives late would keep the lease after its holder has exited.
+	if e.isGrantStored(lifetime) {
+		return context.Cause(lifetime)
+	}
 	for {
 		// A reply that describes another grant ends lifetime.
 		if _, err := e.lease.GetClient().Do(lifetime, renewal); err == nil || !wakeup.Sleep(lifetime, keyCheckInterval) {
 			return context.Cause(lifetime)
+		}
+	}
+}
+
+// isGrantStored reads the lease, which does not restart its TTL. It returns false if lifetime ends first.
+func (e *entry) isGrantStored(lifetime context.Context) bool {
+	inspection := &kv.Request{InspectLease: &kv.InspectLeaseRequest{ID: e.lease.GetID()}}
+	for {
+		if response, err := e.lease.GetClient().Do(lifetime, inspection); err == nil {
+			return slices.ContainsFunc(response.Leases, func(stored kv.Lease) bool {
+				return leaseinfo.MatchesGrant(stored, leaseinfo.GetGrantID(lifetime), e.lease.GetTTL())
+			})
+		}
+		if !wakeup.Sleep(lifetime, keyCheckInterval) {
+			return false
 		}
 	}
 }

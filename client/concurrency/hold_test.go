@@ -234,6 +234,28 @@ func TestCampaignRepeatsAfterADiscardedReply(t *testing.T) {
 	}
 }
 
+func TestReplacementOfAnOwnKeyRenewsNoLease(t *testing.T) {
+	f := newFixture(t)
+	lease, err := clienttest.StartClient(t, f.site.GetConfig()).GrantWithID(f.ctx, 41, time.Hour)
+	f.requireRevision(0, err)
+	var hasDiscarded atomic.Bool
+	var renewalCount atomic.Int64
+	f.site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute func() (*kv.Response, error)) (*kv.Response, error) {
+		response, err := execute()
+		if request.Renew != nil {
+			renewalCount.Add(1)
+		} else if request.IsWrite() && !hasDiscarded.Swap(true) {
+			return nil, kv.ErrUnknownOutcome
+		}
+		return response, err
+	})
+	// The key is created, deleted, and created again.
+	expected := f.site.GetRevision() + 3
+	if token := f.requireRevision(concurrency.NewElection(lease, "name").Campaign(f.ctx, nil)); token != expected || renewalCount.Load() != 0 {
+		t.Errorf("Campaign returned token %d after %d renewals, expected %d after none", token, renewalCount.Load(), expected)
+	}
+}
+
 func TestLockFailsAtTheLeaseEndWithoutANode(t *testing.T) {
 	f := newFixture(t)
 	token := f.requireRevision(concurrency.NewLock(f.grantLease(time.Hour), "name").Lock(f.ctx))

@@ -239,7 +239,7 @@ func (m *Machine) InspectLease(request *kv.InspectLeaseRequest) kv.Lease {
 	if !found {
 		return kv.Lease{ID: request.ID}
 	}
-	result := kv.Lease{ID: request.ID, TTLSeconds: stored.TTLSeconds, RemainingSeconds: m.leases.GetRemainingSeconds(stored)}
+	result := kv.Lease{ID: request.ID, TTLSeconds: stored.TTLSeconds, RemainingSeconds: m.leases.GetRemainingSeconds(stored), GrantID: stored.GrantID}
 	if request.WithKeys {
 		result.Keys = m.keys.GetLeaseKeys(request.ID)
 	}

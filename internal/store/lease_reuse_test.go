@@ -53,6 +53,9 @@ func TestHolderDoesNotAdoptALaterLeaseWithItsID(t *testing.T) {
 	})
 
 	s.seed()
+	if inspected := s.target.do(&kv.Request{InspectLease: &kv.InspectLeaseRequest{ID: successor.ID}}).Leases[0]; inspected.GrantID != successor.GrantID {
+		t.Errorf("the standby describes %+v, expected the grant of %+v", inspected, successor)
+	}
 	s.promote()
 	if renewed := s.target.do(&kv.Request{Renew: &kv.RenewRequest{IDs: []kv.LeaseID{successor.ID}}}).Leases[0]; renewed.GrantID != successor.GrantID {
 		t.Errorf("the promoted target renews %+v, expected %+v", renewed, successor)

@@ -74,6 +74,9 @@ func (s *store) applyRequest(request *kv.Request, response *kv.Response) (err er
 		for _, id := range request.Renew.IDs {
 			response.Leases = append(response.Leases, kv.Lease{ID: id, TTLSeconds: s.leases[id].TTLSeconds, GrantID: s.leases[id].GrantID})
 		}
+	case request.InspectLease != nil:
+		stored := s.leases[request.InspectLease.ID]
+		response.Leases = []kv.Lease{{ID: request.InspectLease.ID, TTLSeconds: stored.TTLSeconds, GrantID: stored.GrantID}}
 	default:
 		response.Result, _, err = s.keys.Execute(&request.Op, mvcc.Environment{
 			Compaction: s.compaction,
