@@ -6,6 +6,7 @@ FAULTS = {
     "follower": ("follower", "rate 1gbit burst 1400 latency 50ms"),
     "inbound": ("leader", "rate 1gbit burst 1400 latency 50ms"),
     "slow": ("leader", "rate 1mbit burst 32k latency 50ms"),
+    "follower_inbound": ("follower", "rate 500kbit burst 32k latency 300ms"),
     "": ("leader", "rate 2mbit burst 32k latency 50ms"),
 }
 
@@ -18,7 +19,7 @@ def run_fault(site):
     addresses, leader = read_result(site, process)["addresses"], site.get_status()["source"]["leader"]
     name = leader if role == "leader" else next(name for name in SOURCE if name != leader and get_address(name) in addresses)
     if not IS_CONTROL:
-        prefix, device = ([], f"veth-{name}") if VARIANT == "inbound" else (site.get_prefix(name), "eth0")
+        prefix, device = ([], f"veth-{name}") if VARIANT.endswith("inbound") else (site.get_prefix(name), "eth0")
         subprocess.run(prefix + f"tc qdisc add dev {device} root tbf {bucket}".split(), check=True)
     time.sleep(30)
     send_line(process)
