@@ -14,5 +14,10 @@ absent until it answers: one configuration must work before the target exists, s
 **Cost.** `New` takes 500 ms instead of 200 ms if a cluster's hosts drop packets, and 2.1 s instead of 300 ms if its nodes accept and
 do not answer. Two tests that stated the former times now state these.
 
+**Why the rest stays.** Take two sites whose source addresses serve a newly initialized keyspace, and whose target addresses do not answer. In one the target does not exist yet.
+In the other it holds the real keyspace behind a partition. A new client has the same configuration and receives the same messages in both, and it must start in the first.
+A longer wait only moves the limit of 500 ms, and delays every start before a migration. Only a keyspace id in the configuration would separate the two,
+and programs for `f45320d` have none. This is an argument; no code was tried.
+
 **Test.** `TestStartComparesADistantCluster` in `client/internal/route`.
 `TestKnownIssueStartIgnoresAClusterOver500MillisecondsAway` is expected to fail.

@@ -25,5 +25,9 @@ If a `Campaign` of a replaced lease did write the key, that stays until the late
 **Still open.** A stock candidate with the same lease and the same value. Nothing in the key differs, and keeping it would bring back the ownerless key.
 Such candidates are not exclusive anyway: in the other order, the stock one adopts the library's key.
 
+**Rejected attempt.** We let a `Campaign` write a second key outside the election's prefix in the same transaction, and took a key for its own only if both had one revision.
+The stock candidate then kept its key in the test. But the store has no hidden keys: a read of the whole keyspace returned two keys for one candidate.
+Every program for `f45320d` that lists or watches such a range would get keys that it never wrote, and deleting one could leave the ownerless key again.
+
 **Tests.** `TestKeyOfAnotherUserOfTheLeaseIDIsKept` and the three `TestUnknownOutcomeSpares` tests, whose subtest `equal value` is expected to fail.
 `TestReleasedKeyThatARestoreRevivesIsReplaced` had modelled the restore as a plain put, which is this bug's trigger. It now loses an acknowledged release, with the same assertion.

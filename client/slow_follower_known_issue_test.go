@@ -1,0 +1,35 @@
+package client
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/testsupport"
+)
+
+// pongConnection is a heartbeatConnection that answers pings.
+type pongConnection struct{ *heartbeatConnection }
+
+func (pongConnection) GetLastPong() time.Time { return time.Now() }
+
+// See journal/bug-slow-follower-holds-requests.md.
+func TestKnownIssueSlowFollowerDelaysARead(t *testing.T) {
+	var elapsed time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		c := startHeartbeatClient(t, 0)
+		c.mutex.Lock()
+		slow := c.sessions[0].connection.(*heartbeatConnection)
+		slow.isBlocked.Store(true)
+		c.sessions[0].connection = pongConnection{slow}
+		c.mutex.Unlock()
+		start := time.Now()
+		_, err := c.GetRevision(t.Context())
+		testsupport.RequireNoError(t, err)
+		elapsed = time.Since(start)
+	})
+	if elapsed <= 2*time.Second {
+		t.Fatalf("the read took %v, expected the known issue that it takes over 2 s", elapsed)
+	}
+	t.Skipf("expected failure: the read took %v although another node would have answered", elapsed)
+}
