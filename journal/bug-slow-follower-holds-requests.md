@@ -12,3 +12,4 @@ plus 0.7 to 0.9 s, or until the stall timeout of 3 to 6 s. The follower's own de
 A shorter stall timeout risks [the collapse in a write burst](bug-write-burst-collapses.md).
 
 **Test.** `TestKnownIssueSlowFollowerDelaysARead` in `client` is expected to fail. It models a node that answers pings and holds a read, not the link itself.
+`slow-follower-holds-requests.sh` limits a real link. Its longest put took 2.1, 2.2 and 4.0 s in three runs, and under 0.1 s without the fault.
