@@ -12,6 +12,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/zorvanne/cutover/client"
 	"github.com/zorvanne/cutover/internal/admission"
@@ -27,10 +28,13 @@ func TestSlowStreamDelaysNoOther(t *testing.T) {
 	const stalledCount, putCount = 8, 40
 	s := startSite(t)
 	endpoints := s.ListGateways()[:1]
-	stalling := s.connectEtcd(endpoints, grpc.WithStaticStreamWindowSize(64<<10))
+	// These streams are not resumed, so they must not identify as clientv3, whose streams end after an outage of 1 s.
+	stalling, err := grpc.NewClient(endpoints[0], grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
+	testsupport.RequireNoError(t, err)
+	t.Cleanup(func() { stalling.Close() })
 	var stalled []pb.Watch_WatchClient
 	for range stalledCount {
-		stream, err := pb.NewWatchClient(stalling.ActiveConnection()).Watch(s.ctx, grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(1<<30))
+		stream, err := pb.NewWatchClient(stalling).Watch(s.ctx, grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(1<<30))
 		testsupport.RequireNoError(t, err)
 		testsupport.RequireNoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("key")}}}))
 		_, err = stream.Recv()
