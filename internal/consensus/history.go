@@ -79,7 +79,7 @@ func (n *Node) getStateToWrite(changed *raftpb.HardState) *raftpb.HardState {
 	if changed != nil {
 		state.Term, state.Vote = changed.Term, changed.Vote
 	}
-	commitIndex := n.getHighestCommitIndex()
+	commitIndex := max(n.acceptedCommitIndex.Load(), n.storedCommitIndex)
 	_, last := n.storage.getPosition()
 	// The disk may still end with entries that Raft has replaced in memory.
 	if term, err := n.storage.Term(last.Index); err == nil && term == last.Term {

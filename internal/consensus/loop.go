@@ -112,6 +112,7 @@ func newLoop(n *Node, decision joinDecision, appender *appender, applier *applie
 		l.announceFloor()
 	}
 	n.commitIndex.Store(n.checkpoints.getID().Index)
+	n.acceptedCommitIndex.Store(n.commitIndex.Load())
 	return l, nil
 }
 
@@ -433,6 +434,7 @@ func (l *loop) flush() {
 				l.throttle.addCredit(sumEntrySizes(message))
 				possiblyLost := l.node.storage.listPossiblyLost(message, previousCommitIndex, l.term)
 				l.replica.acceptWrite(message)
+				l.node.acceptedCommitIndex.Store(l.node.commitIndex.Load())
 				l.appender.enqueue(appendTask{message: message, snapshot: l.takeAcceptedSnapshot(message), possiblyLost: possiblyLost})
 			case raft.LocalApplyThread:
 				l.applier.queue.push(applyTask{message: message})

@@ -51,10 +51,12 @@ type Node struct {
 	// inbox carries everything else that the loop must act on.
 	inbox *mailbox[event]
 
-	leadership    atomic.Pointer[leadership]
-	commitIndex   atomic.Uint64
-	recovery      *recoveryState
-	isDiskStalled atomic.Bool
+	leadership  atomic.Pointer[leadership]
+	commitIndex atomic.Uint64
+	// acceptedCommitIndex follows commitIndex once storage no longer has the entries that the committed ones replace.
+	acceptedCommitIndex atomic.Uint64
+	recovery            *recoveryState
+	isDiskStalled       atomic.Bool
 	// isForwardingStalled is State.IsForwardingStalled.
 	isForwardingStalled atomic.Bool
 	// delay and machineDelay are the arguments of SetDelay, and sharedSlowness is State.SharedSlowness.

@@ -11,6 +11,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/disk"
 	"github.com/zorvanne/cutover/internal/testsupport"
 )
@@ -104,4 +105,19 @@ func TestOnlyEntriesBeforeAFreshTermArePossiblyLost(t *testing.T) {
 			t.Errorf("%s: listPossiblyLost returned the indexes %v, expected %v", name, actual, test.expected)
 		}
 	}
+}
+
+// See journal/bug-replaced-entries-fill-disk.md.
+func TestKnownIssueReplacedEntriesAccumulate(t *testing.T) {
+	const restartCount = 20
+	c := newTestCluster(t, codec.V2, 3)
+	n := openFirstNode(t, c)
+	for index := range uint64(restartCount) {
+		data := c.format.Marshal(&commandBatch{Commands: [][]byte{binary.BigEndian.AppendUint64(nil, index)}})
+		testsupport.RequireNoError(t, n.saveReplacedEntries([]*raftpb.Entry{{Index: &index, Term: &index, Data: data}}))
+	}
+	if count := len(c.listReplacedIDs(0)); count != restartCount {
+		t.Fatalf("%d of %d saved entries remain, although each may be an only copy", count, restartCount)
+	}
+	t.Skip("expected failure: nothing bounds the files of replaced entries")
 }
