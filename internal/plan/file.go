@@ -132,10 +132,26 @@ func CheckIntegerSettings(root *yaml.Node, path ...string) error {
 // checkInteger refuses what the YAML decoder would misread: it truncates a fraction, and takes a leading 0 for octal.
 func checkInteger(root *yaml.Node, path ...string) error {
 	var value float64
-	if node, found := findNode(root, path...); found && node.Decode(&value) == nil && (value != math.Trunc(value) || octalPattern.MatchString(node.Value)) {
+	if node, found := resolveField(root, path...); found && node.Decode(&value) == nil && (value != math.Trunc(value) || octalPattern.MatchString(node.Value)) {
 		return fmt.Errorf("line %d: %s: expected a whole number without a leading 0, got %q", node.Line, fieldPath(path), node.Value)
 	}
 	return nil
+}
+
+// resolveField returns the node that the decoder reads for path, a list of mapping keys. It follows aliases and merge keys.
+func resolveField(node *yaml.Node, path ...string) (*yaml.Node, bool) {
+	for _, key := range path {
+		var fields map[string]yaml.Node
+		if node.Decode(&fields) != nil {
+			return nil, false
+		}
+		child, found := fields[key]
+		if !found {
+			return nil, false
+		}
+		node = cmp.Or(child.Alias, &child)
+	}
+	return node, true
 }
 
 // findNode follows path, a list of mapping keys and sequence indexes, from node.

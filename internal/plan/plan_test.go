@@ -64,6 +64,8 @@ func TestParseErrorsNameTheLineAndCause(t *testing.T) {
 		{"routing]", strings.Repeat("g", 129) + "]", "line 12: sites.0.groups.1: group name has 129 bytes"},
 		{"gates:", "retention_bytes: 2.5\ngates:", `line 13: retention_bytes: expected a whole number without a leading 0, got "2.5"`},
 		{"gates:", "pace: {clients_per_second: 0100}\ngates:", "line 13: pace.clients_per_second: expected a whole number"},
+		{"gates:", "<<: {retention_bytes: 100000000.5}\ngates:", "line 13: retention_bytes: expected a whole number"},
+		{"gates:", "pace: {<<: [{clients_per_second: 0100}]}\ngates:", "line 13: pace.clients_per_second: expected a whole number"},
 		{"max_lag: 2s", "max_error_rate: 2,5", `line 14: "2,5" is not a number`},
 		{"gates:", "format: 2\ngates:", "line 13: format: format 2 is not supported"},
 		{"gates:", "orchestrators: []\ngates:", `line 13: mapping key "orchestrators" already defined`},
