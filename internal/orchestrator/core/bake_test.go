@@ -172,3 +172,46 @@ func TestMoveOfAnotherGroupKeepsAFailingBake(t *testing.T) {
 	s.expectOutcome(id, OutcomeInterrupted, "lease expiries rose from 0/s")
 	s.expectHome("routing", s.source.Name)
 }
+
+func TestRepeatedRunKeepsThePendingBaseline(t *testing.T) {
+	waitForBake := func(s *simulation, group string) {
+		s.runUntil("the bake has a baseline", func() bool {
+			operation := s.getRecord().Operation
+			return operation.isAtTask(taskBake) && operation.Tasks[operation.TaskIndex].Group == group && operation.Baseline != nil
+		})
+	}
+	for name, interruptRun := range map[string]func(s *simulation){
+		"partial move": func(s *simulation) {
+			s.runUntil("the first move has begun", func() bool { return s.getRoute("billing").Admitted > 0 })
+			s.runSteps("rollback routing")
+		},
+		"baseline measured after an adoption": func(s *simulation) {
+			waitForBake(s, "routing")
+			s.eraseLog()
+			s.submitStep("run")
+			waitForBake(s, "routing")
+			s.runSteps("rollback billing")
+		},
+		"rename during a group's bake":     func(s *simulation) { waitForBake(s, "routing"); s.resumeRenamedSite() },
+		"rename during the promote's bake": func(s *simulation) { waitForBake(s, ""); s.resumeRenamedSite() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSimulation(t, 1)
+			s.startStrictRun("run")
+			interruptRun(s)
+			expireLeasesUntil := func(description string, condition func() bool) {
+				s.runUntil(description, func() bool {
+					s.source.expiredLeaseCount++
+					s.target.expiredLeaseCount++
+					return condition()
+				})
+			}
+			start := s.now
+			expireLeasesUntil("the expiries are part of a new baseline", func() bool { return s.now.Sub(start) > time.Minute })
+			s.plan.Gates.MaxLeaseExpiryRate = new(10.0)
+			id := s.submitStep("run --retire")
+			expireLeasesUntil("the run ends", func() bool { return s.getRecord().Operation == nil })
+			s.expectOutcome(id, OutcomeInterrupted, "lease expiries rose from 0/s")
+		})
+	}
+}

@@ -121,8 +121,11 @@ func (t *tick) findHealthProblem() (problem string, isKnown bool) {
 		return "", true
 	case t.waitForRates():
 		return "", false
-	case operation.Baseline == nil: // A leader of feature version 2 started the task.
+	case operation.Baseline == nil: // A leader of feature version 2 started the task, or an adoption added the bake.
 		t.recordBaseline()
+		if operation.hasTask(taskBake) {
+			t.recordPendingBake(operation.Tasks[operation.TaskIndex].Group)
+		}
 		t.decide(DecisionAdvance, "measured the baseline of the gates")
 		return "", false
 	}
@@ -205,7 +208,10 @@ func (r Record) findPendingBake(group string) (baseline *HealthLevels, isPending
 			return bake.Baseline, true
 		}
 	}
-	return r.PendingBakeBaseline, group == "" && r.HasPendingBake
+	if group != "" {
+		return nil, false
+	}
+	return r.PendingBakeBaseline, r.HasPendingBake
 }
 
 func (t *tick) recordPendingBake(group string) {
@@ -234,6 +240,7 @@ func (t *tick) clearPendingBake(group string) {
 func (t *tick) requireBakeAfterPromote() {
 	switch {
 	case t.record.Transition.To.Primary == t.target.Name || t.next.Transition.To.Primary != t.target.Name:
+	case t.record.Transition.To.Epoch == 0 && t.record.HasPendingBake: // The site's earlier name recorded the promote.
 	case t.decision.Kind == DecisionAdopt: // The log has lost the promote, and the outcome of its bake.
 		t.next.HasPendingBake, t.next.PendingBakeBaseline = true, nil
 	case t.record.Operation.hasTask(taskBake):

@@ -40,7 +40,7 @@ func CheckInit(site plan.Site, observation Observation, orchestrator Orchestrato
 		return fmt.Errorf("cluster %s holds the site's keyspace %d, and a second keyspace on cluster %s would split the clients; see %s for the next step",
 			f.target.Name, keyspace, f.source.Name, commandStatus)
 	}
-	if known := orchestrator.Orchestration; known != nil && max(known.Transition.To.Epoch, known.EarlierEpoch) != 0 {
+	if known := orchestrator.Orchestration; known != nil && (known.Transition.To.Epoch != 0 || known.EarlierEpoch != 0 && !known.IsEpochInherited) {
 		return fmt.Errorf("the orchestrator has recorded epoch %d of this site's keyspace; restore a cluster from a backup; "+
 			"or, to start without its data, give the site another name in the plan, repeat init, and then run cutover resume --replace-plan",
 			cmp.Or(known.Transition.To.Epoch, known.EarlierEpoch))

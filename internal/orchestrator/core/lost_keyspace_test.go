@@ -60,3 +60,25 @@ func TestStatusOfARecreatedSiteIgnoresItsEarlierName(t *testing.T) {
 		t.Errorf("primary is %q, blocked by %q, with alerts %+v; expected a working source and plan_differs", status.Primary, status.WritesBlocked, status.Alerts)
 	}
 }
+
+func (s *simulation) resumeRenamedSite() {
+	s.plan.Sites = slices.Clone(s.plan.Sites)
+	s.plan.Sites[0].Name, s.Name = "renamed", "renamed"
+	s.runSteps("resume")
+}
+
+func TestInitIsAllowedAfterAResumeUnderANewName(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.runSteps("run")
+	s.source.eraseDisks()
+	s.target.eraseDisks()
+	s.runFor(time.Second)
+	if CheckInit(s.Site, s.views, s.getOrchestratorView()) == nil {
+		t.Error("CheckInit under the original name returned nil, expected a refusal")
+	}
+	s.resumeRenamedSite()
+	s.runFor(time.Second)
+	if err := CheckInit(s.Site, s.views, s.getOrchestratorView()); err != nil {
+		t.Errorf("CheckInit under the new name returned %v, expected nil", err)
+	}
+}

@@ -64,6 +64,10 @@ func (t *tick) runMove(group string, destination *clusterFacts) {
 			return
 		}
 		if isForward && t.record.Operation.hasTask(taskBake) {
+			// The present levels include the effect of the clients that an interrupted move has admitted.
+			if baseline, _ := t.record.findPendingBake(group); baseline != nil && !t.isRoutedTo(group, t.source) {
+				t.next.Operation.Baseline = baseline
+			}
 			t.recordPendingBake(group)
 		}
 		t.startTask()

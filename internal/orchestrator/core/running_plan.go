@@ -101,9 +101,9 @@ func (s *SiteState) storePlan(submission Submission, planned plan.Site) {
 // newSuccessor returns the record with which the next migration of the keyspace starts.
 func (r Record) newSuccessor() Record {
 	if r.Transition.To.Epoch > 0 {
-		r.EarlierKeyspace, r.EarlierEpoch = r.Keyspace, r.getAppliedEpoch()
+		r.EarlierKeyspace, r.EarlierEpoch, r.IsEpochInherited = r.Keyspace, r.getAppliedEpoch(), false
 	}
-	return Record{EarlierKeyspace: r.EarlierKeyspace, EarlierEpoch: r.EarlierEpoch, StepSerial: r.StepSerial}
+	return Record{EarlierKeyspace: r.EarlierKeyspace, EarlierEpoch: r.EarlierEpoch, IsEpochInherited: r.IsEpochInherited, StepSerial: r.StepSerial}
 }
 
 // replaceRenamedSites makes site the successor of any other name for its clusters, or says why it cannot be.
@@ -121,12 +121,16 @@ func (s State) replaceRenamedSites(site *SiteState, replacesPlan bool) (next Sta
 			return s, fmt.Sprintf("site %s has the primary of site %s; nothing changed; next: use the name %s, or rename it to a new name with --replace-plan", site.Site.Name, name, name)
 		}
 		other.endOperation(OutcomeInterrupted, fmt.Sprintf("the site was renamed to %s; next: cutover status", site.Site.Name))
-		other.Record, other.IsInactive = other.Record.newSuccessor(), true
 		if epoch == 0 {
-			successor := other.Record
-			successor.Operation = site.Record.Operation
+			successor := other.Record.newSuccessor()
+			successor.Operation, successor.IsEpochInherited = site.Record.Operation, successor.EarlierEpoch != 0
+			if !other.namesOtherClusters(site.Site) {
+				successor.PendingGroupBake = other.Record.PendingGroupBake
+				successor.HasPendingBake, successor.PendingBakeBaseline = other.Record.HasPendingBake, other.Record.PendingBakeBaseline
+			}
 			site.Record = successor
 		}
+		other.Record, other.IsInactive = other.Record.newSuccessor(), true
 		site.Paused, other.Paused = site.Paused || other.Paused, false
 		s = s.replaceSite(other)
 	}

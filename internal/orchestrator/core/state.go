@@ -74,6 +74,8 @@ type Record struct {
 	// EarlierKeyspace had reached EarlierEpoch under the site's previous plan, so no lower epoch of it is adopted.
 	EarlierKeyspace kv.KeyspaceID     `json:"earlier_keyspace,omitempty"`
 	EarlierEpoch    replication.Epoch `json:"earlier_epoch,omitempty"`
+	// IsEpochInherited is true if EarlierEpoch was recorded under another site name. It then does not prevent an init.
+	IsEpochInherited bool `json:"is_epoch_inherited,omitempty"`
 	// Instances holds, by Role, the clusters that Seed was decided for.
 	Instances [2]replication.InstanceID `json:"instances,omitzero"`
 	// OriginalSource is the first instance of the source that held the keyspace.
