@@ -135,6 +135,11 @@ func (l *departureLog) summarizeDepartures(summary hostSummary, includesAll bool
 	l.expireDepartures(now)
 	for host, entries := range l.byHost {
 		for _, entry := range slices.Backward(entries) {
+			// The npm client redials only when it next selects this server, so no connection may exist to report returningUntil.
+			if entry.isDrained && entry.library == replication.LibraryNode && now.Before(entry.returningUntil) {
+				clients := summary.getClients(host, entry.library)
+				clients.ReturningCount = max(clients.ReturningCount, 1)
+			}
 			if !includesAll && (entry.isReplaced || entry.calledAt.IsZero()) {
 				continue
 			}

@@ -160,6 +160,10 @@ func (c *connection) isPersistent(now time.Time) bool {
 // isReturning reports whether the client's streams have come back a few times. That also happens by chance
 // to a client that lists the gateways, so it must not prolong a stream. See journal/bug-retire-scenario-times-out.md.
 func (c *connection) isReturning() bool {
+	// An npm keepalive stream reopens without delay, so it never increments slowReturnCount.
+	if c.endedStreamCount >= maxShortStreamCount && c.getUsage().library == replication.LibraryNode {
+		return true
+	}
 	return c.slowReturnCount > 0 && c.endedStreamCount+(slowReturnWeight-1)*c.slowReturnCount > maxShortStreamCount
 }
 

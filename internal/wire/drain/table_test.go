@@ -421,3 +421,50 @@ func TestRedialReplacesTheDrainedConnectionDespiteALaterExit(t *testing.T) {
 		t.Errorf("dialedAt is %s, expected %s", actual, dialedAt)
 	}
 }
+
+func TestReturningNpmStreamIsReportedBeforeItsClientRedials(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var table Table
+		table.SetState(fullDrain)
+		c := addConnection(t, &table)
+		library := recordRange(t, c, "user-agent", "grpc-node-js/1.9.0")
+		expectReturningCount := func(phase string, expected int64) {
+			t.Helper()
+			if host := listHosts(&table)[0]; host.Library != library || host.ReturningCount != expected {
+				t.Errorf("%s the host is %+v, expected ReturningCount %d for %s", phase, host, expected, library)
+			}
+		}
+		for range maxShortStreamCount {
+			expectReturningCount("below maxShortStreamCount", 0)
+			s := table.addStream(c, library)
+			<-s.moveSignal
+			table.removeStream(s)
+		}
+		expectReturningCount("at maxShortStreamCount", 1)
+		s := table.addStream(c, library)
+		table.mutex.Lock()
+		table.drainConnection(c)
+		table.mutex.Unlock()
+		table.removeStream(s)
+		table.remove(c)
+		time.Sleep(recountPeriod - time.Second)
+		expectReturningCount("within recountPeriod of the GOAWAY", 1)
+		time.Sleep(time.Second)
+		expectReturningCount("after recountPeriod", 0)
+	})
+}
+
+func TestDirectConnectionClosesOnlyAfterARefusedCall(t *testing.T) {
+	for _, hasRefusedCall := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			var table Table
+			c := addConnection(t, &table)
+			recordRange(t, c, "client-api-version", "3.7")
+			c.isDirect.Store(true)
+			c.hasRefusedCall = hasRefusedCall
+			if table.SetState(fullDrain); c.isClosing != hasRefusedCall {
+				t.Errorf("isClosing is %t with hasRefusedCall %t, expected equal values", c.isClosing, hasRefusedCall)
+			}
+		})
+	}
+}
