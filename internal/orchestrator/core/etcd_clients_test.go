@@ -138,3 +138,16 @@ func TestKnownIssueInitialCallBurstBlocksRetire(t *testing.T) {
 	}
 	t.Skipf("expected failure: %q lists the gateways", clients)
 }
+
+func TestKnownIssueLockContenderBlocksRetire(t *testing.T) {
+	gateway := newClients(60)
+	gateway.RecentCallCount = 2 * minComparableCallCount
+	// A node counts the new watch stream of each wait for the lock as a return.
+	node := gateway
+	node.HasStream, node.ReturningCount = true, 1
+	clients := newEtcdFacts([]hostClients{node, node, node}, []hostClients{gateway, gateway}).describeDependentEtcdClients()
+	if len(clients) == 0 {
+		t.Fatal("no client is dependent, expected the known issue that one that keeps opening watch streams is")
+	}
+	t.Skipf("expected failure: %q lists the gateways", clients)
+}

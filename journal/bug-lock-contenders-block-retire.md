@@ -1,0 +1,16 @@
+# clientv3 lock contenders that list the gateways block `retire`
+
+**Found by** a model tester of `retire`. Three clients listed five nodes and two gateways, and held one `concurrency.Mutex` in turn for 0.5 s.
+Every `retire` was refused, in 3 of 3 runs. With a hold of 3 s it took 7 s. This is a regression: `f45320d` retired at the first attempt.
+
+**Cause.** Each wait for the lock opens a watch stream, and a node counts any new stream after an ended one as a return.
+The host is also almost never without a stream on the source for 2.5 s.
+
+**Left open.** A refusal loses no data, and a missed source-only client loses its leases. These fixes were rejected without a trial:
+
+- Counting only resumed watches. A lock's watch starts from a revision too.
+- Ignoring returns if all servers get equally many calls. That also holds for a source-only and a gateway-only instance of one program on a host.
+
+**Workaround.** Restart the clients with only the gateways, or check their endpoints and pass `--abandon-etcd-hosts`.
+
+**Test.** `TestKnownIssueLockContenderBlocksRetire` is an expected failure.
