@@ -15,7 +15,10 @@ One bake suffices, because it observes the whole site. The same `run` now takes 
 | Compare the epochs in every `run` | Each group would bake again after an upgrade or a restart of the primary. |
 | Store the bake in the clusters | It changes a replicated command, and the end of a bake would wait for them. |
 
-**Cost.** One field in log format 3. The baseline from before the move is lost with the log, so that bake measures a new one.
+**Cost.** One field in log format 3.
 `run` repeats one bake that had passed if the orchestrator's quorum restarts after a revision jump or a takeover, which raise the epochs, or after a move by an older build.
 
-**Test.** `core` TestRunBakesAMoveThatTheLogHasLost.
+**Left open.** The baseline from before the move is lost with the log, so that bake measures a new one, and passes at a level that the move has raised.
+Storing the baseline in the clusters would fix that, and was not tried.
+
+**Test.** `core` TestRunBakesAMoveThatTheLogHasLost. `TestKnownIssueLostLogLosesTheBaseline` is an expected failure.

@@ -110,7 +110,7 @@ func (t *tick) runRetire() {
 		return
 	}
 	if gate == nil && pendingHostCount > 0 {
-		t.reportActivity("waiting up to %s for the streams of etcd clients on %d hosts to leave cluster %s", streamMoveTimeout, pendingHostCount, t.source.Name)
+		t.reportActivity("waiting up to %s for the streams of etcd clients on %d hosts to leave cluster %s", 2*streamMoveTimeout, pendingHostCount, t.source.Name)
 		return
 	}
 	if gate == nil && t.measureCondition("retire gate", t.task.serial) < retireGateDuration {

@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -226,6 +227,8 @@ func TestRetireWaitsWhileStreamsKeepLeaving(t *testing.T) {
 			}
 			s.views[RoleGateway], status.UnmanagedHosts = []NodeView{{Status: &replication.Status{UnmanagedHosts: hosts}}}, hosts
 		}
-		s.expectOutcome(s.submitStep("retire"), test.expected)
+		id := s.submitStep("retire")
+		s.runUntil("the step reports its longest wait", func() bool { return strings.Contains(s.progress.Message, "waiting up to 20s") })
+		s.expectOutcome(id, test.expected)
 	}
 }
