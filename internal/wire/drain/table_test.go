@@ -454,6 +454,29 @@ func TestReturningNpmStreamIsReportedBeforeItsClientRedials(t *testing.T) {
 	})
 }
 
+// See journal/bug-lock-contenders-block-retire.md.
+func TestKnownIssueUnrelatedNpmStreamsCountAsReturns(t *testing.T) {
+	var returningCount int64
+	synctest.Test(t, func(t *testing.T) {
+		var table Table
+		table.SetState(fullDrain)
+		c := addConnection(t, &table)
+		library := recordRange(t, c, "user-agent", "grpc-node-js/1.9.0")
+		for range maxShortStreamCount {
+			// The previous stream has not reopened here.
+			time.Sleep(reopenPeriod)
+			s := table.addStream(c, library)
+			<-s.moveSignal
+			table.removeStream(s)
+		}
+		returningCount = listHosts(&table)[0].ReturningCount
+	})
+	if returningCount == 0 {
+		t.Fatal("the known issue no longer occurs")
+	}
+	t.Skip("expected failure: a client whose streams all moved is reported as returning")
+}
+
 func TestDirectConnectionClosesOnlyAfterARefusedCall(t *testing.T) {
 	for _, hasRefusedCall := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
