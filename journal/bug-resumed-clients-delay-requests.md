@@ -15,7 +15,7 @@ The harness's partitions leave bytes in the socket, so they now hide them, as a 
 
 | Longest write in that burst | `f45320d` | Before | After |
 |---|---|---|---|
-| Full size | 426 ms | 2,127 and 1,653 ms | |
+| Full size | 426 ms | 2,127 and 1,653 ms | 1,718 ms |
 | Full size, under a profiler | 1,181 ms | 2,416 ms | |
 | Scale 0.15 on 8 cores of a busy machine, traced | | 4,007 ms; 4,875 dials | 1,676 ms; 933 dials |
 
