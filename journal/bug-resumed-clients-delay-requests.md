@@ -19,6 +19,8 @@ The harness's partitions leave bytes in the socket, so they now hide them, as a 
 | Full size, under a profiler | 1,181 ms | 2,416 ms | |
 | Scale 0.15 on 8 cores of a busy machine, traced | | 4,007 ms; 4,875 dials | 1,676 ms; 933 dials |
 
+**Left open.** The one run at full size after the fix passed, with about 15% of the CPU time stolen. That shows too little slack to remove the known issue.
+
 **Cost.** One system call for each step of the router while the active session has been quiet for 900 ms.
 
 **Test.** `TestUnreadHeartbeatsCauseNoDial` and `TestPartitionHidesUnreadData`.
