@@ -37,11 +37,12 @@ func TestMain(m *testing.M) { testsupport.RunTestsOrCommand(m, cli.Main) }
 const (
 	firstRelease  = "v0.1.0"
 	secondRelease = "feature-version-2"
+	thirdRelease  = "v0.2.0"
 )
 
 func runForEachRelease(t *testing.T, test func(t *testing.T, release string)) {
 	t.Parallel()
-	for _, release := range []string{firstRelease, secondRelease} {
+	for _, release := range []string{firstRelease, secondRelease, thirdRelease} {
 		t.Run(release, func(t *testing.T) { test(t, release) })
 	}
 }
