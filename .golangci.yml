@@ -8,29 +8,101 @@ linters:
     depguard:
       rules:
         kv:
+          list-mode: lax
           files: ["**/kv/*.go"]
-          deny:
-            - {pkg: github.com/zorvanne/cutover/internal, desc: kv is the innermost package}
+          allow: [github.com/zorvanne/cutover/kv]
+          deny: [{pkg: github.com/zorvanne/cutover/, desc: see the import rules in docs/architecture.md}]
+        base:
+          list-mode: lax
+          files: ["**/internal/base/**", "!$test", "!**/clienttest/**"]
+          allow: [github.com/zorvanne/cutover/internal/base, github.com/zorvanne/cutover/kv]
+          deny: [{pkg: github.com/zorvanne/cutover/, desc: see the import rules in docs/architecture.md}]
+        flow:
+          list-mode: lax
+          files: ["**/internal/flow/**", "!$test", "!**/clienttest/**"]
+          allow: [github.com/zorvanne/cutover/internal/flow, github.com/zorvanne/cutover/kv, github.com/zorvanne/cutover/internal/base]
+          deny: [{pkg: github.com/zorvanne/cutover/, desc: see the import rules in docs/architecture.md}]
+        network:
+          list-mode: lax
+          files: ["**/internal/network/**", "!$test", "!**/clienttest/**"]
+          allow: [github.com/zorvanne/cutover/internal/network, github.com/zorvanne/cutover/kv, github.com/zorvanne/cutover/internal/base]
+          deny: [{pkg: github.com/zorvanne/cutover/, desc: see the import rules in docs/architecture.md}]
+        replication:
+          list-mode: lax
+          files: ["**/internal/replication/**", "!$test", "!**/clienttest/**"]
+          allow: [github.com/zorvanne/cutover/internal/replication, github.com/zorvanne/cutover/kv, github.com/zorvanne/cutover/internal/base, github.com/zorvanne/cutover/internal/flow]
+          deny: [{pkg: github.com/zorvanne/cutover/, desc: see the import rules in docs/architecture.md}]
+        consensus:
+          list-mode: lax
+          files: ["**/internal/consensus/**", "!$test", "!**/clienttest/**"]
+          allow: [github.com/zorvanne/cutover/internal/consensus, github.com/zorvanne/cutover/kv, github.com/zorvanne/cutover/internal/base, github.com/zorvanne/cutover/internal/flow, github.com/zorvanne/cutover/internal/network]
+          deny: [{pkg: github.com/zorvanne/cutover/, desc: see the import rules in docs/architecture.md}]
+        state:
+          list-mode: lax
+          files: ["**/internal/state/**", "!$test", "!**/clienttest/**"]
+          allow: [github.com/zorvanne/cutover/internal/state, github.com/zorvanne/cutover/kv, github.com/zorvanne/cutover/internal/base, github.com/zorvanne/cutover/internal/flow, github.com/zorvanne/cutover/internal/replication]
+          deny: [{pkg: github.com/zorvanne/cutover/, desc: see the import rules in docs/architecture.md}]
+        wire:
+          list-mode: lax
+          files: ["**/internal/wire/**", "!$test", "!**/clienttest/**"]
+          allow: [github.com/zorvanne/cutover/internal/wire, github.com/zorvanne/cutover/kv, github.com/zorvanne/cutover/internal/base, github.com/zorvanne/cutover/internal/flow, github.com/zorvanne/cutover/internal/replication, github.com/zorvanne/cutover/internal/network]
+          deny: [{pkg: github.com/zorvanne/cutover/, desc: see the import rules in docs/architecture.md}]
+        plan:
+          list-mode: lax
+          files: ["**/internal/plan/**", "!$test", "!**/clienttest/**"]
+          allow: [github.com/zorvanne/cutover/internal/plan, github.com/zorvanne/cutover/kv, github.com/zorvanne/cutover/internal/base, github.com/zorvanne/cutover/internal/network, github.com/zorvanne/cutover/internal/consensus/disk]
+          deny: [{pkg: github.com/zorvanne/cutover/, desc: see the import rules in docs/architecture.md}]
+        cluster:
+          list-mode: lax
+          files: ["**/internal/cluster/**", "!$test", "!**/clienttest/**"]
+          allow: [github.com/zorvanne/cutover/internal/cluster, github.com/zorvanne/cutover/kv, github.com/zorvanne/cutover/internal/base, github.com/zorvanne/cutover/internal/flow, github.com/zorvanne/cutover/internal/replication, github.com/zorvanne/cutover/internal/network, github.com/zorvanne/cutover/internal/wire]
+          deny: [{pkg: github.com/zorvanne/cutover/, desc: see the import rules in docs/architecture.md}]
+        metrics:
+          list-mode: lax
+          files: ["**/internal/metrics/**", "!$test", "!**/clienttest/**"]
+          allow: [github.com/zorvanne/cutover/internal/metrics, github.com/zorvanne/cutover/kv, github.com/zorvanne/cutover/internal/base, github.com/zorvanne/cutover/internal/flow, github.com/zorvanne/cutover/internal/replication, github.com/zorvanne/cutover/internal/network, github.com/zorvanne/cutover/internal/cluster, github.com/zorvanne/cutover/internal/consensus, github.com/zorvanne/cutover/internal/plan, github.com/zorvanne/cutover/internal/orchestrator/core]
+          deny: [{pkg: github.com/zorvanne/cutover/, desc: see the import rules in docs/architecture.md}]
+        store:
+          list-mode: lax
+          files: ["**/internal/store/**", "!$test", "!**/clienttest/**"]
+          allow: [github.com/zorvanne/cutover/internal/store, github.com/zorvanne/cutover/kv, github.com/zorvanne/cutover/internal/base, github.com/zorvanne/cutover/internal/flow, github.com/zorvanne/cutover/internal/replication, github.com/zorvanne/cutover/internal/network, github.com/zorvanne/cutover/internal/consensus, github.com/zorvanne/cutover/internal/state]
+          deny: [{pkg: github.com/zorvanne/cutover/, desc: see the import rules in docs/architecture.md}]
+        bridge:
+          list-mode: lax
+          files: ["**/internal/bridge/**", "!$test", "!**/clienttest/**"]
+          allow: [github.com/zorvanne/cutover/internal/bridge, github.com/zorvanne/cutover/kv, github.com/zorvanne/cutover/internal/base, github.com/zorvanne/cutover/internal/flow, github.com/zorvanne/cutover/internal/replication, github.com/zorvanne/cutover/internal/network, github.com/zorvanne/cutover/internal/cluster, github.com/zorvanne/cutover/internal/store/serving]
+          deny: [{pkg: github.com/zorvanne/cutover/, desc: see the import rules in docs/architecture.md}]
+        gateway:
+          list-mode: lax
+          files: ["**/internal/gateway/**", "!$test", "!**/clienttest/**"]
+          allow: [github.com/zorvanne/cutover/internal/gateway, github.com/zorvanne/cutover/kv, github.com/zorvanne/cutover/internal/base, github.com/zorvanne/cutover/internal/flow, github.com/zorvanne/cutover/internal/replication, github.com/zorvanne/cutover/internal/network, github.com/zorvanne/cutover/internal/cluster, github.com/zorvanne/cutover/internal/plan, github.com/zorvanne/cutover/internal/wire, github.com/zorvanne/cutover/internal/state/watch, github.com/zorvanne/cutover/client]
+          deny: [{pkg: github.com/zorvanne/cutover/, desc: see the import rules in docs/architecture.md}]
+        orchestrator:
+          list-mode: lax
+          files: ["**/internal/orchestrator/**", "!$test", "!**/clienttest/**"]
+          allow: [github.com/zorvanne/cutover/internal/orchestrator, github.com/zorvanne/cutover/kv, github.com/zorvanne/cutover/internal/base, github.com/zorvanne/cutover/internal/flow, github.com/zorvanne/cutover/internal/replication, github.com/zorvanne/cutover/internal/network, github.com/zorvanne/cutover/internal/cluster, github.com/zorvanne/cutover/internal/consensus, github.com/zorvanne/cutover/internal/metrics, github.com/zorvanne/cutover/internal/plan]
+          deny: [{pkg: github.com/zorvanne/cutover/, desc: see the import rules in docs/architecture.md}]
+        client:
+          list-mode: lax
+          files: ["**/client/**", "!$test", "!**/clienttest/**"]
+          allow: [github.com/zorvanne/cutover/client, github.com/zorvanne/cutover/kv, github.com/zorvanne/cutover/internal/base, github.com/zorvanne/cutover/internal/flow, github.com/zorvanne/cutover/internal/replication, github.com/zorvanne/cutover/internal/network, github.com/zorvanne/cutover/internal/wire]
+          deny: [{pkg: github.com/zorvanne/cutover/, desc: see the import rules in docs/architecture.md}]
+        checker:
+          list-mode: lax
+          files: ["**/internal/harness/history/**", "!$test"]
+          allow: [github.com/zorvanne/cutover/kv]
+          deny: [{pkg: github.com/zorvanne/cutover/, desc: see the import rules in docs/architecture.md}]
         state-machines:
-          files: ["**/internal/{mvcc,lease,watch,replication,headroom,dedup,pagedmap,state,serving,route,orchestrator/core}/*.go", "!$test"]
+          files: ["**/internal/state/**", "**/internal/{replication,flow/headroom,store/serving,store/compaction,route,orchestrator/core}/*.go", "!$test"]
           deny:
             - {pkg: net, desc: state machines do no I/O}
             - {pkg: os, desc: state machines do no I/O}
-            - {pkg: github.com/zorvanne/cutover/internal/store, desc: imports point inward}
-            - {pkg: github.com/zorvanne/cutover/internal/consensus, desc: imports point inward}
-            - {pkg: github.com/zorvanne/cutover/internal/disk, desc: imports point inward}
-            - {pkg: github.com/zorvanne/cutover/internal/wire, desc: imports point inward}
-        outside-the-store:
-          files: ["**/client/**", "**/internal/{bridge,orchestrator,wire,cluster}/**", "!$test"]
-          deny:
-            - {pkg: github.com/zorvanne/cutover/internal/store, desc: use kv.Service or replication.Endpoint}
-            - {pkg: github.com/zorvanne/cutover/internal/state, desc: use kv.Service or replication.Endpoint}
-            - {pkg: github.com/zorvanne/cutover/internal/mvcc, desc: use kv.Service or replication.Endpoint}
-        checker:
-          files: ["**/internal/history/**", "!$test"]
-          deny:
-            - {pkg: github.com/zorvanne/cutover/internal, desc: the checker shares no code with the system that it checks}
-            - {pkg: github.com/zorvanne/cutover/client, desc: the checker shares no code with the system that it checks}
+            - {pkg: github.com/zorvanne/cutover/internal/consensus, desc: state machines do no I/O}
+            - {pkg: github.com/zorvanne/cutover/internal/network, desc: state machines do no I/O}
+            - {pkg: github.com/zorvanne/cutover/internal/wire, desc: state machines do no I/O}
+        test-suites:
+          files: ["**/internal/**", "**/cmd/**", "!$test", "!**/clienttest/**"]
+          deny: [{pkg: github.com/zorvanne/cutover/test/, desc: only tests import test/}]
         product:
           files: ["!$test"]
           deny:

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/client/internal/clienttest"
-	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestBacklogWaitsUnsentAndAdmitsRenewals(t *testing.T) {

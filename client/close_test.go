@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/client"
-	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestSecondCloseWaitsForTheCallbacksOfTheFirst(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"net"
 
 	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/network/socket"
-	"github.com/zorvanne/cutover/internal/security"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 )
 

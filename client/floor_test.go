@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/zorvanne/cutover/client/internal/clienttest"
-	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // A gateway reads the revision of a large linearizable read through one client, and its keys through another.

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/zorvanne/cutover/client"
-	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestRangePagesPastKeysOfTheMaximumSize(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/client/internal/leaseinfo"
-	"github.com/zorvanne/cutover/internal/wakeup"
+	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
 

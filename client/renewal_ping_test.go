@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/client/internal/route"
-	"github.com/zorvanne/cutover/internal/testsupport"
-	"github.com/zorvanne/cutover/internal/wakeup"
+	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // heartbeatConnection sends heartbeats, and confirms a lease of ttlSeconds until isBlocked is set. It answers no ping.

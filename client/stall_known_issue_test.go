@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/client/internal/clienttest"
-	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // lockableConnection delays its writes while writeLock is locked.

@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"github.com/zorvanne/cutover/client/internal/route"
-	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestWatchAttachesAgainWithTheGapEndOfItsLastEvent(t *testing.T) {

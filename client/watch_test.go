@@ -12,8 +12,8 @@ import (
 	"github.com/zorvanne/cutover/client"
 	"github.com/zorvanne/cutover/client/internal/clienttest"
 	"github.com/zorvanne/cutover/client/internal/route"
-	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // requireRevisions consumes watch and requires exactly one event for each revision from first through last.

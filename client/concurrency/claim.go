@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/client"
-	"github.com/zorvanne/cutover/internal/wakeup"
+	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
 

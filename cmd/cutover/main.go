@@ -4,8 +4,8 @@ package main
 import (
 	"os"
 
+	"github.com/zorvanne/cutover/internal/base/gcpace"
 	"github.com/zorvanne/cutover/internal/cli"
-	"github.com/zorvanne/cutover/internal/gcpace"
 )
 
 func main() {

@@ -11,9 +11,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/wakeup"
 )
 
 // idleInterval is how often a task with nothing to do looks at the clusters' status.

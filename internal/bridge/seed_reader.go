@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/hedge"
+	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/flow/hedge"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/wakeup"
 )
 
 const (

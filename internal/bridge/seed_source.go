@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/headroom"
+	"github.com/zorvanne/cutover/internal/flow/headroom"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/base/version"
+	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/cluster"
-	"github.com/zorvanne/cutover/internal/version"
-	"github.com/zorvanne/cutover/internal/wakeup"
 )
 
 const versionCheckInterval = 100 * time.Millisecond

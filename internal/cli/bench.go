@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/zorvanne/cutover/internal/bench"
+	"github.com/zorvanne/cutover/internal/harness/bench"
+	"github.com/zorvanne/cutover/internal/harness/scenario"
 	"github.com/zorvanne/cutover/internal/plan"
-	"github.com/zorvanne/cutover/internal/scenario"
 )
 
 func newBenchCommand() *cobra.Command {

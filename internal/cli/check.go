@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/zorvanne/cutover/internal/history"
+	"github.com/zorvanne/cutover/internal/harness/history"
 )
 
 func newCheckCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/history"
+	"github.com/zorvanne/cutover/internal/harness/history"
 )
 
 func TestCheckFailsUnlessTheHistoryPasses(t *testing.T) {

@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/zorvanne/cutover/internal/bench"
+	"github.com/zorvanne/cutover/internal/harness/bench"
 )
 
 func newDemoCommand() *cobra.Command {

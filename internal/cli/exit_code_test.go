@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/testbed"
-	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/internal/harness/testbed"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestUnitsDoNotRestartANodeThatNeedsTheOperator(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/plan"
-	"github.com/zorvanne/cutover/internal/security"
-	"github.com/zorvanne/cutover/internal/security/certs"
+	"github.com/zorvanne/cutover/internal/plan/certs"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/security/certs"
-	"github.com/zorvanne/cutover/internal/testbed"
-	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/internal/harness/testbed"
+	"github.com/zorvanne/cutover/internal/plan/certs"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestMain(m *testing.M) { testsupport.RunTestsOrCommand(m, Main) }

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/zorvanne/cutover/client"
-	"github.com/zorvanne/cutover/internal/wakeup"
+	"github.com/zorvanne/cutover/internal/base/wakeup"
 )
 
 // A stopped `kv lock` cannot report that its lease has lapsed, so it sends each deadline to

@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/client"
+	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/cluster"
-	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/network"
-	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // kvFixture runs kv commands against a one-node cluster in this process.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/zorvanne/cutover/internal/bench"
-	"github.com/zorvanne/cutover/internal/matrix"
+	"github.com/zorvanne/cutover/internal/harness/bench"
+	"github.com/zorvanne/cutover/internal/harness/matrix"
 )
 
 func newMatrixCommand() *cobra.Command {

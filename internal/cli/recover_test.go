@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/security/certs"
-	"github.com/zorvanne/cutover/internal/testbed"
-	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/internal/harness/testbed"
+	"github.com/zorvanne/cutover/internal/plan/certs"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // restartTargetAlone promotes the target, kills lost, and restarts the target, which then cannot prove its disks.

@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/zorvanne/cutover/internal/compaction"
-	"github.com/zorvanne/cutover/internal/memory"
+	"github.com/zorvanne/cutover/internal/base/memory"
 	"github.com/zorvanne/cutover/internal/store"
+	"github.com/zorvanne/cutover/internal/store/compaction"
 )
 
 func addSpaceFlags(flags *pflag.FlagSet, space *store.Space) {

@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/zorvanne/cutover/internal/base/quote"
 	"github.com/zorvanne/cutover/internal/orchestrator"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
-	"github.com/zorvanne/cutover/internal/quote"
 	"github.com/zorvanne/cutover/kv"
 )
 

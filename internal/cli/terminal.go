@@ -5,7 +5,7 @@ import (
 	"io"
 	"strings"
 
-	"github.com/zorvanne/cutover/internal/quote"
+	"github.com/zorvanne/cutover/internal/base/quote"
 )
 
 // printLine writes one line. Only format can add a tab or a line break, so

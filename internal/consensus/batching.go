@@ -6,7 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/zorvanne/cutover/internal/pacing"
+	"github.com/zorvanne/cutover/internal/flow/pacing"
 )
 
 const (

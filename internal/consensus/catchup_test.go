@@ -6,8 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/zorvanne/cutover/internal/codec"
-	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/zorvanne/cutover/internal/disk"
+	"github.com/zorvanne/cutover/internal/consensus/disk"
 )
 
 // checkpoint is the state machine's state after the entry id.

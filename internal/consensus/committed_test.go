@@ -5,7 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // logWrite extends a log through lastIndex with entries of entryTerm, while the node is in writeTerm. The first entry of a term is empty.

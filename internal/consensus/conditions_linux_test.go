@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/zorvanne/cutover/internal/fault"
-	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/internal/network/fault"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // linkConditions apply to each direction of every connection between the nodes.

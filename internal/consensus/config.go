@@ -17,7 +17,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/disk"
+	"github.com/zorvanne/cutover/internal/consensus/disk"
 	"github.com/zorvanne/cutover/internal/network"
 )
 

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/codec"
-	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestOnlyLastingOutlierResigns(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/codec"
-	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // failoverSimulation runs a model in steps of 1 ms, with a delay for each link and a tick phase for each node.

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/wakeup"
+	"github.com/zorvanne/cutover/internal/base/wakeup"
 )
 
 var errSuperseded = errors.New("another process has started under this node's name; stop one of the two")

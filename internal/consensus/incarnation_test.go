@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/network"
-	"github.com/zorvanne/cutover/internal/testsupport"
-	"github.com/zorvanne/cutover/internal/version"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // The second process has a listener of its own, and the peers stay connected to the first.

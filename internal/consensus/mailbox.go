@@ -3,7 +3,7 @@ package consensus
 import (
 	"sync"
 
-	"github.com/zorvanne/cutover/internal/wakeup"
+	"github.com/zorvanne/cutover/internal/base/wakeup"
 )
 
 // mailbox is a queue with one consumer, which takes everything at once. Adding

@@ -8,11 +8,11 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/zorvanne/cutover/internal/codec"
-	"github.com/zorvanne/cutover/internal/disk"
-	"github.com/zorvanne/cutover/internal/disk/diskv1"
-	"github.com/zorvanne/cutover/internal/disk/diskv2"
-	"github.com/zorvanne/cutover/internal/wakeup"
+	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/consensus/disk"
+	"github.com/zorvanne/cutover/internal/consensus/disk/diskv1"
+	"github.com/zorvanne/cutover/internal/consensus/disk/diskv2"
 )
 
 var backends = map[codec.Format]disk.Backend{codec.V1: diskv1.NewBackend(), codec.V2: diskv2.NewBackend()}

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/codec"
-	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // newLinkedDirectory returns the path of a missing data directory, and a relative symbolic link to it.

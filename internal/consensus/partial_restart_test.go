@@ -11,8 +11,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/zorvanne/cutover/internal/disk"
-	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/internal/consensus/disk"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // runRestoreScript runs script on a model of five nodes that node a leads.

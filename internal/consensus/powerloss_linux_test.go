@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/codec"
-	"github.com/zorvanne/cutover/internal/crashfs"
-	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/test/crashfs"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func (c *testCluster) useFileSystem(files *crashfs.FileSystem) {

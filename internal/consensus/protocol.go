@@ -6,7 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/zorvanne/cutover/internal/version"
+	"github.com/zorvanne/cutover/internal/base/version"
 )
 
 // purpose is what a peer connection is for.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestProposalQueueBlocksWhenFullAndExpires(t *testing.T) {

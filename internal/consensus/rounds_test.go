@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/codec"
-	"github.com/zorvanne/cutover/internal/wakeup"
+	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/base/wakeup"
 )
 
 func TestReadsCompleteWhileTheLeadersWindowIsFull(t *testing.T) {

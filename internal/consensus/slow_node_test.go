@@ -5,8 +5,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/zorvanne/cutover/internal/codec"
-	"github.com/zorvanne/cutover/internal/disk"
+	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/consensus/disk"
 )
 
 func TestLeaderWithABlockedLoopIsReplaced(t *testing.T) {

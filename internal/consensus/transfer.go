@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/disk"
-	"github.com/zorvanne/cutover/internal/wakeup"
+	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/consensus/disk"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/zorvanne/cutover/internal/codec"
-	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // stopUntilTrimmed stops a node, and writes until the leader's log no longer reaches it.

@@ -1,6 +1,6 @@
 package consensus
 
-import "github.com/zorvanne/cutover/internal/version"
+import "github.com/zorvanne/cutover/internal/base/version"
 
 // GetSupportedVersion returns the lowest version among the builds of all members, or 0 while one is not connected.
 func (n *Node) GetSupportedVersion() version.Number {

@@ -3,7 +3,7 @@ package gateway
 import (
 	"context"
 
-	"github.com/zorvanne/cutover/internal/admission"
+	"github.com/zorvanne/cutover/internal/flow/admission"
 	"github.com/zorvanne/cutover/kv"
 )
 

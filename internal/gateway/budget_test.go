@@ -6,9 +6,9 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/zorvanne/cutover/internal/budget"
-	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/internal/flow/budget"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestUnreadEventsStayInHistory(t *testing.T) {

@@ -15,11 +15,11 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/zorvanne/cutover/client"
-	"github.com/zorvanne/cutover/internal/admission"
+	"github.com/zorvanne/cutover/internal/flow/admission"
 	"github.com/zorvanne/cutover/internal/gateway"
 	"github.com/zorvanne/cutover/internal/network"
-	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/internal/wire/drain"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // TestSlowStreamDelaysNoOther stalls a stream on each client of the pool, past every buffer on the way.

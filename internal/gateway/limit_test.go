@@ -15,11 +15,11 @@ import (
 
 	"golang.org/x/net/http2"
 
-	"github.com/zorvanne/cutover/internal/admission"
+	"github.com/zorvanne/cutover/internal/flow/admission"
 	"github.com/zorvanne/cutover/internal/gateway"
 	"github.com/zorvanne/cutover/internal/network"
-	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/internal/wire/drain"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // tryHandshake opens an HTTP/2 connection, and reports whether the server answered instead of closing it.

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"testing"
 
-	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestEndpointsReportWhatEtcdctlNeeds(t *testing.T) {

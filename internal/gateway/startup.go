@@ -5,7 +5,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/wakeup"
+	"github.com/zorvanne/cutover/internal/base/wakeup"
 )
 
 // maxStartupWait is how long connections wait for a starting gateway to reach a cluster.

@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/admission"
+	"github.com/zorvanne/cutover/internal/flow/admission"
 	"github.com/zorvanne/cutover/internal/gateway"
 	"github.com/zorvanne/cutover/internal/network"
-	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/internal/wire/drain"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestGatewayThatStartsIsolatedClosesConnections(t *testing.T) {

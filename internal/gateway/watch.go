@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/zorvanne/cutover/client"
-	"github.com/zorvanne/cutover/internal/watch"
+	"github.com/zorvanne/cutover/internal/state/watch"
 	"github.com/zorvanne/cutover/kv"
 )
 

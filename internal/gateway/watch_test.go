@@ -8,9 +8,9 @@ import (
 	"github.com/zorvanne/cutover/client"
 	"github.com/zorvanne/cutover/internal/gateway"
 	"github.com/zorvanne/cutover/internal/network"
-	"github.com/zorvanne/cutover/internal/testsupport"
-	"github.com/zorvanne/cutover/internal/watch"
+	"github.com/zorvanne/cutover/internal/state/watch"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // openSessions returns a service and enough of its sessions that some share each connection to a node.

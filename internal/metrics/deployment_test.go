@@ -15,10 +15,10 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/cli"
+	"github.com/zorvanne/cutover/internal/harness/testbed"
 	"github.com/zorvanne/cutover/internal/metrics"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
-	"github.com/zorvanne/cutover/internal/testbed"
-	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestMain(m *testing.M) { testsupport.RunTestsOrCommand(m, cli.Main) }

@@ -15,7 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/zorvanne/cutover/internal/budget"
+	"github.com/zorvanne/cutover/internal/flow/budget"
 )
 
 // The paths that an Exporter serves.

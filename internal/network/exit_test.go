@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // Both have a duplicate descriptor, which would keep their sockets open.

@@ -6,7 +6,7 @@ import (
 	"context"
 	"net"
 
-	"github.com/zorvanne/cutover/internal/fault"
+	"github.com/zorvanne/cutover/internal/network/fault"
 	"github.com/zorvanne/cutover/internal/network/socket"
 )
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/fault"
+	"github.com/zorvanne/cutover/internal/network/fault"
 )
 
 func TestPartitionAppliesOnlyToItsClass(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
-	"github.com/zorvanne/cutover/internal/security"
 )
 
 const auditPath = "/v1/audit"

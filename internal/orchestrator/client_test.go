@@ -11,10 +11,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/orchestrator"
 	"github.com/zorvanne/cutover/internal/plan"
-	"github.com/zorvanne/cutover/internal/version"
 )
 
 func TestClientErrorNamesTheAddressWithoutAScheme(t *testing.T) {

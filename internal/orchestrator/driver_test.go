@@ -5,7 +5,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"

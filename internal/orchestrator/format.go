@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
-	"github.com/zorvanne/cutover/internal/version"
 )
 
 const formatCheckInterval = 100 * time.Millisecond

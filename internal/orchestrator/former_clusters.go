@@ -7,11 +7,11 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
-	"github.com/zorvanne/cutover/internal/security/certs"
-	"github.com/zorvanne/cutover/internal/wakeup"
+	"github.com/zorvanne/cutover/internal/plan/certs"
 )
 
 // fenceFormerClusters observes the core.SiteState.FormerClusters of the site called name. It returns when they change or ctx ends.

@@ -8,8 +8,8 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/dashboard"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
+	"github.com/zorvanne/cutover/internal/orchestrator/dashboard"
 	"github.com/zorvanne/cutover/internal/plan"
 )
 

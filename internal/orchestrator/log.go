@@ -8,8 +8,8 @@ import (
 	"log/slog"
 	"sync/atomic"
 
-	"github.com/zorvanne/cutover/internal/disk"
-	"github.com/zorvanne/cutover/internal/fault"
+	"github.com/zorvanne/cutover/internal/consensus/disk"
+	"github.com/zorvanne/cutover/internal/network/fault"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 )
 

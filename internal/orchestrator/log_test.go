@@ -9,7 +9,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"github.com/zorvanne/cutover/internal/disk"
+	"github.com/zorvanne/cutover/internal/consensus/disk"
 )
 
 const submissionEntry = "\x01" + `{"submission": {"id": "a", "sites": ["s"], "step": {"action": "run"}, "plan": {"orchestrators": ["h:1"], "sites": [{

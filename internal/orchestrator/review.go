@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
-	"github.com/zorvanne/cutover/internal/security/certs"
-	"github.com/zorvanne/cutover/internal/wakeup"
+	"github.com/zorvanne/cutover/internal/plan/certs"
 )
 
 const (

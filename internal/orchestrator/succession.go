@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
-	"github.com/zorvanne/cutover/internal/wakeup"
 )
 
 // runSuccession drives this replica's core.Succession, with the recorders' observations, until ctx ends.

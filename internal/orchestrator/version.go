@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"strconv"
 
-	"github.com/zorvanne/cutover/internal/version"
+	"github.com/zorvanne/cutover/internal/base/version"
 )
 
 // versionHeader carries the feature version of the replica's build in each response.

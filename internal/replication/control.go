@@ -3,7 +3,7 @@ package replication
 import (
 	"time"
 
-	"github.com/zorvanne/cutover/internal/version"
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/kv"
 )
 

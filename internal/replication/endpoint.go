@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/headroom"
-	"github.com/zorvanne/cutover/internal/version"
+	"github.com/zorvanne/cutover/internal/base/version"
+	"github.com/zorvanne/cutover/internal/flow/headroom"
 	"github.com/zorvanne/cutover/kv"
 )
 

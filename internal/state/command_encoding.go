@@ -1,8 +1,8 @@
 package state
 
 import (
-	"github.com/zorvanne/cutover/internal/codec"
-	"github.com/zorvanne/cutover/internal/version"
+	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/base/version"
 )
 
 // CommandVersion is the Version of the commands that this build proposes. Release v0.1.0 wrote none.

@@ -3,10 +3,10 @@ package state
 import (
 	"fmt"
 
-	"github.com/zorvanne/cutover/internal/dedup"
-	"github.com/zorvanne/cutover/internal/lease"
-	"github.com/zorvanne/cutover/internal/mvcc"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/state/dedup"
+	"github.com/zorvanne/cutover/internal/state/lease"
+	"github.com/zorvanne/cutover/internal/state/mvcc"
 	"github.com/zorvanne/cutover/kv"
 )
 

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/lease"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state"
+	"github.com/zorvanne/cutover/internal/state/lease"
 	"github.com/zorvanne/cutover/kv"
 )
 

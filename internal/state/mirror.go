@@ -1,10 +1,10 @@
 package state
 
 import (
-	"github.com/zorvanne/cutover/internal/dedup"
-	"github.com/zorvanne/cutover/internal/mvcc"
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/version"
+	"github.com/zorvanne/cutover/internal/state/dedup"
+	"github.com/zorvanne/cutover/internal/state/mvcc"
 	"github.com/zorvanne/cutover/kv"
 )
 

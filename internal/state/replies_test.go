@@ -3,9 +3,9 @@ package state_test
 import (
 	"testing"
 
-	"github.com/zorvanne/cutover/internal/dedup"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state"
+	"github.com/zorvanne/cutover/internal/state/dedup"
 	"github.com/zorvanne/cutover/kv"
 )
 

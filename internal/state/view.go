@@ -1,9 +1,9 @@
 package state
 
 import (
-	"github.com/zorvanne/cutover/internal/lease"
-	"github.com/zorvanne/cutover/internal/mvcc"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/state/lease"
+	"github.com/zorvanne/cutover/internal/state/mvcc"
 	"github.com/zorvanne/cutover/kv"
 )
 

@@ -7,10 +7,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/admission"
+	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/flow/admission"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/serving"
-	"github.com/zorvanne/cutover/internal/wakeup"
+	"github.com/zorvanne/cutover/internal/store/serving"
 	"github.com/zorvanne/cutover/kv"
 )
 

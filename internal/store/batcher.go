@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/pacing"
-	"github.com/zorvanne/cutover/internal/wakeup"
+	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/flow/pacing"
 )
 
 const (

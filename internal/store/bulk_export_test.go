@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/mvcc"
-	"github.com/zorvanne/cutover/internal/wakeup"
+	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/state/mvcc"
 	"github.com/zorvanne/cutover/kv"
 )
 

@@ -3,8 +3,8 @@ package store_test
 import (
 	"testing"
 
-	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestOnlyStandbyReportsDisconnectionInAsyncMode(t *testing.T) {

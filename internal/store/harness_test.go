@@ -9,17 +9,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/bridge"
 	"github.com/zorvanne/cutover/internal/cluster"
-	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/consensus"
-	"github.com/zorvanne/cutover/internal/fault"
 	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/network/fault"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/store"
-	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 const (

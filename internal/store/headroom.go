@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/headroom"
+	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/flow/headroom"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/wakeup"
 )
 
 // runHeadroomMeter publishes n.headroom. The baseline starts again when writes take another path.

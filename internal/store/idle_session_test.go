@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestIdleSessionGetsNoticesButOnlyTheHeartbeatsOfItsHello(t *testing.T) {

@@ -3,7 +3,7 @@ package store
 import (
 	"fmt"
 
-	"github.com/zorvanne/cutover/internal/disk"
+	"github.com/zorvanne/cutover/internal/consensus/disk"
 	"github.com/zorvanne/cutover/internal/state"
 )
 

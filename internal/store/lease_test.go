@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/lease"
-	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/internal/state/lease"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestRenewalThatTheStandbyForwardsLateDoesNotRestartTheTTL(t *testing.T) {

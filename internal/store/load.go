@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/admission"
-	"github.com/zorvanne/cutover/internal/hoststat"
+	"github.com/zorvanne/cutover/internal/base/hoststat"
+	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/flow/admission"
 	"github.com/zorvanne/cutover/internal/network/socket"
-	"github.com/zorvanne/cutover/internal/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
 

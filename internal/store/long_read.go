@@ -4,7 +4,7 @@ import (
 	"context"
 	"runtime"
 
-	"github.com/zorvanne/cutover/internal/mvcc"
+	"github.com/zorvanne/cutover/internal/state/mvcc"
 )
 
 // reportsPerTurn is the progress of a read before it needs a slot, and then for each time that it gets one.

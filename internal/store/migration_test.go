@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // requireSameContent scans every node of both clusters at the source's revision.

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/serving"
 	"github.com/zorvanne/cutover/internal/state"
+	"github.com/zorvanne/cutover/internal/store/serving"
 )
 
 func TestOnlyLostProposalsAreRepeated(t *testing.T) {

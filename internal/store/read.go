@@ -5,8 +5,8 @@ import (
 	"errors"
 
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/serving"
 	"github.com/zorvanne/cutover/internal/state"
+	"github.com/zorvanne/cutover/internal/store/serving"
 	"github.com/zorvanne/cutover/kv"
 )
 

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // holdingRelay answers no Confirm, not even a cancelled one, until released is closed.

@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/hedge"
+	"github.com/zorvanne/cutover/internal/flow/hedge"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )

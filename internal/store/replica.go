@@ -6,11 +6,11 @@ import (
 	"math"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/checkpoint"
-	"github.com/zorvanne/cutover/internal/disk"
-	"github.com/zorvanne/cutover/internal/fault"
+	"github.com/zorvanne/cutover/internal/consensus/disk"
+	"github.com/zorvanne/cutover/internal/network/fault"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state"
+	"github.com/zorvanne/cutover/internal/store/checkpoint"
 )
 
 // replica is the Node as a consensus.StateMachine.

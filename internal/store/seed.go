@@ -7,13 +7,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/checkpoint"
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/consensus"
-	"github.com/zorvanne/cutover/internal/disk"
-	"github.com/zorvanne/cutover/internal/fault"
+	"github.com/zorvanne/cutover/internal/consensus/disk"
+	"github.com/zorvanne/cutover/internal/network/fault"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state"
-	"github.com/zorvanne/cutover/internal/version"
+	"github.com/zorvanne/cutover/internal/store/checkpoint"
 	"github.com/zorvanne/cutover/kv"
 )
 

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestBridgeThatSendsNoChunkLosesItsClaim(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/budget"
-	"github.com/zorvanne/cutover/internal/wakeup"
-	"github.com/zorvanne/cutover/internal/watch"
+	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/flow/budget"
+	"github.com/zorvanne/cutover/internal/state/watch"
 	"github.com/zorvanne/cutover/kv"
 )
 

@@ -7,11 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/compaction"
+	"github.com/zorvanne/cutover/internal/base/version"
+	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state"
-	"github.com/zorvanne/cutover/internal/version"
-	"github.com/zorvanne/cutover/internal/wakeup"
+	"github.com/zorvanne/cutover/internal/store/compaction"
 	"github.com/zorvanne/cutover/kv"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/store"
-	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestLostStandbyDoesNotKeepTheDatabaseFull(t *testing.T) {

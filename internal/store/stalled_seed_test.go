@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/cluster"
-	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/store"
-	"github.com/zorvanne/cutover/internal/testsupport"
-	"github.com/zorvanne/cutover/internal/version"
 	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestStalledSeedDoesNotKeepTheDatabaseFull(t *testing.T) {

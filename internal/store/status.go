@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/version"
 )
 
 // GetStatus implements replication.Endpoint.

@@ -5,9 +5,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/checkpoint"
-	"github.com/zorvanne/cutover/internal/mvcc"
-	"github.com/zorvanne/cutover/internal/wakeup"
+	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/state/mvcc"
+	"github.com/zorvanne/cutover/internal/store/checkpoint"
 	"github.com/zorvanne/cutover/kv"
 )
 

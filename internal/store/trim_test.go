@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/zorvanne/cutover/internal/codec"
-	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestCompactedHistoryLeavesTheDiskAndTheNewBaseSurvivesRestart(t *testing.T) {

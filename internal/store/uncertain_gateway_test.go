@@ -5,11 +5,11 @@ import (
 	"testing"
 
 	"github.com/zorvanne/cutover/client"
-	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/gateway"
 	"github.com/zorvanne/cutover/internal/network"
-	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestGatewayWatchPassesUncertainEvents(t *testing.T) {

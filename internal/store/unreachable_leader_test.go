@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestBridgeSeedsAndMirrorsThroughFollowers(t *testing.T) {

@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/base/version"
+	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state"
-	"github.com/zorvanne/cutover/internal/version"
-	"github.com/zorvanne/cutover/internal/wakeup"
 )
 
 const (

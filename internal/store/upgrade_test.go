@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/cluster"
-	"github.com/zorvanne/cutover/internal/codec"
 	"github.com/zorvanne/cutover/internal/network"
-	"github.com/zorvanne/cutover/internal/testsupport"
-	"github.com/zorvanne/cutover/internal/version"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestNewKeyspaceStartsAtTheCurrentVersion(t *testing.T) {

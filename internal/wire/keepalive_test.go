@@ -7,9 +7,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/zorvanne/cutover/internal/codec"
-	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestSessionSendsNoTCPKeepAlives(t *testing.T) {

@@ -8,14 +8,14 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/security"
-	"github.com/zorvanne/cutover/internal/security/securitytest"
-	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/securitytest"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 var anyNode = security.Identity{Role: security.RoleNode}

@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestKernelQueuesLittleAheadOfAStatusPoll(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"sort"
 	"testing"
 
-	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestLargestValidTransactionFitsBothProtocols(t *testing.T) {

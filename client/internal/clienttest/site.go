@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/client"
-	"github.com/zorvanne/cutover/internal/codec"
-	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // The indexes of the clusters.

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"sync"
 
-	"github.com/zorvanne/cutover/internal/mvcc" //nolint:depguard // only tests import this package
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/watch"
+	"github.com/zorvanne/cutover/internal/state/mvcc"
+	"github.com/zorvanne/cutover/internal/state/watch"
 	"github.com/zorvanne/cutover/kv"
 )
 

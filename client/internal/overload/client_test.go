@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/client/internal/route"
-	"github.com/zorvanne/cutover/internal/admission"
-	"github.com/zorvanne/cutover/internal/simulation/virtual"
+	"github.com/zorvanne/cutover/internal/flow/admission"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/simulation/virtual"
 )
 
 // client is the driver of a route.Router. Its own CPU is unlimited.

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/admission"
-	"github.com/zorvanne/cutover/internal/headroom"
+	"github.com/zorvanne/cutover/internal/flow/admission"
+	"github.com/zorvanne/cutover/internal/flow/headroom"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/simulation/virtual"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/simulation/virtual"
 )
 
 // The costs are in the proportions of a profile of a real node, on a core that is three times slower.

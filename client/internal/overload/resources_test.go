@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/simulation/virtual"
+	"github.com/zorvanne/cutover/test/simulation/virtual"
 )
 
 const (

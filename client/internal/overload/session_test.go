@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/client/internal/route"
-	"github.com/zorvanne/cutover/internal/admission"
+	"github.com/zorvanne/cutover/internal/flow/admission"
 	"github.com/zorvanne/cutover/kv"
 )
 

@@ -9,8 +9,8 @@ import (
 
 	"github.com/zorvanne/cutover/client/internal/route"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/simulation/virtual"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/simulation/virtual"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/peak"
+	"github.com/zorvanne/cutover/internal/flow/peak"
 	"github.com/zorvanne/cutover/kv"
 )
 

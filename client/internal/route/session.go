@@ -3,7 +3,7 @@ package route
 import (
 	"time"
 
-	"github.com/zorvanne/cutover/internal/peak"
+	"github.com/zorvanne/cutover/internal/flow/peak"
 	"github.com/zorvanne/cutover/kv"
 )
 

@@ -1,6 +1,6 @@
 package socket
 
-import "github.com/zorvanne/cutover/internal/wakeup"
+import "github.com/zorvanne/cutover/internal/base/wakeup"
 
 // Readers resumes the process's parked readers. Its workers end once no reader is ready.
 var Readers wakeup.Pool

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestParkReadRefusesIfNoEventWouldFollow(t *testing.T) {

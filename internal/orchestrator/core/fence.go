@@ -3,8 +3,8 @@ package core
 import (
 	"cmp"
 
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/version"
 )
 
 // fenceOutdatedClusters sends the fences that need no comparison of the clusters.

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/base/quote"
 	"github.com/zorvanne/cutover/internal/plan"
-	"github.com/zorvanne/cutover/internal/quote"
 )
 
 const (

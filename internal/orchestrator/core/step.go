@@ -4,7 +4,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/quote"
+	"github.com/zorvanne/cutover/internal/base/quote"
 	"github.com/zorvanne/cutover/kv"
 )
 

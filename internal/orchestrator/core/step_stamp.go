@@ -4,8 +4,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/version"
 )
 
 // countStep counts an accepted step that holds, resumes or undoes others or changes the planned mode, and a record's first step. It precedes startStep.

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/version"
 )
 
 func TestPreflightRefusesATargetWithAnOlderBuild(t *testing.T) {

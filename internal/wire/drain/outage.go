@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/wakeup"
+	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
 

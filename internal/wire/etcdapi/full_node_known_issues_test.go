@@ -11,12 +11,12 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/zorvanne/cutover/client"
-	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/gateway"
 	"github.com/zorvanne/cutover/internal/network"
-	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // See journal/bug-full-node-ends-established-watches.md.

@@ -17,7 +17,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/testsupport"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // skipExpectedFailure skips a test that shows its known issue, and fails one that no longer does.

@@ -15,9 +15,9 @@ import (
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/zorvanne/cutover/internal/testsupport"
-	"github.com/zorvanne/cutover/internal/wakeup"
+	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestLeaseCalls(t *testing.T) {

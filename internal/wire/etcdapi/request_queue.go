@@ -6,8 +6,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/zorvanne/cutover/internal/fifo"
-	"github.com/zorvanne/cutover/internal/wakeup"
+	"github.com/zorvanne/cutover/internal/base/fifo"
+	"github.com/zorvanne/cutover/internal/base/wakeup"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/net/http2"
 
-	"github.com/zorvanne/cutover/internal/budget"
+	"github.com/zorvanne/cutover/internal/flow/budget"
 )
 
 func TestInputIsChargedUntilItsStreamCloses(t *testing.T) {

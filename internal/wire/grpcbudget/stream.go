@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
-	"github.com/zorvanne/cutover/internal/budget"
+	"github.com/zorvanne/cutover/internal/flow/budget"
 )
 
 const (

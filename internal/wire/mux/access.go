@@ -4,7 +4,7 @@ import (
 	"net"
 	"slices"
 
-	"github.com/zorvanne/cutover/internal/security"
+	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/kv"
 )
 

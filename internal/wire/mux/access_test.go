@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/zorvanne/cutover/internal/codec"
+	"github.com/zorvanne/cutover/internal/base/codec"
 )
 
 func TestRefusalsAtTheClientLimitAreLoggedOnce(t *testing.T) {

@@ -3,7 +3,7 @@ package mux
 import (
 	"bytes"
 
-	"github.com/zorvanne/cutover/internal/budget"
+	"github.com/zorvanne/cutover/internal/flow/budget"
 )
 
 // blockBytes is the most that the read loop allocates at once for a fragmented message.

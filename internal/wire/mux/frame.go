@@ -11,7 +11,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/version"
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/kv"
 )
 

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/zorvanne/cutover/internal/budget"
+	"github.com/zorvanne/cutover/internal/flow/budget"
 )
 
 var batchPool = sync.Pool{New: func() any { return new([]byte) }}

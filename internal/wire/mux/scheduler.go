@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/budget"
-	"github.com/zorvanne/cutover/internal/codec"
-	"github.com/zorvanne/cutover/internal/fifo"
+	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/base/fifo"
+	"github.com/zorvanne/cutover/internal/flow/budget"
 )
 
 const (

@@ -1,7 +1,7 @@
 package mux
 
 import (
-	"github.com/zorvanne/cutover/internal/version"
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/kv"
 )
 

@@ -9,8 +9,8 @@ import (
 	"golang.org/x/net/http2"
 
 	"github.com/zorvanne/cutover/internal/network/socket"
-	"github.com/zorvanne/cutover/internal/testsupport"
 	"github.com/zorvanne/cutover/internal/wire/mux"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // parkingSource accepts every ParkRead and never calls resume.

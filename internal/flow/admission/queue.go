@@ -1,0 +1,182 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"runtime/metrics"
+	"sync"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/kv"
+)
+
+const (
+	// SweepInterval is the period of Scheduler.Sweep.
+	SweepInterval = 100 * time.Millisecond
+	// RetryDelay is the kv.Error.RetryAfter of a shed request.
+	RetryDelay = time.Second
+)
+
+// Queue makes requests wait for their turn. Requests start only while Run is running.
+type Queue struct {
+	processorCount int
+	// turnsNeeded wakes Run once half of the turns are used.
+	turnsNeeded chan struct{}
+	// stopped is closed when Run has returned.
+	stopped chan struct{}
+
+	mutex     sync.Mutex
+	scheduler Scheduler[chan bool]
+	fairDelay time.Duration
+}
+
+// Permit is the right of one request to run. Its Value tells a waiting request whether it was admitted.
+type Permit = Ticket[chan bool]
+
+// NewQueue returns an empty Queue.
+func NewQueue() *Queue {
+	q := &Queue{processorCount: runtime.GOMAXPROCS(0), turnsNeeded: make(chan struct{}, 1), stopped: make(chan struct{})}
+	q.scheduler.RefillTurns(q.processorCount)
+	return q
+}
+
+// Acquire waits for the turn of a request of size bytes. It returns ctx's error, or kv.CodeOverloaded
+// if the request was shed, as it is if its deadline passes in the queue. Otherwise the caller must call Release.
+func (q *Queue) Acquire(ctx context.Context, group string, class Class, size int) (*Permit, error) {
+	permit := new(Permit)
+	q.mutex.Lock()
+	if q.scheduler.Add(permit, group, class, 1+GetCost(size), time.Now) {
+		q.startWaiting()
+		q.mutex.Unlock()
+		return permit, nil
+	}
+	permit.Value = make(chan bool, 1)
+	q.mutex.Unlock()
+
+	var isAdmitted, isExpired bool
+	select {
+	case isAdmitted = <-permit.Value:
+	case <-ctx.Done():
+		q.mutex.Lock()
+		wasWaiting := permit.IsWaiting()
+		if isExpired = wasWaiting && class < ForwardedWrite && errors.Is(ctx.Err(), context.DeadlineExceeded); isExpired {
+			q.scheduler.Shed(permit)
+		} else if wasWaiting {
+			q.scheduler.Remove(permit)
+		}
+		q.mutex.Unlock()
+		isAdmitted = !wasWaiting && <-permit.Value
+	}
+	switch err := ctx.Err(); {
+	case err != nil && isAdmitted:
+		q.Release(permit, 0)
+		return nil, err
+	case err != nil && !isExpired:
+		return nil, err
+	case !isAdmitted:
+		shed := kv.NewError(kv.CodeOverloaded, "the node is overloaded: a request of group %q waited %v for its turn", group, time.Since(permit.queuedAt).Round(time.Millisecond))
+		shed.RetryAfter = RetryDelay
+		return nil, shed
+	}
+	return permit, nil
+}
+
+// Release ends a request, and waits for the turn of its reply of replySize bytes.
+func (q *Queue) Release(permit *Permit, replySize int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.scheduler.Finish(permit, GetCost(replySize))
+	if !q.scheduler.AddReply(permit, time.Now) {
+		permit.Value = make(chan bool, 1)
+		q.startWaiting()
+		q.mutex.Unlock()
+		select {
+		case <-permit.Value:
+		case <-q.stopped:
+		}
+		if q.mutex.Lock(); permit.IsWaiting() {
+			q.scheduler.Remove(permit)
+			return
+		}
+	}
+	q.scheduler.Finish(permit, 0)
+	q.startWaiting()
+}
+
+// startWaiting follows each use of the scheduler that may free or take a turn or a slot. The caller holds q.mutex.
+func (q *Queue) startWaiting() {
+	for next := q.scheduler.TakeNext(time.Now); next != nil; next = q.scheduler.TakeNext(time.Now) {
+		next.Value <- true
+	}
+	if q.scheduler.NeedsTurns(q.processorCount) {
+		wakeup.SendSignal(q.turnsNeeded)
+	}
+}
+
+// Run hands out turns and sheds requests until ctx ends.
+func (q *Queue) Run(ctx context.Context) {
+	defer close(q.stopped)
+	sweeps := time.NewTicker(SweepInterval)
+	defer sweeps.Stop()
+	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-sweeps.C:
+			q.sweep()
+		case <-q.turnsNeeded:
+			for yieldCount := 0; ; yieldCount++ {
+				if metrics.Read(runnable); !MustYield(q.processorCount, int(runnable[0].Value.Uint64()), yieldCount) {
+					break
+				}
+				runtime.Gosched()
+			}
+			q.mutex.Lock()
+			q.scheduler.RefillTurns(q.processorCount)
+			q.startWaiting()
+			q.mutex.Unlock()
+		}
+	}
+}
+
+func (q *Queue) sweep() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	var shed []*Permit
+	shed, q.fairDelay = q.scheduler.Sweep(time.Now())
+	for _, permit := range shed {
+		permit.Value <- false
+	}
+	q.startWaiting()
+}
+
+// SetLinkRoundTrip is Scheduler.SetLinkRoundTrip. It takes full effect at the next sweep.
+func (q *Queue) SetLinkRoundTrip(roundTrip time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.scheduler.SetLinkRoundTrip(roundTrip)
+}
+
+// GetLoad returns the load of one group.
+func (q *Queue) GetLoad(group string) GroupLoad {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.scheduler.GetLoad(group)
+}
+
+// GetLocalDelay is Scheduler.GetLocalDelay.
+func (q *Queue) GetLocalDelay() time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.scheduler.GetLocalDelay()
+}
+
+// ListLoads returns the load of each group, and the recent wait of a group that is within its share.
+func (q *Queue) ListLoads() (loads map[string]GroupLoad, fairDelay time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.scheduler.ListLoads(), q.fairDelay
+}

@@ -1,0 +1,167 @@
+package matrix
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/zorvanne/cutover/internal/harness/scenario"
+)
+
+const (
+	// loadFile supplies the keyspaces and groups of the generated cases.
+	loadFile = "zorvanne-site.yaml"
+
+	// faultSeconds is twice maxWaitMS, so a request that waits for the faulty process fails the run.
+	faultSeconds = 4
+	// recoverySeconds follows each faulty step. It covers the fault and its window, so no two faults overlap.
+	recoverySeconds = faultSeconds + 5
+	maxWaitMS       = 2000
+	// maxExpiryDelayMS allows for the stall of one fault, and the deferral that its late renewals cause.
+	maxExpiryDelayMS = 6000
+)
+
+// committedNames lists the scenario files that inject faults. The others measure speed.
+var committedNames = []string{
+	"all-processes-killed", "disk-loss", "fault-points", "herd-paced", "herd-unpaced",
+	"mirror-lag", "retention-limit", "source-lost", "split-ownership", "target-destroyed",
+}
+
+// recoveryNames lists the scenario files that wipe or restore a whole Raft group. Their load is small, so it is not scaled.
+var recoveryNames = []string{
+	"source-wiped", "source-wiped-etcd-clients", "source-restored", "source-restored-etcd-clients",
+	"source-restored-before-seed", "source-restored-before-promote", "source-restored-after-rollback",
+	"target-wiped", "target-restored", "orchestrators-wiped", "orchestrators-restored",
+	"retired-source-returns", "retired-source-restored", "retired-source-restored-etcd-clients",
+}
+
+// Case is one run of `cutover bench`.
+type Case struct {
+	Name string
+	Seed uint64
+	// Scenario is the content of the scenario file.
+	Scenario []byte
+	// IsUnscaled makes Run ignore Options.Scale.
+	IsUnscaled bool
+	// Faults is empty for a committed scenario.
+	Faults []ScheduledFault
+}
+
+// ScheduledFault is a fault that starts in the step at StepIndex, and ends in that step or the next.
+type ScheduledFault struct {
+	Fault
+	StepIndex int `json:"step_index"`
+}
+
+// ListCases returns the fault scenarios in scenarioDirectory, and then generated cases that
+// together hold every cell of the matrix. seed decides which cells share a run.
+func ListCases(scenarioDirectory string, scale float64, seed uint64) ([]Case, error) {
+	load, err := os.ReadFile(filepath.Join(scenarioDirectory, loadFile))
+	if err != nil {
+		return nil, err
+	}
+	cases, err := readCommittedCases(scenarioDirectory, seed)
+	if err != nil {
+		return nil, err
+	}
+	random := rand.New(rand.NewPCG(seed, 0))
+	faultsByPhase, caseCount := map[Phase][]Fault{}, 0
+	for _, phase := range phases {
+		faults := listFaults(phase)
+		random.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
+		faultsByPhase[phase], caseCount = faults, max(caseCount, len(faults))
+	}
+	for index := range caseCount {
+		builder := caseBuilder{scale: scale}
+		builder.addMigration(func(phase Phase) Fault { return faultsByPhase[phase][index%len(faultsByPhase[phase])] })
+		content, err := builder.encodeScenario(load)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", loadFile, err)
+		}
+		cases = append(cases, Case{Name: fmt.Sprintf("matrix-%03d", index+1), Seed: random.Uint64(), Scenario: content, Faults: builder.faults})
+	}
+	return cases, nil
+}
+
+func readCommittedCases(directory string, seed uint64) ([]Case, error) {
+	var cases []Case
+	for _, name := range slices.Concat(committedNames, recoveryNames) {
+		content, err := os.ReadFile(filepath.Join(directory, name+".yaml"))
+		if err != nil {
+			return nil, err
+		}
+		cases = append(cases, Case{Name: name, Seed: seed, Scenario: content, IsUnscaled: slices.Contains(recoveryNames, name)})
+	}
+	return cases, nil
+}
+
+// fields is a YAML mapping. The structs of package scenario would also encode the fields that an action refuses.
+type fields = map[string]any
+
+type caseBuilder struct {
+	scale  float64
+	steps  []fields
+	faults []ScheduledFault
+}
+
+// addMigration adds a migration, a rollback and a second migration, with one fault in each phase.
+func (b *caseBuilder) addMigration(selectFault func(Phase) Fault) {
+	// The last argument is about how many seconds the step takes, which bounds a random fault's offset.
+	b.addWait(2)
+	b.addFaultyStep(newStep(scenario.StepSeed, 180), selectFault(PhaseSeed), 20*b.scale)
+	b.addFaultyStep(newStep(scenario.StepCutover, 60), selectFault(PhaseMove), 10*b.scale)
+	b.addFaultyStep(newStep(scenario.StepPromote, 30), selectFault(PhasePromote), 0.1)
+	b.addFaultyStep(fields{"action": scenario.StepWait, "duration_s": 1}, selectFault(PhaseSync), 1)
+	b.addFaultyStep(newStep(scenario.StepRollback, 60), selectFault(PhaseRollback), 10*b.scale)
+	b.steps = append(b.steps, newStep(scenario.StepSeed, 180), newStep(scenario.StepCutover, 60), newStep(scenario.StepPromote, 30))
+	b.addFaultyStep(newStep(scenario.StepRetire, 30), selectFault(PhaseRetire), 0.05)
+}
+
+func newStep(action scenario.StepAction, timeoutSeconds int) fields {
+	step := fields{"action": action, "timeout_s": timeoutSeconds}
+	if action == scenario.StepCutover || action == scenario.StepRollback {
+		step["target"] = scenario.AllGroups
+	}
+	return step
+}
+
+func (b *caseBuilder) addWait(seconds int) {
+	b.steps = append(b.steps, fields{"action": scenario.StepWait, "duration_s": seconds})
+}
+
+func (b *caseBuilder) addFaultyStep(step fields, fault Fault, maxOffsetSeconds float64) {
+	event := fields{"action": fault.Action, "target": fault.Target, "duration_s": faultSeconds}
+	if fault.Point == "" {
+		event["offset_s"] = []float64{0, maxOffsetSeconds}
+	} else {
+		event["at_point"], event["at_point_target"] = fault.Point, fault.PointTarget
+	}
+	step["events"] = []fields{event}
+	b.faults = append(b.faults, ScheduledFault{Fault: fault, StepIndex: len(b.steps)})
+	b.steps = append(b.steps, step)
+	b.addWait(recoverySeconds)
+}
+
+// encodeScenario returns a scenario file with the steps, and the keyspaces and groups of the scenario file load.
+func (b *caseBuilder) encodeScenario(load []byte) ([]byte, error) {
+	var file struct {
+		CompactionInterval int       `yaml:"compaction_interval_s"`
+		Keyspaces          yaml.Node `yaml:"keyspaces"`
+		Groups             yaml.Node `yaml:"groups"`
+		Steps              []fields  `yaml:"steps"`
+		Limits             fields    `yaml:"limits"`
+	}
+	if err := yaml.Unmarshal(load, &file); err != nil {
+		return nil, err
+	}
+	file.CompactionInterval, file.Steps = 30, b.steps
+	file.Limits = fields{
+		"max_write_latency_ms": maxWaitMS, "max_read_latency_ms": maxWaitMS, "max_staleness_ms": maxWaitMS, "max_fault_latency_ms": maxWaitMS,
+		"max_lease_expiry_delay_ms": maxExpiryDelayMS, "max_compacted_watch_count": 0,
+	}
+	return yaml.Marshal(&file)
+}

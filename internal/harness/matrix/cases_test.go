@@ -1,0 +1,52 @@
+package matrix_test
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/zorvanne/cutover/internal/harness/matrix"
+	"github.com/zorvanne/cutover/internal/harness/scenario"
+	"github.com/zorvanne/cutover/test/testsupport"
+)
+
+const scenarioDirectory = "../../../scenarios"
+
+func TestCasesAreValidAndCoverEveryFaultOnEveryRoleInEveryPhase(t *testing.T) {
+	cases, err := matrix.ListCases(scenarioDirectory, 0.25, 7)
+	testsupport.RequireNoError(t, err)
+	type cell struct {
+		phase          matrix.Phase
+		action, target string
+		atPoint        bool
+	}
+	covered := map[cell]bool{}
+	for _, c := range cases {
+		parsed, err := scenario.Parse(c.Scenario)
+		if err != nil {
+			t.Fatalf("case %s: %v", c.Name, err)
+		}
+		for _, fault := range c.Faults {
+			event := parsed.Steps[fault.StepIndex].Events[0]
+			covered[cell{fault.Phase, string(event.Action), event.Target, event.AtPoint != ""}] = true
+		}
+	}
+	for _, phase := range []matrix.Phase{"seed", "move", "promote", "sync", "rollback", "retire"} {
+		for _, target := range []string{"old_leader", "old_follower", "new_leader", "new_follower", "mirror", "orchestrator"} {
+			for _, action := range []string{"kill", "pause", "partition"} {
+				if !covered[cell{phase, action, target, true}] || !covered[cell{phase, action, target, false}] {
+					t.Errorf("%s of %s in phase %s is missing at a point or at a random time", action, target, phase)
+				}
+			}
+			for _, action := range []string{"wipe", "restore_old_disk", "corrupt_disk"} {
+				if target != "mirror" && !covered[cell{phase, action, target, false}] {
+					t.Errorf("%s of %s in phase %s is missing", action, target, phase)
+				}
+			}
+		}
+	}
+	repeated, err := matrix.ListCases(scenarioDirectory, 0.25, 7)
+	testsupport.RequireNoError(t, err)
+	if !reflect.DeepEqual(cases, repeated) {
+		t.Error("one seed gave two different lists of cases")
+	}
+}

@@ -1,0 +1,115 @@
+package certs
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+
+	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/network/security"
+	"github.com/zorvanne/cutover/internal/plan"
+)
+
+// defaultName names the client, operator and monitor that every tree has.
+const defaultName = "default"
+
+// The identities that belong to no site.
+var (
+	Orchestrator    = security.Identity{Role: security.RoleOrchestrator}
+	DefaultOperator = security.Identity{Role: security.RoleOperator, Name: defaultName}
+	defaultMonitor  = security.Identity{Role: security.RoleMonitor, Name: defaultName}
+	// AnyOperator and AnyMonitor are patterns.
+	AnyOperator = security.Identity{Role: security.RoleOperator}
+	AnyMonitor  = security.Identity{Role: security.RoleMonitor}
+)
+
+// GetDefaultClient returns the client identity that every site has.
+func GetDefaultClient(site string) security.Identity {
+	return security.Identity{Role: security.RoleClient, Site: site, Name: defaultName}
+}
+
+// GetNode returns the identity that the nodes of cluster share.
+func GetNode(site string, cluster plan.Cluster) security.Identity {
+	return security.Identity{Role: security.RoleNode, Site: site, Name: string(cluster.Name)}
+}
+
+// GetBridge returns the identity of a bridge.
+func GetBridge(site, name string) security.Identity {
+	return security.Identity{Role: security.RoleBridge, Site: site, Name: name}
+}
+
+// ListRequests returns every certificate that migration needs.
+func ListRequests(migration *plan.Plan) []Request {
+	requests := []Request{{Orchestrator, listHosts(migration.Orchestrators...)}, {Identity: DefaultOperator}, {Identity: defaultMonitor}}
+	for _, site := range migration.Sites {
+		for _, cluster := range []plan.Cluster{site.Source, site.Target} {
+			requests = append(requests, Request{GetNode(site.Name, cluster), listHosts(cluster.Endpoints...)})
+		}
+		for _, bridge := range site.Bridges {
+			requests = append(requests, Request{GetBridge(site.Name, bridge.Name), listHosts(bridge.SourceRelay, bridge.TargetRelay, bridge.Gateway)})
+		}
+		requests = append(requests, Request{Identity: GetDefaultClient(site.Name)})
+	}
+	return requests
+}
+
+func listHosts(addresses ...string) []string {
+	var hosts []string
+	for _, address := range addresses {
+		if host, _, err := net.SplitHostPort(address); err == nil && !slices.Contains(hosts, host) {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
+}
+
+// IssuePlan issues every certificate that migration needs into the tree at root.
+func IssuePlan(root string, migration *plan.Plan) error {
+	authority, err := OpenAuthority(root)
+	if err != nil {
+		return err
+	}
+	for _, request := range ListRequests(migration) {
+		if _, err := authority.Issue(request); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Load returns the credentials of identity in the tree at root, or nil if root is "".
+func Load(root string, identity security.Identity) (*security.Credentials, error) {
+	return security.Load(GetDirectory(root, identity), identity)
+}
+
+// NewDialer returns a dialer of the orchestrators, nodes and gateways of migration. The server at
+// each address must have the identity that the plan gives it.
+func NewDialer(credentials *security.Credentials, dial network.DialFunc, migration *plan.Plan) network.DialFunc {
+	if credentials == nil {
+		return dial
+	}
+	dialers := map[string]network.DialFunc{}
+	addServers := func(identity security.Identity, addresses []string) {
+		for _, address := range addresses {
+			dialers[address] = credentials.WrapDialer(dial, identity)
+		}
+	}
+	addServers(Orchestrator, migration.Orchestrators)
+	for _, site := range migration.Sites {
+		addServers(GetNode(site.Name, site.Source), site.Source.Endpoints)
+		addServers(GetNode(site.Name, site.Target), site.Target.Endpoints)
+		addServers(security.Identity{Role: security.RoleBridge, Site: site.Name}, site.ListGateways())
+	}
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		if dialer := dialers[address]; dialer != nil {
+			return dialer(ctx, address)
+		}
+		return nil, fmt.Errorf("%s is not a node, a gateway or an orchestrator of the plan", address)
+	}
+}
+
+// NewSiteDialer is NewDialer for the nodes of one site.
+func NewSiteDialer(credentials *security.Credentials, dial network.DialFunc, site plan.Site) network.DialFunc {
+	return NewDialer(credentials, dial, &plan.Plan{Sites: []plan.Site{site}})
+}

@@ -1,0 +1,166 @@
+// Package lease holds the leases of a store and the replicated clock that expires them.
+//
+// Renewals and clock ticks are log entries, so expiry is deterministic and needs
+// no state on the leader. See journal/lease-clock.md.
+package lease
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/state/pagedmap"
+	"github.com/zorvanne/cutover/kv"
+)
+
+const (
+	// MinTTLSeconds is etcd's minimum. A shorter TTL is raised to it.
+	MinTTLSeconds = 2
+	// MaxTTLSeconds is etcd's maximum.
+	MaxTTLSeconds = 9_000_000_000
+
+	// MaxTick is the most that one tick advances the clock. Time beyond it counts as a stall.
+	MaxTick = 250 * time.Millisecond
+
+	// deadlineMargin covers the two ticks after a renewal in the log: either may
+	// count time from before the renewal was sent. The third is proposed later than that.
+	deadlineMargin = 2 * MaxTick
+)
+
+// Table is the set of leases. It is not safe for concurrent use.
+type Table struct {
+	clock    replication.LeaseTime
+	byID     pagedmap.Map[kv.LeaseID, record]
+	groups   map[replication.LeaseGroup]*group
+	digest   uint64
+	deferral Deferral
+}
+
+// record is a lease with the state that is not replicated.
+type record struct {
+	replication.Lease
+	indexedDeadline replication.LeaseTime
+	// previousRemaining is the time that the last renewal found remaining, or 0.
+	previousRemaining time.Duration
+}
+
+// NewTable returns an empty table whose clock reads clock.
+func NewTable(clock replication.LeaseTime) *Table {
+	return &Table{clock: clock, groups: map[replication.LeaseGroup]*group{}}
+}
+
+// Capture returns a function that lists the present leases in ID order. That function is safe for
+// concurrent use, and its first call does the work.
+func (t *Table) Capture() func() []replication.Lease {
+	records, count := t.byID.Capture(), t.GetCount()
+	return sync.OnceValue(func() []replication.Lease {
+		leases := make([]replication.Lease, 0, count)
+		for stored := range records {
+			leases = append(leases, stored.Lease)
+		}
+		slices.SortFunc(leases, func(a, b replication.Lease) int { return cmp.Compare(a.ID, b.ID) })
+		return leases
+	})
+}
+
+// GetClock returns the lease clock.
+func (t *Table) GetClock() replication.LeaseTime { return t.clock }
+
+// SetClock advances the lease clock. It revokes nothing.
+func (t *Table) SetClock(clock replication.LeaseTime) {
+	t.clock = clock
+	// A standby never asks for an expired lease, and must not leave all entries to move at its promote.
+	for _, g := range t.groups {
+		t.findFirstExpired(g, clock)
+	}
+	t.updateDeferral()
+}
+
+// GetCount returns the number of leases.
+func (t *Table) GetCount() int { return t.byID.GetCount() }
+
+// GetDigest returns a multiset hash of the leases.
+func (t *Table) GetDigest() uint64 { return t.digest }
+
+// Get returns the lease with id.
+func (t *Table) Get(id kv.LeaseID) (replication.Lease, bool) {
+	stored, found := t.byID.Get(id)
+	return stored.Lease, found
+}
+
+// Contains reports whether a lease with id exists.
+func (t *Table) Contains(id kv.LeaseID) bool {
+	_, found := t.byID.Get(id)
+	return found
+}
+
+// NewLease returns a lease whose TTL starts now. It does not add it.
+func (t *Table) NewLease(id kv.LeaseID, ttlSeconds int64) replication.Lease {
+	lifetime := replication.LeaseTime(time.Duration(ttlSeconds)*time.Second + deadlineMargin)
+	return replication.Lease{ID: id, TTLSeconds: ttlSeconds, Deadline: t.clock + min(lifetime, math.MaxInt64-t.clock)}
+}
+
+// Put adds or replaces a lease.
+func (t *Table) Put(lease replication.Lease) {
+	t.Delete(lease.ID)
+	t.byID.Set(lease.ID, record{Lease: lease, indexedDeadline: lease.Deadline})
+	if t.groups[lease.Group] == nil {
+		t.groups[lease.Group] = newGroup(lease.Group)
+	}
+	t.groups[lease.Group].byDeadline.Set(deadlineEntry{lease.Deadline, lease.ID})
+	t.digest += hashLease(lease)
+}
+
+// Renew restarts the TTL of a lease, if it exists. It never shortens the lease. It ignores a renewal
+// that its writer issued no later than the lease's LastRenewal, whose TTL already covers it.
+func (t *Table) Renew(renewal kv.LeaseRenewal) {
+	lease, found := t.byID.Get(renewal.Lease)
+	last := lease.LastRenewal
+	if !found || renewal.ID.Writer != 0 && renewal.ID.Writer == last.Writer && renewal.ID.Sequence <= last.Sequence {
+		return
+	}
+	ttl, remaining := time.Duration(lease.TTLSeconds)*time.Second, time.Duration(lease.Deadline-t.clock)
+	t.groups[lease.Group].congestion.recordRenewal(isLate(ttl, remaining, lease.previousRemaining, renewal.SendClock > 0), t.clock)
+	lease.previousRemaining = remaining
+	deadline := t.NewLease(lease.ID, lease.TTLSeconds).Deadline
+	if renewal.SendClock > 0 {
+		// Half the TTL always remains, so a holder that renews every third of it survives any constant delay.
+		delay := max(0, time.Duration(t.clock)-renewal.SendClock)
+		deadline -= replication.LeaseTime(min(delay, ttl/2))
+	}
+	t.digest -= hashLease(lease.Lease)
+	lease.Deadline, lease.LastRenewal = max(lease.Deadline, deadline), renewal.ID
+	t.digest += hashLease(lease.Lease)
+	t.byID.Set(lease.ID, lease)
+}
+
+// Delete removes the lease with id, if it exists.
+func (t *Table) Delete(id kv.LeaseID) {
+	if lease, found := t.byID.Get(id); found {
+		t.byID.Delete(id)
+		index := t.groups[lease.Group].byDeadline
+		if index.Delete(deadlineEntry{lease.indexedDeadline, id}); index.Len() == 0 {
+			delete(t.groups, lease.Group)
+		}
+		t.digest -= hashLease(lease.Lease)
+	}
+}
+
+// GetRemainingSeconds returns how long lease is certain to last, rounded down.
+func (t *Table) GetRemainingSeconds(lease replication.Lease) int64 {
+	return int64(max(0, time.Duration(lease.Deadline-t.clock)-deadlineMargin) / time.Second)
+}
+
+func hashLease(lease replication.Lease) uint64 {
+	var fields [24]byte
+	binary.LittleEndian.PutUint64(fields[0:], uint64(lease.ID))
+	binary.LittleEndian.PutUint64(fields[8:], uint64(lease.TTLSeconds))
+	binary.LittleEndian.PutUint64(fields[16:], uint64(lease.Deadline))
+	return xxh3.Hash(fields[:])
+}

@@ -1,0 +1,111 @@
+//go:build faults
+
+package audit_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/harness/scenario"
+	"github.com/zorvanne/cutover/internal/harness/testbed"
+	"github.com/zorvanne/cutover/internal/orchestrator/core"
+)
+
+// dependentHost is the address of the etcd client that knows only the source. It counts as a recent
+// caller after it has stopped, so the last retire abandons that host, and no other.
+const dependentHost = "127.0.0.2"
+
+var stepLastRetire = core.Step{Action: core.ActionRetire, AbandonedEtcdHosts: dependentHost}
+
+func (r *auditRun) recordStep(ctx context.Context, step core.Step) (core.Progress, error) {
+	progress, err := r.monitor.Orchestrator.RunStep(ctx, r.getSite().Name, step, nil)
+	r.logEvent("step %s: %s: %s", step, progress.Outcome, progress.Message)
+	if progress.Outcome != "" {
+		result := stepResult{Step: step.String(), Outcome: string(progress.Outcome)}
+		if r.usesTLS() {
+			result.Identity = operatorIdentity
+		}
+		r.recorder.updateRecord(func(r *record) { r.Steps = append(r.Steps, result) })
+	}
+	return progress, err
+}
+
+// completeSteps runs steps during faults. If they keep failing, they must succeed without faults.
+func (r *auditRun) completeSteps(ctx context.Context, steps ...core.Step) {
+	if r.retrySteps(ctx, faultyAttemptTimeout, steps...) != nil {
+		r.faultMutex.Lock()
+		defer r.faultMutex.Unlock()
+		r.logEvent("faults are suspended")
+		r.requireSuccess(r.retrySteps(ctx, progressTimeout, steps...))
+	}
+}
+
+// retrySteps runs steps in order, and starts again from the first after a refusal or an interruption.
+func (r *auditRun) retrySteps(ctx context.Context, timeout time.Duration, steps ...core.Step) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for index := 0; index < len(steps); index++ {
+		if _, err := r.recordStep(ctx, steps[index]); err != nil {
+			if sleepFor(ctx, 200*time.Millisecond); ctx.Err() != nil {
+				return fmt.Errorf("steps %v did not finish in %s: %w", steps, timeout, err)
+			}
+			index = -1
+		}
+	}
+	return nil
+}
+
+// recordRefusal repeats step until it is done or its message contains expectedText, because
+// a fault can cause another refusal first. It reports whether the step was refused.
+func (r *auditRun) recordRefusal(ctx context.Context, step core.Step, expectedText string) bool {
+	refusal := refusalRecord{Step: step.String(), ExpectedText: expectedText}
+	// After a timeout the checker rejects the last message.
+	_ = testbed.WaitUntil(ctx, progressTimeout, func(ctx context.Context) error {
+		progress, err := r.recordStep(ctx, step)
+		refusal.IsRefused, refusal.Message = progress.Outcome == core.OutcomeRefused, progress.Message
+		if refusal.IsRefused && strings.Contains(progress.Message, expectedText) {
+			return nil
+		}
+		return err
+	})
+	r.recorder.updateRecord(func(r *record) { r.Refusals = append(r.Refusals, refusal) })
+	return refusal.IsRefused
+}
+
+// recordRetireRefusals orders a retire while a client that knows only the source is connected, once for each kind of
+// client, and kills one leader meanwhile. No other fault runs, because a retire may drop a source that is lost.
+// It reports whether both were refused.
+func (r *auditRun) recordRetireRefusals(ctx context.Context, random *rand.Rand) bool {
+	r.faultMutex.Lock()
+	defer r.faultMutex.Unlock()
+	const dependentGroup = "unplanned"
+	recordAttempt := func(name, expectedText string, connect func(*actor) (disconnect func())) bool {
+		r.requireSuccess(r.monitor.WaitUntilReady(ctx))
+		r.requireSuccess(r.retrySteps(ctx, progressTimeout, stepSeed, stepMoveAll, stepPromote))
+		dependent := r.createActor(name)
+		defer connect(dependent)()
+		dependent.recordOperation(operation{Kind: kindRead, Key: dataPrefix, MustSucceed: true}, progressTimeout)
+		start, stop := r.startGroup(random.Uint64())
+		defer stop()
+		start(dependent.runRequests)
+		start(func(ctx context.Context, random *rand.Rand) {
+			sleepFor(ctx, drawDuration(random, time.Second))
+			target := []string{scenario.TargetOldLeader, scenario.TargetOrchestrator}[random.IntN(2)]
+			r.logEvent("fault: kill %s", target)
+			defer r.recorder.beginFault(true)()
+			defer r.testbed.ResolveTarget(ctx, r.monitor, target, random).Kill()()
+			sleepFor(ctx, time.Second)
+		})
+		return r.recordRefusal(ctx, stepRetire, expectedText)
+	}
+	return recordAttempt("dependent_stock", dependentHost, func(a *actor) func() {
+		a.gate.dialer.LocalAddr = &net.TCPAddr{IP: net.ParseIP(dependentHost)}
+		return r.connectStock(a, r.createStockConfig(r.getSite().Source.Endpoints))
+	}) && recordAttempt("dependent_library", dependentGroup, func(a *actor) func() {
+		return r.connectLibrary(a, dependentGroup, r.getSite().Source)
+	})
+}

@@ -1,0 +1,89 @@
+//go:build external
+
+package compatibility
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/zorvanne/cutover/internal/harness/testbed"
+	"github.com/zorvanne/cutover/test/testsupport"
+)
+
+// findTool returns the absolute path of a file that .ci/install-tools puts in bin/.
+func findTool(t testing.TB, name string) string {
+	t.Helper()
+	path, err := filepath.Abs(filepath.Join("..", "..", "bin", name))
+	testsupport.RequireNoError(t, err)
+	if _, err := os.Stat(path); err != nil {
+		t.Fatalf("%v; run .ci/install-tools", err)
+	}
+	return path
+}
+
+// program is an external process that ends with the test.
+type program struct {
+	*testbed.Child
+	name, logPath string
+
+	mutex sync.Mutex
+	lines []string
+}
+
+func startProgram(t testing.TB, binary string, arguments ...string) *program {
+	t.Helper()
+	p := &program{name: filepath.Base(binary), logPath: filepath.Join(t.TempDir(), "stderr.log")}
+	var err error
+	p.Child, err = testbed.StartChild(binary, arguments, p.logPath, func(output io.Reader) {
+		for scanner := bufio.NewScanner(output); scanner.Scan(); {
+			p.mutex.Lock()
+			p.lines = append(p.lines, scanner.Text())
+			p.mutex.Unlock()
+		}
+	})
+	testsupport.RequireNoError(t, err)
+	t.Cleanup(p.Kill)
+	return p
+}
+
+// getOutput returns the lines of standard output so far.
+func (p *program) getOutput() []string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.Clone(p.lines)
+}
+
+// checkRunning returns an error with the end of the program's log if it has exited.
+func (p *program) checkRunning() error {
+	select {
+	case <-p.Exited():
+		return p.DescribeExit(p.name)
+	default:
+		return nil
+	}
+}
+
+// reserveAddress returns a loopback address that no other testbed uses.
+func (s *site) reserveAddress(name string) string {
+	address, err := s.testbed.AddDebugAddress(name)
+	testsupport.RequireNoError(s.t, err)
+	return address
+}
+
+func (p *program) waitForLines(t *testing.T, count int) {
+	t.Helper()
+	waitUntil(t, func(context.Context) error {
+		if output := p.getOutput(); len(output) < count {
+			testsupport.RequireNoError(t, p.checkRunning())
+			return fmt.Errorf("%s printed %q, expected %d lines", p.name, output, count)
+		}
+		return nil
+	})
+}

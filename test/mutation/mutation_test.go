@@ -1,0 +1,114 @@
+//go:build mutation
+
+package mutation
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/zorvanne/cutover/test/testsupport"
+)
+
+// mutation replaces the only occurrence of original in file, whose path is relative to internal.
+type mutation struct {
+	name, file, original, replacement string
+	// violation is a regular expression for the failure that the simulation must report.
+	violation string
+}
+
+const discarded = "released state was discarded"
+
+// seedComparisons spans the comparisons by digest and by lineage. Either alone prevents the erasure.
+const seedComparisons = `found || !continuation.IsLossless && primary.matchEnd(c.History, continuation) != MatchEqual {
+		return Loss{After: primary.limitToCertain(c.History, shared.Revision, continuation), Through: c.History.Position}, true
+	}
+	return loss, false
+}
+
+// FindLossByLineage is FindLoss without the comparison of contents.
+func (c Copy) FindLossByLineage(primary History) (Loss, bool) {
+	shared, continuation := c.History.findFork(primary)
+	isContained := shared.Sequence >= c.History.Position.Sequence
+	if isContained ||`
+
+var mutations = []mutation{
+	{"sync gate", "state/control.go", "= next.Mode == replication.ModeSync, position", "= false, position", discarded},
+	{"reply waits for release", "state/view.go", "v.GetReleased().Sequence >= result.Sequence", "true", "no node has released"},
+	{"released position", "state/view.go", "if !v.Local.Gated {\n\t\treturn getProven", "if true {\n\t\treturn getProven", discarded},
+	{"read at the released position", "state/view.go", "Revision: v.GetReleased().Revision}", "Revision: v.Position.Revision}", "no node has released"},
+	{"released compaction", "state/view.go", "gated.Sequence > v.GetReleased().Sequence", "false", discarded},
+	{"epoch check at apply", "state/machine.go", "if m.control.IsPrimary(m.name) {", "if m.control.Phase == replication.PhaseReady {", "two primaries"},
+	{"deduplication", "state/request.go", "if recorded != nil {", "if false {", "has two outcomes"},
+	{"retention", "state/mirror.go", "m.acknowledge(minPosition(acknowledgement.Position, m.position))", "m.acknowledge(m.position)", discarded + "|no progress"},
+	{"retention of history", "state/view.go", "limit = min(limit, v.Local.Acknowledged.Revision)", "", "restore the events of change"},
+	{"group fence", "state/request.go", "request.GroupEpoch < route.Epoch", "false", "passed the fence"},
+	{"lease deadline margin", "state/lease/table.go", "deadlineMargin = 2 * MaxTick", "deadlineMargin = 0", "expired early"},
+	{"order of renewals", "state/lease/table.go", " && renewal.ID.Sequence <= last.Sequence", "", "expired early"},
+	{"backdating of renewals", "state/lease/table.go", "max(0, time.Duration(t.clock)-renewal.SendClock)", "time.Hour", "expired early"},
+	{"tick compares the clock", "state/request.go", "tick.From != m.leases.GetClock()", "false", "expired early"},
+	{"standby read waits for the primary", "state/view.go", "return confirmation.Position.Sequence, true", "return 0, true", "stale reply"},
+	{"forced rollback breaks the link", "state/control.go", "m.closeLink(replication.LinkBroken)", "", discarded + "|no node has released|no progress"},
+	{"restart of a cluster", "state/restart.go", "if m.control.Phase != replication.PhaseReady {", "if true {", discarded + "|stale reply|diverged"},
+	{"jump after a restart", "state/restart.go", "m.jumpRevision(unixMicroseconds, false, command.FirstUncertain)", "", discarded + "|stale reply|diverged"},
+	{"jump at a takeover", "state/control.go", "if !logged.isUnversioned {", "if !isTakeover {", discarded},
+	{"comparison before a seed", "replication/history.go", seedComparisons, strings.NewReplacer("found || ", "found || false && ", "if isContained", "if true || isContained").Replace(seedComparisons), "a seed erases"},
+	{"lossless forced rollback", "replication/history.go", "|| continuation.IsLossless &&", "|| false &&", "no progress"},
+	{"branch check in the mirror", "state/mirror.go", "change.Branch != branch", "false", "diverged"},
+	{"digest of a restored tail", "state/comparison.go", "replication.MatchFingerprints(own, command.End)", "replication.MatchFingerprints(own, own)", discarded},
+	{"restart of the orchestrator", "orchestrator/core/state.go", "site.Record.IsUnproven = true", "", discarded + "|stale reply|undecided or differs"},
+	{"ballot", "state/control.go", "command.Ballot != 0 && command.Ballot < m.control.Ballot", "false", discarded + "|stale reply|undecided or differs"},
+	{"serving: barrier of a primary's read", "store/serving/attempt.go", "return a.enterStage(stagePrimaryBarrier, PassBarrier)", "return Step{Action: Read}", "stale reply"},
+	{"serving: authority after the barrier", "store/serving/attempt.go", "a.stage == stagePrimaryBarrier && latest.IsAuthoritative()", "a.stage == stagePrimaryBarrier", "stale reply|failed"},
+	{"serving: barrier in sync mode", "store/serving/attempt.go", "stageBothClusters, ConfirmAndPassBarrier", "stageBothClusters, Confirm", "stale reply"},
+	{"serving: wait for the mirror", "store/serving/attempt.go", "released.Sequence < a.sequence ||", "", "stale reply"},
+	{"serving: floor of a monotonic read", "store/serving/attempt.go", "v.GetReleased().Revision >= a.Request.Floor &&", "", "stale reply"},
+	{"serving: end of a batch", "store/serving/mirror.go", "batch.Changes[len(batch.Changes)-1].Position.Sequence <= v.Position.Sequence", "true", "no progress"},
+	{"serving: logged acknowledgement", "store/serving/mirror.go", "if !v.Local.Gated && !isLeader && l.unloggedRoundCount <= maxUnloggedRoundCount {", "if !v.Local.Gated {", "no progress"},
+	{"serving: start of a mirror", "replication/bridging.go", "min(from.Position.Sequence, to.Position.Sequence)", "from.Position.Sequence", "no progress"},
+	{"serving: start of a seed", "replication/bridging.go", "link.SeedID < seed.Link.SeedID ||", "", "no progress"},
+	{"serving: resumption", "store/serving/health.go", "h.contactAt, h.confirmStartedAt, h.noContactCheckCount = now, startedAt, 0", "", "no progress"},
+}
+
+// writeOverlay returns the path of a file for go build's -overlay flag.
+func writeOverlay(t *testing.T, m mutation) string {
+	sourcePath, err := filepath.Abs(filepath.Join("../../internal", m.file))
+	testsupport.RequireNoError(t, err)
+	source, err := os.ReadFile(sourcePath)
+	testsupport.RequireNoError(t, err)
+	if count := strings.Count(string(source), m.original); count != 1 {
+		t.Fatalf("%s has %d occurrences of %q, expected 1; update the mutation", m.file, count, m.original)
+	}
+	directory := t.TempDir()
+	mutatedPath, overlayPath := filepath.Join(directory, "mutated.go"), filepath.Join(directory, "overlay.json")
+	testsupport.RequireNoError(t, os.WriteFile(mutatedPath, []byte(strings.Replace(string(source), m.original, m.replacement, 1)), 0o600))
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {sourcePath: mutatedPath}})
+	testsupport.RequireNoError(t, err)
+	testsupport.RequireNoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	return overlayPath
+}
+
+func TestSimulationCatchesEveryMutation(t *testing.T) { requireCaught(t, "../simulation", mutations) }
+
+// requireCaught runs the tests of the package in directory with each mutation in turn.
+func requireCaught(t *testing.T, directory string, mutations []mutation) {
+	for _, m := range mutations {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", writeOverlay(t, m), "-vet=off", "-count=1",
+				"-skip", "TestSeedIsDeterministic", directory).CombinedOutput()
+			if err == nil {
+				t.Fatalf("the simulation passed with %q replaced by %q in %s", m.original, m.replacement, m.file)
+			}
+			reported := regexp.MustCompile(`: at .*(` + m.violation + `).*`).Find(output)
+			if reported == nil {
+				t.Fatalf("the run failed without reporting %q: %v\n%s", m.violation, err, output)
+			}
+			t.Logf("caught%.300s", reported)
+		})
+	}
+}
