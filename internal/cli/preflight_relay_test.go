@@ -10,7 +10,7 @@ import (
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -25,7 +25,9 @@ func TestPreflightChecksWhereEachRelayLeads(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testsupport.RequireNoError(t, err)
 	var server sync.WaitGroup
-	server.Go(func() { _ = wire.Serve(t.Context(), codec.V2, listener, wire.Backend{Relay: relayToTarget{}}) })
+	server.Go(func() {
+		_ = wireserver.Serve(t.Context(), codec.V2, listener, wireserver.Backend{Relay: relayToTarget{}})
+	})
 	t.Cleanup(server.Wait)
 	site := plan.Site{
 		Source: plan.Cluster{Name: "old", Version: codec.V2}, Target: plan.Cluster{Name: "new", Version: codec.V2},

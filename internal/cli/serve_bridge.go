@@ -15,8 +15,8 @@ import (
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/plan/certs"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/internal/wire/drain"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -99,10 +99,10 @@ func serveBridge(ctx context.Context, site plan.Site, name string, policy securi
 		},
 		func(ctx context.Context) error { return bridge.WatchFeatureVersion(ctx, source, target) },
 		func(ctx context.Context) error {
-			return wire.Serve(ctx, site.Source.Version, sourceListener, wire.Backend{Relay: target})
+			return wireserver.Serve(ctx, site.Source.Version, sourceListener, wireserver.Backend{Relay: target})
 		},
 		func(ctx context.Context) error {
-			return wire.Serve(ctx, site.Target.Version, targetListener, wire.Backend{Relay: source})
+			return wireserver.Serve(ctx, site.Target.Version, targetListener, wireserver.Backend{Relay: source})
 		},
 		func(ctx context.Context) error {
 			return serveGateway(ctx, site, addresses, policy, source, target, gatewayQueue, etcdClients)

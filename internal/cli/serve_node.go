@@ -25,6 +25,7 @@ import (
 	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/internal/wire/drain"
 	"github.com/zorvanne/cutover/internal/wire/etcdapi"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -151,7 +152,7 @@ func serveNode(ctx context.Context, options nodeOptions) error {
 		return status
 	}
 	exporter.SetSource(func() metrics.Snapshot { return metrics.Node{Status: getStatus(&replication.StatusRequest{})} })
-	backend := wire.Backend{Service: node, Endpoint: node, Status: getStatus, GetRequiredVersion: diskStore.GetRequiredVersion, EtcdClients: &etcdClients, Logger: logger}
+	backend := wireserver.Backend{Service: node, Endpoint: node, Status: getStatus, GetRequiredVersion: diskStore.GetRequiredVersion, EtcdClients: &etcdClients, Logger: logger}
 	backend.OlderGatewayCount = &node.OlderGatewayCount
 	if options.version == codec.V1 {
 		member := etcdapi.Member{
@@ -179,7 +180,7 @@ func serveNode(ctx context.Context, options nodeOptions) error {
 	}
 	serveContext, stopServing := etcdClients.NewServeContext(ctx)
 	defer stopServing()
-	return runTogether(serveContext, node.Run, runDrain, measureOutages, func(ctx context.Context) error { return wire.Serve(ctx, options.version, listener, backend) })
+	return runTogether(serveContext, node.Run, runDrain, measureOutages, func(ctx context.Context) error { return wireserver.Serve(ctx, options.version, listener, backend) })
 }
 
 func getMemberStatus(node *store.Node) etcdapi.MemberStatus {

@@ -17,9 +17,9 @@ import (
 	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/internal/wire/drain"
 	"github.com/zorvanne/cutover/internal/wire/etcdapi"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -81,7 +81,7 @@ func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net
 	defer stopServing()
 	tasks.Go(func() { queue.Run(serveContext) })
 	tasks.Go(func() { etcdClients.MeasureOutages(serveContext, service, service.isServing) })
-	return wire.Serve(serveContext, codec.V1, clientListener, wire.Backend{
+	return wireserver.Serve(serveContext, codec.V1, clientListener, wireserver.Backend{
 		RegisterGRPC: func(server *grpc.Server) { etcdapi.Register(server, admittedService{service, queue}, member) },
 		EtcdClients:  etcdClients,
 		Logger:       logger,

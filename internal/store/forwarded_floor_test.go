@@ -7,7 +7,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -29,7 +29,7 @@ func TestSeedingClusterStampsThePrimarysPositionAsFloor(t *testing.T) {
 	s.openLink(1 << 30)
 	relay, listener := &recordingRelay{Relay: s.source.nodes[0]}, s.target.relay.listen(t)
 	t.Cleanup(startTasks(t, func(ctx context.Context) error {
-		return wire.Serve(ctx, codec.V2, listener, wire.Backend{Relay: relay})
+		return wireserver.Serve(ctx, codec.V2, listener, wireserver.Backend{Relay: relay})
 	}))
 	s.target.execute(replication.Command{BeginSeed: s.source.getStatus(0).GetSeedCommand()})
 	s.target.do(newPut("key", "second"))

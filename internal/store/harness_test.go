@@ -18,6 +18,7 @@ import (
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/store"
 	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -134,8 +135,8 @@ func (c *testCluster) startNode(index int) {
 		},
 	})
 	testsupport.RequireNoError(t, err)
-	backend, listener := wire.Backend{Service: node.Node, Endpoint: node.Node}, node.client.listen(t)
-	stop := startTasks(t, node.Run, func(ctx context.Context) error { return wire.Serve(ctx, c.format, listener, backend) })
+	backend, listener := wireserver.Backend{Service: node.Node, Endpoint: node.Node}, node.client.listen(t)
+	stop := startTasks(t, node.Run, func(ctx context.Context) error { return wireserver.Serve(ctx, c.format, listener, backend) })
 	node.stop = sync.OnceFunc(func() {
 		stop()
 		disk.Close()
@@ -218,10 +219,10 @@ func (s *testSite) startBridge() {
 			return nil
 		},
 		func(ctx context.Context) error {
-			return wire.Serve(ctx, codec.V1, sourceListener, wire.Backend{Relay: target})
+			return wireserver.Serve(ctx, codec.V1, sourceListener, wireserver.Backend{Relay: target})
 		},
 		func(ctx context.Context) error {
-			return wire.Serve(ctx, codec.V2, targetListener, wire.Backend{Relay: source})
+			return wireserver.Serve(ctx, codec.V2, targetListener, wireserver.Backend{Relay: source})
 		},
 	)
 }

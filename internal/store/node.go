@@ -97,7 +97,7 @@ type Node struct {
 	failedRequestCount atomic.Int64
 	// initialBranch is the replication.BranchID of the checkpoint that the node started with, or 0.
 	initialBranch atomic.Uint64
-	// OlderGatewayCount is that of wire.Backend.
+	// OlderGatewayCount is that of wireserver.Backend.
 	OlderGatewayCount atomic.Int64
 	// versionHeldAt is when this node last applied an Upgrade that raised nothing.
 	versionHeldAt atomic.Pointer[time.Time]

@@ -7,7 +7,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -29,7 +29,7 @@ func TestRelaySilenceSeparatesASlowLinkFromALostOne(t *testing.T) {
 	relay, listener := holdingRelay{released: make(chan struct{})}, s.target.relay.listen(t)
 	stopRelay := startTasks(t, func(ctx context.Context) error {
 		context.AfterFunc(ctx, func() { close(relay.released) })
-		return wire.Serve(ctx, codec.V2, listener, wire.Backend{Relay: relay})
+		return wireserver.Serve(ctx, codec.V2, listener, wireserver.Backend{Relay: relay})
 	})
 	testsupport.WaitUntil(t, testTimeout, "the node hears the bridge and not the source", func() bool {
 		status := s.target.getStatus(0)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -33,8 +33,8 @@ func TestShedRetryOfAForwardedWriteIsNotItsOutcome(t *testing.T) {
 	s := startSite(t)
 	s.seed()
 	s.stopBridge()
-	backend, listener := wire.Backend{Relay: &sheddingRelay{Relay: s.source.nodes[0]}}, s.target.relay.listen(t)
-	t.Cleanup(startTasks(t, func(ctx context.Context) error { return wire.Serve(ctx, codec.V2, listener, backend) }))
+	backend, listener := wireserver.Backend{Relay: &sheddingRelay{Relay: s.source.nodes[0]}}, s.target.relay.listen(t)
+	t.Cleanup(startTasks(t, func(ctx context.Context) error { return wireserver.Serve(ctx, codec.V2, listener, backend) }))
 	expected := s.source.do(newGet("key")).Revision + 1
 	s.target.do(newPut("key", "value"))
 	s.source.requireValue("key", "value", expected)

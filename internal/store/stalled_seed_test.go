@@ -10,7 +10,7 @@ import (
 	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/store"
-	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -26,7 +26,7 @@ func TestStalledSeedDoesNotKeepTheDatabaseFull(t *testing.T) {
 			return nil
 		},
 		func(ctx context.Context) error {
-			return wire.Serve(ctx, codec.V1, listener, wire.Backend{Relay: target})
+			return wireserver.Serve(ctx, codec.V1, listener, wireserver.Backend{Relay: target})
 		},
 	)
 	testsupport.WaitUntil(t, testTimeout, "the feature version has risen", func() bool {

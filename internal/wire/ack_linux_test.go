@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
-	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -53,7 +53,7 @@ func checkServerSocketOptions(t *testing.T, format codec.Format) {
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() {
-		result <- wire.Serve(ctx, format, exposingListener{listener, accepted}, wire.Backend{Service: service})
+		result <- wireserver.Serve(ctx, format, exposingListener{listener, accepted}, wireserver.Backend{Service: service})
 	}()
 	defer func() {
 		cancel()

@@ -25,6 +25,7 @@ import (
 	"github.com/zorvanne/cutover/internal/plan/certs"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/securitytest"
 	"github.com/zorvanne/cutover/test/testsupport"
@@ -125,7 +126,7 @@ func runBenchmarkServer(version string) error {
 			_ = output.Encode(measureUsage(lines.Text() == "true"))
 		}
 	}()
-	return wire.Serve(ctx, format, listener, wire.Backend{Service: service, Endpoint: endpoint})
+	return wireserver.Serve(ctx, format, listener, wireserver.Backend{Service: service, Endpoint: endpoint})
 }
 
 type serverProcess struct {

@@ -12,6 +12,7 @@ import (
 	"github.com/zorvanne/cutover/internal/flow/budget"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -48,7 +49,7 @@ func TestClientsThatNeverReadAreBoundedAndEvicted(t *testing.T) {
 		endpoint := mockEndpoint{handle: func(ctx context.Context, _ string, request any) (any, error) {
 			return readLargeValue(ctx, request.(*replication.ForwardRequest).Request)
 		}}
-		address := startServer(t, format, wire.Backend{Service: service, Endpoint: endpoint, Budgets: budgets}).address
+		address := startServer(t, format, wireserver.Backend{Service: service, Endpoint: endpoint, Budgets: budgets}).address
 		ctx, cancel := context.WithCancel(newContext(t))
 		var calls sync.WaitGroup
 		defer calls.Wait()
@@ -109,7 +110,7 @@ func TestRequestsBeyondAClientsShareAreRefusedButNoRenewal(t *testing.T) {
 			}
 			return &kv.Response{}, nil
 		}
-		address := startServer(t, format, wire.Backend{Service: service, Budgets: budgets}).address
+		address := startServer(t, format, wireserver.Backend{Service: service, Budgets: budgets}).address
 		heavy, ctx, results := dialSession(t, format, address, nil), newContext(t), make(chan error, putCount)
 		for range putCount {
 			go func() {

@@ -6,7 +6,7 @@ import (
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/network/security"
-	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/securitytest"
 	"github.com/zorvanne/cutover/test/testsupport"
@@ -16,7 +16,7 @@ func TestMessageIsNotDecodedWithoutRoomForItsStructs(t *testing.T) {
 	runForFormats(t, func(t *testing.T, format codec.Format) {
 		const elementCount = 900_000
 		budgets, ctx := newSmallBudgets(), newContext(t)
-		connection := dialSession(t, format, startServer(t, format, wire.Backend{Service: newMockService(), Budgets: budgets}).address, nil)
+		connection := dialSession(t, format, startServer(t, format, wireserver.Backend{Service: newMockService(), Budgets: budgets}).address, nil)
 		_, err := connection.Do(ctx, &kv.Request{Op: kv.Op{Put: &kv.PutRequest{}, Txn: &kv.TxnRequest{If: make([]kv.Compare, elementCount)}}})
 		requireCode(t, err, kv.CodeUnavailable)
 		_, err = connection.Do(ctx, &kv.Request{Op: kv.Op{Put: &kv.PutRequest{}, Txn: &kv.TxnRequest{If: make([]kv.Compare, elementCount/10)}}})
@@ -34,7 +34,7 @@ func TestClientCannotOpenAConnectionWithoutASession(t *testing.T) {
 	listener, err := security.Policy{Credentials: securitytest.Issue(t, root, "node/east/new")}.
 		Listen(network.ClassClient, "127.0.0.1:0", security.ProtocolGRPC, credentials.GetIdentity())
 	testsupport.RequireNoError(t, err)
-	serveListener(t, codec.V2, listener, wire.Backend{})
+	serveListener(t, codec.V2, listener, wireserver.Backend{})
 	client := newEndpointClient(t, codec.V2, listener.Addr().String(), credentials.WrapDialer(network.DialTCP, anyNode))
 	_, err = callWithRetries(t, client.GetStatus, nil)
 	requireErrorText(t, err, "a connection without a session")

@@ -16,6 +16,7 @@ import (
 	"github.com/zorvanne/cutover/internal/network/fault"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -62,7 +63,7 @@ func checkMethod[Request, Response any](
 	call func(*wire.EndpointClient, context.Context, *Request) (*Response, error),
 ) {
 	t.Helper()
-	server := startServer(t, format, wire.Backend{Endpoint: mockEndpoint{func(_ context.Context, method string, received any) (any, error) {
+	server := startServer(t, format, wireserver.Backend{Endpoint: mockEndpoint{func(_ context.Context, method string, received any) (any, error) {
 		if difference := gocmp.Diff(request, received); method != name || difference != "" {
 			t.Errorf("%s arrived as %s: %s", name, method, difference)
 		}
@@ -101,7 +102,7 @@ func TestEveryEndpointMethod(t *testing.T) {
 func TestLargeReplicationRequest(t *testing.T) {
 	runForFormats(t, func(t *testing.T, format codec.Format) {
 		value := newPattern(9<<20, 1)
-		server := startServer(t, format, wire.Backend{Endpoint: mockEndpoint{func(_ context.Context, _ string, request any) (any, error) {
+		server := startServer(t, format, wireserver.Backend{Endpoint: mockEndpoint{func(_ context.Context, _ string, request any) (any, error) {
 			intact := string(request.(*replication.StageSeedRequest).Chunk.Chunk.Base[0].Value) == string(value)
 			return &replication.SeedProgress{Complete: intact}, nil
 		}}})
@@ -116,7 +117,7 @@ func TestLargeReplicationRequest(t *testing.T) {
 
 func TestRelayServesOnlyRelayCalls(t *testing.T) {
 	runForFormats(t, func(t *testing.T, format codec.Format) {
-		server := startServer(t, format, wire.Backend{Relay: newHoldingEndpoint(nil)})
+		server := startServer(t, format, wireserver.Backend{Relay: newHoldingEndpoint(nil)})
 		client := newEndpointClient(t, format, server.address, nil)
 		_, err := callWithRetries(t, client.GetStatus, nil)
 		requireCode(t, err, kv.CodeInvalidRequest)
@@ -135,7 +136,7 @@ func TestHeldForwardsStarveNoOtherMethod(t *testing.T) {
 		const heldCount = 5000
 		testsupport.RequireNoError(t, retryAfterTimeouts(t, func(ctx context.Context) error {
 			started, ended := make(chan struct{}, heldCount), make(chan error, heldCount)
-			server := startServer(t, format, wire.Backend{Endpoint: newHoldingEndpoint(started)})
+			server := startServer(t, format, wireserver.Backend{Endpoint: newHoldingEndpoint(started)})
 			client := newEndpointClient(t, format, server.address, nil)
 			defer client.Close()
 			waitUntilConfirmed(t, client)
@@ -179,7 +180,7 @@ func waitUntilConfirmed(t *testing.T, client *wire.EndpointClient) {
 
 func TestEndpointClientReconnectsAfterRestart(t *testing.T) {
 	for _, format := range formats {
-		backend := wire.Backend{Endpoint: newHoldingEndpoint(nil)}
+		backend := wireserver.Backend{Endpoint: newHoldingEndpoint(nil)}
 		server := startServer(t, format, backend)
 		client := newEndpointClient(t, format, server.address, nil)
 		waitUntilConfirmed(t, client)
@@ -197,7 +198,7 @@ func TestEndpointClientReconnectsAfterRestart(t *testing.T) {
 func TestEndpointClientDetectsSilence(t *testing.T) {
 	t.Parallel()
 	runForFormats(t, func(t *testing.T, format codec.Format) {
-		server := startServer(t, format, wire.Backend{Endpoint: newHoldingEndpoint(nil)})
+		server := startServer(t, format, wireserver.Backend{Endpoint: newHoldingEndpoint(nil)})
 		client := newEndpointClient(t, format, server.address, nil)
 		waitUntilConfirmed(t, client)
 		server.gate.SetBlocked(true)
@@ -216,7 +217,7 @@ func TestEndpointClientDetectsSilence(t *testing.T) {
 func TestEndpointClientWorksWithRoundTripAboveItsTimeouts(t *testing.T) {
 	t.Parallel()
 	runForFormats(t, func(t *testing.T, format codec.Format) {
-		server := startServer(t, format, wire.Backend{Endpoint: newHoldingEndpoint(nil)})
+		server := startServer(t, format, wireserver.Backend{Endpoint: newHoldingEndpoint(nil)})
 		server.gate.SetDelay(1400 * time.Millisecond)
 		waitUntilConfirmed(t, newEndpointClient(t, format, server.address, new(fault.Gate).WrapDialer(network.DialTCP)))
 	})

@@ -8,14 +8,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
-	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestSessionSendsNoTCPKeepAlives(t *testing.T) {
 	runForFormats(t, func(t *testing.T, format codec.Format) {
 		var dialed net.Conn
-		server := startServer(t, format, wire.Backend{Service: newMockService()})
+		server := startServer(t, format, wireserver.Backend{Service: newMockService()})
 		getOption := func() (value int) {
 			raw, err := dialed.(*net.TCPConn).SyscallConn()
 			testsupport.RequireNoError(t, err)

@@ -12,6 +12,7 @@ import (
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -85,7 +86,7 @@ func TestAcceptSurvivesDescriptorExhaustion(t *testing.T) {
 	runForFormats(t, func(t *testing.T, format codec.Format) {
 		listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", "127.0.0.1:0")
 		testsupport.RequireNoError(t, err)
-		serveListener(t, format, &exhaustedListener{listener, []syscall.Errno{syscall.EMFILE, syscall.ENFILE, syscall.ENOBUFS}}, wire.Backend{Service: newMockService()})
+		serveListener(t, format, &exhaustedListener{listener, []syscall.Errno{syscall.EMFILE, syscall.ENFILE, syscall.ENOBUFS}}, wireserver.Backend{Service: newMockService()})
 		_, err = dialSession(t, format, listener.Addr().String(), nil).Do(newContext(t), newPut(nil))
 		testsupport.RequireNoError(t, err)
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/zorvanne/cutover/internal/network/fault"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -214,11 +215,11 @@ type testServer struct {
 	stop    func()
 }
 
-func startServer(t testing.TB, format codec.Format, backend wire.Backend) testServer {
+func startServer(t testing.TB, format codec.Format, backend wireserver.Backend) testServer {
 	return startServerAt(t, format, backend, "127.0.0.1:0")
 }
 
-func startServerAt(t testing.TB, format codec.Format, backend wire.Backend, address string) testServer {
+func startServerAt(t testing.TB, format codec.Format, backend wireserver.Backend, address string) testServer {
 	t.Helper()
 	listener, err := net.Listen("tcp", address)
 	testsupport.RequireNoError(t, err)
@@ -227,7 +228,7 @@ func startServerAt(t testing.TB, format codec.Format, backend wire.Backend, addr
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	gate, result := new(fault.Gate), make(chan error, 1)
-	go func() { result <- wire.Serve(ctx, format, gate.WrapListener(listener), backend) }()
+	go func() { result <- wireserver.Serve(ctx, format, gate.WrapListener(listener), backend) }()
 	stop := sync.OnceFunc(func() {
 		cancel()
 		testsupport.RequireNoError(t, receiveValue(t, result))

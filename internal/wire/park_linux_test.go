@@ -16,6 +16,7 @@ import (
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/securitytest"
 	"github.com/zorvanne/cutover/test/testsupport"
@@ -108,7 +109,7 @@ type parkingFixture struct {
 	service parkingService
 	clients []*parkingClient
 	cancel  context.CancelFunc
-	// served is closed when wire.Serve has returned.
+	// served is closed when wireserver.Serve has returned.
 	served chan struct{}
 }
 
@@ -124,7 +125,7 @@ func startParkingFixture(t *testing.T, format codec.Format, useTLS bool) *parkin
 	f := &parkingFixture{t: t, cancel: cancel, served: make(chan struct{})}
 	go func() {
 		defer close(f.served)
-		err := wire.Serve(ctx, format, listener, wire.Backend{Service: &f.service})
+		err := wireserver.Serve(ctx, format, listener, wireserver.Backend{Service: &f.service})
 		if openCount := f.service.openCount.Load(); err != nil || openCount != 0 {
 			t.Errorf("Serve returned %v with %d open sessions; expected nil and 0", err, openCount)
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/securitytest"
 	"github.com/zorvanne/cutover/test/testsupport"
@@ -21,13 +22,13 @@ import (
 var anyNode = security.Identity{Role: security.RoleNode}
 
 // serveListener serves backend until the test ends.
-func serveListener(t *testing.T, format codec.Format, listener net.Listener, backend wire.Backend) {
+func serveListener(t *testing.T, format codec.Format, listener net.Listener, backend wireserver.Backend) {
 	if strings.Contains(t.Name(), grpcVariant) {
 		listener = rewritingListener{listener}
 	}
 	var server sync.WaitGroup
 	server.Go(func() {
-		if err := wire.Serve(t.Context(), format, listener, backend); err != nil {
+		if err := wireserver.Serve(t.Context(), format, listener, backend); err != nil {
 			t.Error(err)
 		}
 	})
@@ -74,7 +75,7 @@ func TestEachRoleReachesOnlyItsMethods(t *testing.T) {
 			var reached []string
 			var mutex sync.Mutex
 			service := newMockService()
-			serveListener(t, format, listener, wire.Backend{Service: service, Endpoint: mockEndpoint{func(_ context.Context, method string, request any) (any, error) {
+			serveListener(t, format, listener, wireserver.Backend{Service: service, Endpoint: mockEndpoint{func(_ context.Context, method string, request any) (any, error) {
 				if command, isCommand := request.(*replication.Command); isCommand && command.Init != nil {
 					method = "Init"
 				}

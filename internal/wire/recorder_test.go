@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
-	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -30,7 +30,7 @@ func (s recordingSession) RecordRequest() { s.service.requestCount.Add(1) }
 func TestSessionRecordsRequestsAndRenewals(t *testing.T) {
 	runForFormats(t, func(t *testing.T, format codec.Format) {
 		service := &recordingService{mockService: newMockService()}
-		connection := dialSession(t, format, startServer(t, format, wire.Backend{Service: service}).address, nil)
+		connection := dialSession(t, format, startServer(t, format, wireserver.Backend{Service: service}).address, nil)
 		for _, request := range []*kv.Request{newPut(nil), {Renew: &kv.RenewRequest{IDs: []kv.LeaseID{1}}}} {
 			_, err := connection.Do(newContext(t), request)
 			testsupport.RequireNoError(t, err)

@@ -20,6 +20,7 @@ import (
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/internal/wire/mux"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/internal/wire/wirev1"
 	"github.com/zorvanne/cutover/internal/wire/wirev2"
 	"github.com/zorvanne/cutover/kv"
@@ -28,7 +29,7 @@ import (
 
 func TestOtherVersionIsIncompatible(t *testing.T) {
 	runForFormats(t, func(t *testing.T, format codec.Format) {
-		server := startServer(t, codec.V1+codec.V2-format, wire.Backend{Service: newMockService(), Endpoint: newHoldingEndpoint(nil)})
+		server := startServer(t, codec.V1+codec.V2-format, wireserver.Backend{Service: newMockService(), Endpoint: newHoldingEndpoint(nil)})
 		client := newEndpointClient(t, format, server.address, nil)
 		// Repetition covers the race between the refusal and the close that follows it.
 		for range 30 {
@@ -46,7 +47,7 @@ func TestOtherVersionIsIncompatible(t *testing.T) {
 
 func TestStockGRPCClient(t *testing.T) {
 	runForFormats(t, func(t *testing.T, format codec.Format) {
-		server := startServer(t, format, wire.Backend{RegisterGRPC: func(server *grpc.Server) {
+		server := startServer(t, format, wireserver.Backend{RegisterGRPC: func(server *grpc.Server) {
 			grpc_health_v1.RegisterHealthServer(server, health.NewServer())
 		}})
 		client, err := grpc.NewClient("passthrough:///"+server.address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
@@ -182,7 +183,7 @@ func TestRefusalSurvivesADelayedWrite(t *testing.T) {
 		}
 		service := newMockService()
 		service.openErr = kv.NewError(kv.CodeLimitExceeded, "the mock service refuses every session")
-		serveListener(t, format, slowWriteListener{listener}, wire.Backend{Service: service})
+		serveListener(t, format, slowWriteListener{listener}, wireserver.Backend{Service: service})
 		_, err = wire.DialSession(newContext(t), format, listener.Addr().String(), kv.Hello{}, nil)
 		requireCode(t, err, kv.CodeLimitExceeded)
 	})
@@ -190,7 +191,7 @@ func TestRefusalSurvivesADelayedWrite(t *testing.T) {
 
 func TestClientThatWritesBeforeItReadsGetsItsRefusal(t *testing.T) {
 	t.Parallel()
-	conn, err := net.Dial("tcp", startServer(t, codec.V2, wire.Backend{}).address)
+	conn, err := net.Dial("tcp", startServer(t, codec.V2, wireserver.Backend{}).address)
 	testsupport.RequireNoError(t, err)
 	defer conn.Close()
 	testsupport.RequireNoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
@@ -207,7 +208,7 @@ func TestClientThatWritesBeforeItReadsGetsItsRefusal(t *testing.T) {
 func TestUnknownPrefaceIsRefused(t *testing.T) {
 	t.Parallel()
 	runForFormats(t, func(t *testing.T, format codec.Format) {
-		conn, err := network.DialTCP(newContext(t), startServer(t, format, wire.Backend{}).address)
+		conn, err := network.DialTCP(newContext(t), startServer(t, format, wireserver.Backend{}).address)
 		testsupport.RequireNoError(t, err)
 		defer conn.Close()
 		testsupport.RequireNoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -20,7 +20,7 @@ func TestKernelQueuesLittleAheadOfAStatusPoll(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		getStatus := func(*replication.StatusRequest) *replication.Status { return &replication.Status{} }
 		go func() {
-			result <- wire.Serve(ctx, format, exposingListener{listener, accepted}, wire.Backend{Status: getStatus})
+			result <- wireserver.Serve(ctx, format, exposingListener{listener, accepted}, wireserver.Backend{Status: getStatus})
 		}()
 		conn, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
 		testsupport.RequireNoError(t, err)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -29,7 +30,7 @@ func TestLargestValidTransactionFitsBothProtocols(t *testing.T) {
 				t.Fatalf("Validate refuses a transaction of little over %d bytes", largest.GetSize())
 			}
 			for _, format := range formats {
-				address := startServer(t, format, wire.Backend{Service: newMockService()}).address
+				address := startServer(t, format, wireserver.Backend{Service: newMockService()}).address
 				connection, err := wire.DialSession(newContext(t), format, address, kv.Hello{}, nil)
 				testsupport.RequireNoError(t, err)
 				if _, err := connection.Do(newContext(t), largest); err != nil {

@@ -17,13 +17,14 @@ import (
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/network/fault"
 	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func openSession(t *testing.T, format codec.Format, service *mockService) (*wire.Connection, *mockSession, testServer) {
 	t.Helper()
-	server := startServer(t, format, wire.Backend{Service: service})
+	server := startServer(t, format, wireserver.Backend{Service: service})
 	return dialSession(t, format, server.address, nil), receiveValue(t, service.sessions), server
 }
 
@@ -90,7 +91,7 @@ func TestErrorsKeepTheirFields(t *testing.T) {
 
 func TestOpenErrorReachesClient(t *testing.T) {
 	runForFormats(t, func(t *testing.T, format codec.Format) {
-		server := startServer(t, format, wire.Backend{Service: &mockService{openErr: kv.NewError(kv.CodeLimitExceeded, "too many sessions")}})
+		server := startServer(t, format, wireserver.Backend{Service: &mockService{openErr: kv.NewError(kv.CodeLimitExceeded, "too many sessions")}})
 		_, err := wire.DialSession(newContext(t), format, server.address, kv.Hello{}, nil)
 		requireCode(t, err, kv.CodeLimitExceeded)
 	})
@@ -254,7 +255,7 @@ func TestSmallReplyOvertakesLargeMessages(t *testing.T) {
 			}
 			return echoRequest(request), nil
 		}
-		server := startServer(t, format, wire.Backend{Service: service})
+		server := startServer(t, format, wireserver.Backend{Service: service})
 		// The client stops reading after 1 MiB, until the small call has been sent.
 		paused, resume := make(chan struct{}), make(chan struct{})
 		pause := sync.OnceFunc(func() {
@@ -328,7 +329,7 @@ func TestInFlightLimitDelaysRequestsButNoRenewal(t *testing.T) {
 
 func TestDialHonoursContextInPartition(t *testing.T) {
 	runForFormats(t, func(t *testing.T, format codec.Format) {
-		server := startServer(t, format, wire.Backend{Service: newMockService()})
+		server := startServer(t, format, wireserver.Backend{Service: newMockService()})
 		server.gate.SetBlocked(true)
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 		defer cancel()

@@ -11,12 +11,12 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
-	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestRefusedStreamTakesNoInputOfOtherCalls(t *testing.T) {
-	server := startServer(t, codec.V1, wire.Backend{RegisterGRPC: func(server *grpc.Server) {
+	server := startServer(t, codec.V1, wireserver.Backend{RegisterGRPC: func(server *grpc.Server) {
 		grpc_health_v1.RegisterHealthServer(server, health.NewServer())
 	}})
 	client, err := grpc.NewClient("passthrough:///"+server.address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())

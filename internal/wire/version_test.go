@@ -12,6 +12,7 @@ import (
 	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/internal/wire/mux"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/internal/wire/wirev1"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
@@ -31,7 +32,7 @@ func writeFrame(t *testing.T, transport mux.Transport, header mux.Header, payloa
 
 func TestFirstReleaseKeepsItsV1Sessions(t *testing.T) {
 	service := newMockService()
-	transport := dialTransport(t, codec.V1, startServer(t, codec.V1, wire.Backend{Service: service}).address)
+	transport := dialTransport(t, codec.V1, startServer(t, codec.V1, wireserver.Backend{Service: service}).address)
 	writeFrame(t, transport, mux.Header{Type: mux.FrameOpen}, []byte{1<<3 | 2, 0}) // an empty Hello, and no version
 	if frame, err := transport.ReadFrame(); err != nil || frame.Type != mux.FrameAccept || len(frame.Payload) != 0 {
 		t.Fatalf("frame = %+v, error = %v, expected FrameAccept without a payload", frame, err)
@@ -41,7 +42,7 @@ func TestFirstReleaseKeepsItsV1Sessions(t *testing.T) {
 func TestFirstReleaseGetsARetriedCodeForAShedRequest(t *testing.T) {
 	service := newMockService()
 	service.do = func(context.Context, *kv.Request) (*kv.Response, error) { return nil, kv.ErrOverloaded }
-	transport := dialTransport(t, codec.V1, startServer(t, codec.V1, wire.Backend{Service: service}).address)
+	transport := dialTransport(t, codec.V1, startServer(t, codec.V1, wireserver.Backend{Service: service}).address)
 	writeFrame(t, versionRemover{transport}, mux.Header{Type: mux.FrameOpen}, nil)
 	_, err := transport.ReadFrame()
 	testsupport.RequireNoError(t, err)
@@ -54,7 +55,7 @@ func TestFirstReleaseGetsARetriedCodeForAShedRequest(t *testing.T) {
 }
 
 func TestFirstReleaseCannotReplicate(t *testing.T) {
-	transport := dialTransport(t, codec.V1, startServer(t, codec.V1, wire.Backend{Endpoint: newHoldingEndpoint(nil)}).address)
+	transport := dialTransport(t, codec.V1, startServer(t, codec.V1, wireserver.Backend{Endpoint: newHoldingEndpoint(nil)}).address)
 	writeFrame(t, transport, mux.Header{Type: mux.FrameOpen}, nil)
 	err := readRefusal(t, codec.V1, transport)
 	requireCode(t, err, kv.CodeIncompatible)
@@ -88,7 +89,7 @@ func (r versionRemover) AppendFrame(batch []byte, frame mux.Frame) []byte {
 }
 
 func TestV1ServerOfFirstReleaseIsRefused(t *testing.T) {
-	address := startServer(t, codec.V1, wire.Backend{Service: newMockService()}).address
+	address := startServer(t, codec.V1, wireserver.Backend{Service: newMockService()}).address
 	conn, err := net.Dial("tcp", address)
 	testsupport.RequireNoError(t, err)
 	_, err = mux.Open(newContext(t), codec.V1, versionRemover{wirev1.NewClientTransport(conn)}, address, &kv.Hello{})
@@ -99,7 +100,7 @@ func TestV1ServerOfFirstReleaseIsRefused(t *testing.T) {
 func TestOlderBridgeLosesItsOpenConnection(t *testing.T) {
 	runForFormats(t, func(t *testing.T, format codec.Format) {
 		var required atomic.Uint32
-		server := startServer(t, format, wire.Backend{
+		server := startServer(t, format, wireserver.Backend{
 			Endpoint:           newHoldingEndpoint(nil),
 			GetRequiredVersion: func() version.Number { return version.Number(required.Load()) },
 		})

@@ -11,8 +11,8 @@ import (
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/state/watch"
-	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/internal/wire/etcdapi"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -77,7 +77,7 @@ func startNode(site *Site, cluster int, format codec.Format) *Node {
 	}
 	site.goroutines.Go(func() {
 		defer close(stopped)
-		if err := wire.Serve(ctx, format, listener, wire.Backend{Service: node, RegisterGRPC: registerEtcd}); err != nil {
+		if err := wireserver.Serve(ctx, format, listener, wireserver.Backend{Service: node, RegisterGRPC: registerEtcd}); err != nil {
 			panic(err)
 		}
 	})

@@ -21,8 +21,8 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/flow/budget"
-	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/internal/wire/etcdapi"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -39,8 +39,8 @@ type budgetFixture struct {
 
 func serveWithBudget(t *testing.T, service kv.Service) budgetFixture {
 	listener, budgets := listenOnLoopback(t), budget.NewSet(budget.Limits{poolBytes, poolBytes, poolBytes})
-	backend := wire.Backend{Budgets: budgets, RegisterGRPC: func(server *grpc.Server) { etcdapi.Register(server, service, newMember()) }}
-	runUntilCleanup(t, func(ctx context.Context) error { return wire.Serve(ctx, codec.V1, listener, backend) })
+	backend := wireserver.Backend{Budgets: budgets, RegisterGRPC: func(server *grpc.Server) { etcdapi.Register(server, service, newMember()) }}
+	runUntilCleanup(t, func(ctx context.Context) error { return wireserver.Serve(ctx, codec.V1, listener, backend) })
 	return budgetFixture{connectClient(t, listener.Addr().String()), budgets.Clients}
 }
 

@@ -18,9 +18,9 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/internal/wire/drain"
 	"github.com/zorvanne/cutover/internal/wire/etcdapi"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -30,8 +30,8 @@ var fullDrain = replication.DrainState{Admitted: replication.FullAdmission}
 // serveDrainable returns the address of a listener for service, and its table.
 func serveDrainable(t *testing.T, service kv.Service) (string, *drain.Table) {
 	listener, table := listenOnLoopback(t), &drain.Table{}
-	backend := wire.Backend{EtcdClients: table, RegisterGRPC: func(server *grpc.Server) { etcdapi.Register(server, service, newMember()) }}
-	runUntilCleanup(t, func(ctx context.Context) error { return wire.Serve(ctx, codec.V1, listener, backend) })
+	backend := wireserver.Backend{EtcdClients: table, RegisterGRPC: func(server *grpc.Server) { etcdapi.Register(server, service, newMember()) }}
+	runUntilCleanup(t, func(ctx context.Context) error { return wireserver.Serve(ctx, codec.V1, listener, backend) })
 	return listener.Addr().String(), table
 }
 

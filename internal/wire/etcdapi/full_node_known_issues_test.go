@@ -14,7 +14,7 @@ import (
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/gateway"
 	"github.com/zorvanne/cutover/internal/network"
-	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -97,7 +97,9 @@ func (n *fullNode) closeConnections() {
 
 func (n *fullNode) serveLibraryProtocol(t *testing.T) []client.Cluster {
 	listener := listenOnLoopback(t)
-	runUntilCleanup(t, func(ctx context.Context) error { return wire.Serve(ctx, codec.V1, listener, wire.Backend{Service: n}) })
+	runUntilCleanup(t, func(ctx context.Context) error {
+		return wireserver.Serve(ctx, codec.V1, listener, wireserver.Backend{Service: n})
+	})
 	return []client.Cluster{{Protocol: codec.V1.String(), Endpoints: []string{listener.Addr().String()}}}
 }
 

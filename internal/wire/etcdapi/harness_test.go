@@ -19,8 +19,8 @@ import (
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/store"
-	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/internal/wire/etcdapi"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -96,8 +96,8 @@ func newMember() etcdapi.Member {
 func serveService(t *testing.T, service kv.Service, member etcdapi.Member) *fixture {
 	listener := listenOnLoopback(t)
 	member.ClientURLs = []string{"http://" + listener.Addr().String()}
-	backend := wire.Backend{RegisterGRPC: func(server *grpc.Server) { etcdapi.Register(server, service, member) }}
-	runUntilCleanup(t, func(ctx context.Context) error { return wire.Serve(ctx, codec.V1, listener, backend) })
+	backend := wireserver.Backend{RegisterGRPC: func(server *grpc.Server) { etcdapi.Register(server, service, member) }}
+	runUntilCleanup(t, func(ctx context.Context) error { return wireserver.Serve(ctx, codec.V1, listener, backend) })
 	client, err := clientv3.New(clientv3.Config{Endpoints: member.ClientURLs, RejectOldCluster: true, DialTimeout: testTimeout})
 	testsupport.RequireNoError(t, err)
 	t.Cleanup(func() { client.Close() })

@@ -12,11 +12,12 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/zorvanne/cutover/internal/flow/budget"
+	"github.com/zorvanne/cutover/internal/wire/wirev1"
 )
 
 const (
 	// MaxMessageBytes is etcd's limit on a gRPC message from a client.
-	MaxMessageBytes = 2 << 20
+	MaxMessageBytes = wirev1.MaxMessageBytes
 	// maxInFlightBytes bounds the requests of a connection's unary calls. Further calls wait, unread.
 	maxInFlightBytes = 64 << 20
 	// maxHeaderBlockBytes is the memory of a header list at grpc-go's limit of 16 MiB.

@@ -34,7 +34,7 @@ const (
 var (
 	clientOpening = http2.ClientPreface + encodeOpening(
 		[]http2.Setting{{ID: settingSingleStream, Val: 1}, {ID: http2.SettingEnablePush, Val: 0}},
-		":method", "POST", ":scheme", "http", ":path", "/"+serviceName+"/"+streamName, ":authority", "cutover",
+		":method", "POST", ":scheme", "http", ":path", "/"+ServiceName+"/"+StreamName, ":authority", "cutover",
 		"content-type", "application/grpc", "te", "trailers")
 	serverOpening = encodeOpening(
 		[]http2.Setting{{ID: http2.SettingMaxConcurrentStreams, Val: 1}},
@@ -64,7 +64,7 @@ func appendFrameHeader(output []byte, length int, frameType http2.FrameType, fla
 // directTransport is either end of an HTTP/2 connection that has only the Connect stream. It has no
 // goroutine of its own, where grpc-go has 3 to 5; journal/v1-session-stream.md has the measurements.
 type directTransport struct {
-	batchParser
+	BatchParser
 	directWriter
 	reader directReader
 }
@@ -79,12 +79,12 @@ func newDirectTransport(conn net.Conn, source *socket.Reader, opening string) *d
 	t := &directTransport{}
 	t.initialize(conn, opening)
 	t.reader = directReader{source: *source, writer: &t.directWriter, initialWindow: initialWindowBytes}
-	t.readBatch = t.reader.readMessage
+	t.ReadBatch = t.reader.readMessage
 	return t
 }
 
 func (t *directTransport) AppendFrame(batch []byte, frame mux.Frame) []byte {
-	return appendFrame(batch, frame)
+	return AppendFrame(batch, frame)
 }
 
 func (t *directTransport) ParkRead(resume func()) bool {
@@ -100,4 +100,13 @@ func (t *directTransport) ParkRead(resume func()) bool {
 // ObservePartialReads implements mux.PartialReadSource.
 func (t *directTransport) ObservePartialReads(observe func()) {
 	t.reader.source.OnPartialRead = observe
+}
+
+// NewServerTransport returns nil unless the connection starts with clientOpening.
+func NewServerTransport(conn net.Conn, reader *socket.Reader) (mux.Transport, error) {
+	if isDirect, err := reader.HasPrefix(clientOpening); !isDirect {
+		return nil, err
+	}
+	reader.Discard(len(http2.ClientPreface))
+	return newDirectTransport(conn, reader, serverOpening), nil
 }

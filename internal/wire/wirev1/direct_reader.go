@@ -43,8 +43,8 @@ func (r *directReader) readMessage() ([]byte, error) {
 		return nil, err
 	}
 	size := binary.BigEndian.Uint32(header[1:])
-	if header[0] != 0 || size > maxReceiveBytes {
-		return nil, mux.NewMalformedError("gRPC message has flags %d and %d bytes; expected 0 and at most %d", header[0], size, maxReceiveBytes)
+	if header[0] != 0 || size > MaxMessageBytes {
+		return nil, mux.NewMalformedError("gRPC message has flags %d and %d bytes; expected 0 and at most %d", header[0], size, MaxMessageBytes)
 	}
 	return r.readStream(int(size))
 }

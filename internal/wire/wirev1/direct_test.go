@@ -21,7 +21,7 @@ func (parkingSource) ParkRead(func()) bool { return true }
 // One DATA frame holds two gRPC messages of two frames each.
 func TestDirectTransportParksOnlyAfterTheLastFrameOfAnOpenStream(t *testing.T) {
 	ping := mux.Frame{Header: mux.Header{Type: mux.FramePing}}
-	batch := appendFrame(appendFrame(nil, ping), ping)
+	batch := AppendFrame(AppendFrame(nil, ping), ping)
 	data := bytes.Repeat(append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(batch))), batch...), 2)
 	for _, flags := range []http2.Flags{0, http2.FlagDataEndStream} {
 		input := append(appendFrameHeader(nil, len(data), http2.FrameData, flags, connectStreamID), data...)

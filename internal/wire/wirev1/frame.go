@@ -16,6 +16,15 @@ import (
 	"github.com/zorvanne/cutover/internal/wire/mux"
 )
 
+// The names of the gRPC stream.
+const (
+	ServiceName = "cutover.v1.Multiplexer"
+	StreamName  = "Connect"
+)
+
+// MaxMessageBytes is etcd's limit on a gRPC message from a client.
+const MaxMessageBytes = 2 << 20
+
 const (
 	framesField  protowire.Number = 1
 	payloadField protowire.Number = 5
@@ -23,7 +32,8 @@ const (
 	integerFieldCount = 4
 )
 
-func appendFrame(batch []byte, frame mux.Frame) []byte {
+// AppendFrame adds frame to an encoded Batch.
+func AppendFrame(batch []byte, frame mux.Frame) []byte {
 	var storage [64]byte
 	header := storage[:0]
 	for i, value := range [integerFieldCount]uint64{uint64(frame.Type), uint64(frame.Method), uint64(frame.ID), frame.Remaining} {
@@ -82,17 +92,17 @@ func parseFields(data []byte) (mux.Frame, error) {
 	return mux.Frame{Header: header, Remaining: integers[3], Payload: payload}, nil
 }
 
-// batchParser splits Batch messages into frames.
-type batchParser struct {
-	// readBatch returns the next message, which is valid until its next call.
-	readBatch func() ([]byte, error)
+// BatchParser splits Batch messages into frames.
+type BatchParser struct {
+	// ReadBatch returns the next message, which is valid until its next call.
+	ReadBatch func() ([]byte, error)
 	unread    []byte
 }
 
 // ReadFrame implements mux.Transport.
-func (p *batchParser) ReadFrame() (frame mux.Frame, err error) {
+func (p *BatchParser) ReadFrame() (frame mux.Frame, err error) {
 	for len(p.unread) == 0 {
-		if p.unread, err = p.readBatch(); err != nil {
+		if p.unread, err = p.ReadBatch(); err != nil {
 			return mux.Frame{}, err
 		}
 	}

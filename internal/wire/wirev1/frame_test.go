@@ -28,7 +28,7 @@ func TestBatchIsProtobuf(t *testing.T) {
 	expected := codec.V1.Append(nil, &struct {
 		Frames []frame `field:"1"`
 	}{[]frame{{4, 2, 300, 5, []byte("ab")}}})
-	if actual := appendFrame(nil, exampleFrame); !bytes.Equal(actual, expected) {
+	if actual := AppendFrame(nil, exampleFrame); !bytes.Equal(actual, expected) {
 		t.Fatalf("encoding is %q; expected %q", actual, expected)
 	}
 }
@@ -63,7 +63,7 @@ func (c recordedConnection) Write(data []byte) (int, error) { return len(data), 
 // encodeSplitStream returns a server's stream of exampleFrame in padded DATA frames of one byte, between pings.
 func encodeSplitStream() []byte {
 	output := bytes.NewBufferString(serverOpening)
-	framer, batch := http2.NewFramer(output, nil), appendFrame(nil, exampleFrame)
+	framer, batch := http2.NewFramer(output, nil), AppendFrame(nil, exampleFrame)
 	for _, value := range append([]byte{0, 0, 0, 0, byte(len(batch))}, batch...) {
 		_ = framer.WriteDataPadded(connectStreamID, false, []byte{value}, make([]byte, 3))
 		_ = framer.WritePing(false, [8]byte{value})
@@ -83,13 +83,13 @@ func TestMessageSpansPaddedFrames(t *testing.T) {
 }
 
 func requireRoundTrip(t *testing.T, frame mux.Frame) {
-	if again, rest, err := parseFrame(appendFrame(nil, frame)); err != nil || len(rest) > 0 || !isEqualFrame(again, frame) {
+	if again, rest, err := parseFrame(AppendFrame(nil, frame)); err != nil || len(rest) > 0 || !isEqualFrame(again, frame) {
 		t.Fatalf("%+v came back as %+v with error %v", frame, again, err)
 	}
 }
 
 func FuzzParseFrame(f *testing.F) {
-	f.Add(appendFrame(nil, exampleFrame))
+	f.Add(AppendFrame(nil, exampleFrame))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		if frame, _, err := parseFrame(input); err == nil {
 			requireRoundTrip(t, frame)

@@ -7,6 +7,7 @@ import (
 	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 	"github.com/zorvanne/cutover/kv"
+	"golang.org/x/net/http2"
 )
 
 const (
@@ -88,3 +89,11 @@ func (t *transport) checkPreface() error {
 }
 
 func (t *transport) Close() { _ = t.conn.Close() }
+
+// NewServerTransport returns nil if the connection starts with HTTP/2's preface.
+func NewServerTransport(conn net.Conn, reader *socket.Reader) (mux.Transport, error) {
+	if isGRPC, err := reader.HasPrefix(http2.ClientPreface); isGRPC || err != nil {
+		return nil, err
+	}
+	return newTransport(conn, reader), nil
+}

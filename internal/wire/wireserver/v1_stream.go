@@ -1,4 +1,4 @@
-package wirev1
+package wireserver
 
 import (
 	"bytes"
@@ -12,6 +12,7 @@ import (
 	"github.com/zorvanne/cutover/internal/wire/accept"
 	"github.com/zorvanne/cutover/internal/wire/grpcbudget"
 	"github.com/zorvanne/cutover/internal/wire/mux"
+	"github.com/zorvanne/cutover/internal/wire/wirev1"
 )
 
 // batchMessage is an encoded Batch.
@@ -41,7 +42,7 @@ func serveStream(server any, stream grpc.ServerStream) error {
 	transport := &streamTransport{stream: stream, conn: client.Addr.(accept.PeerAddress).Conn}
 	charge := grpcbudget.BeginStream(stream.Context())
 	defer charge.End(nil)
-	transport.readBatch = func() ([]byte, error) {
+	transport.ReadBatch = func() ([]byte, error) {
 		var batch batchMessage
 		charge.BeginReceive()
 		err := stream.RecvMsg(&batch)
@@ -54,13 +55,13 @@ func serveStream(server any, stream grpc.ServerStream) error {
 
 // streamTransport is a mux.Transport over a stream of grpc-go.
 type streamTransport struct {
-	batchParser
+	wirev1.BatchParser
 	stream grpc.ServerStream
 	conn   net.Conn
 }
 
 func (t *streamTransport) AppendFrame(batch []byte, frame mux.Frame) []byte {
-	return appendFrame(batch, frame)
+	return wirev1.AppendFrame(batch, frame)
 }
 
 // ParkRead never parks, because the stream ends when serveStream returns.
@@ -77,6 +78,6 @@ func (t *streamTransport) Close() { _ = t.conn.Close() }
 // DiscardInput implements mux.SharedTransport.
 func (t *streamTransport) DiscardInput() {
 	for err := error(nil); err == nil; {
-		_, err = t.readBatch()
+		_, err = t.ReadBatch()
 	}
 }

@@ -1,0 +1,61 @@
+package replication
+
+import (
+	"github.com/zorvanne/cutover/kv"
+)
+
+// Command changes a cluster's migration state. At most one field other than Ballot, LastStep and MinRevision is set.
+type Command struct {
+	// Transition is a no-op if the cluster has already reached its epoch.
+	// A Promote is refused unless a fresh round trip shows the standby close behind.
+	Transition *Transition  `field:"1"`
+	Route      *RouteUpdate `field:"2"`
+	// OpenLink goes to the primary, in async mode. It pins a seed image and starts
+	// retention. The bridges then seed the standby and mirror to it by themselves.
+	// It is a no-op unless Link.SeedID is higher than the cluster's.
+	OpenLink *SeedCommand `field:"3"`
+	// BeginSeed erases the standby, and CompleteSeed installs the staged image.
+	// Bridges send both.
+	BeginSeed    *SeedCommand `field:"4"`
+	CompleteSeed *SeedCommand `field:"5"`
+	// Init makes an empty cluster the standalone primary of a new keyspace.
+	// It is a no-op if the cluster holds that keyspace, and refused if it holds another.
+	Init *InitCommand `field:"6"`
+	// Resume ends the restart with this ID, and is a no-op after any other.
+	Resume RestartID     `field:"7"`
+	Fence  *FenceCommand `field:"8"`
+	// Discard erases a fenced cluster whose copy ends at this position.
+	Discard *Position `field:"9"`
+	// Compare sets Control.Comparison.
+	Compare *CompareCommand `field:"11"`
+	// MinRevision may accompany Resume or Transition. It is the lowest revision that the jump must reach, whatever the node's clock.
+	MinRevision kv.Revision `field:"12"`
+	// Ballot may accompany any command. By itself it only yields a status that follows every earlier command.
+	Ballot Ballot `field:"10"`
+	// LastStep may accompany Ballot. A route update from before the cluster's Control.LastStep is refused.
+	LastStep StepStamp `field:"15"`
+}
+
+// FenceCommand stops a cluster from serving its copy. It is a no-op unless the cluster still has these values.
+type FenceCommand struct {
+	Configuration Configuration `field:"1"`
+	SeedID        SeedID        `field:"2"`
+	Keyspace      kv.KeyspaceID `field:"3"`
+	// LaterEpoch becomes Control.LaterEpoch if it follows Configuration, also on a cluster that is already fenced.
+	LaterEpoch Epoch `field:"4"`
+}
+
+// InitCommand creates a keyspace.
+type InitCommand struct {
+	Keyspace kv.KeyspaceID `field:"1"`
+}
+
+// SeedCommand identifies a seed.
+type SeedCommand struct {
+	// Configuration is the primary's configuration, as the sender saw it.
+	Configuration Configuration `field:"1"`
+	// Link.State is ignored, and so is Link.Keyspace if the primary already has one.
+	Link Link `field:"2"`
+	// History is the primary's. BeginSeed is refused if it would erase a released change that History lacks.
+	History History `field:"3"`
+}
