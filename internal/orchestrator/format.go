@@ -14,7 +14,7 @@ const formatCheckInterval = 100 * time.Millisecond
 // raiseLogFormat makes the leader end the earlier rules once every replica's build knows the current ones.
 // A log with sites also waits for a cluster's feature version, until which any process may return to the older build.
 func (s *server) raiseLogFormat(ctx context.Context) {
-	if !s.log.getSnapshot().HasEarlierRules || s.node.GetSupportedVersion() < version.Corrections || !s.confirmLeadership(ctx) {
+	if !s.log.getSnapshot().HasEarlierRules || s.node.GetSupportedVersion() < version.Version3 || !s.confirmLeadership(ctx) {
 		return
 	}
 	if len(s.log.getSnapshot().Sites) == 0 || s.hasUpgradedCluster() {
@@ -25,7 +25,7 @@ func (s *server) raiseLogFormat(ctx context.Context) {
 
 func (s *server) hasUpgradedCluster() bool {
 	isUpgraded := func(view core.NodeView) bool {
-		return view.Status != nil && view.Status.Control.GetFeatureVersion() >= version.Corrections
+		return view.Status != nil && view.Status.Control.GetFeatureVersion() >= version.Version3
 	}
 	for _, observation := range s.getRecordedObservations() {
 		if slices.ContainsFunc(slices.Concat(observation[:]...), isUpgraded) {

@@ -99,7 +99,7 @@ func (s *Status) GetCompareCommand(other *Status) *CompareCommand {
 	copied := other.GetCopy().History
 	shared, continuation := copied.findFork(s.GetHistory())
 	isInside := shared.Sequence == copied.Position.Sequence && shared.Sequence < max(continuation.Base.Sequence, s.Control.Restart.Position.Sequence)
-	if !isInside || !s.Control.HoldsCopy() || !other.Control.HoldsCopy() || s.Control.GetFeatureVersion() < version.Corrections ||
+	if !isInside || !s.Control.HoldsCopy() || !other.Control.HoldsCopy() || s.Control.GetFeatureVersion() < version.Version3 ||
 		s.Control.Comparison.End == copied.getFingerprint() {
 		return nil
 	}

@@ -109,6 +109,9 @@ type Control struct {
 	LastStep StepStamp `field:"16" json:"last_step,omitzero"`
 	// Comparison is the result of the latest CompareCommand.
 	Comparison Comparison `field:"9" json:"comparison,omitzero"`
+	// LockDelayEnd, unless 0, is the reading of the lease clock until which a transaction may not put a key with a lease.
+	// A history has been lost, and the holder of a lock in it may not have noticed yet.
+	LockDelayEnd LeaseTime `field:"48" json:"lock_delay_end_ns,omitempty"`
 }
 
 // RestartID identifies one restart of a cluster's quorum. It is not 0.

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/zorvanne/cutover/kv"
 )
@@ -65,6 +66,9 @@ type Transition struct {
 	To   Configuration `field:"3" json:"to"`
 	// Compared is the position at which the new primary held all of the other cluster's changes, if it was chosen for that.
 	Compared Position `field:"4" json:"compared,omitzero"`
+	// LongestTTL is set on a Takeover that may lose released changes. It is the operator's bound on the TTL of any lease.
+	// From feature version 4 the cluster then revokes every lease, and delays locks by GetLockDelay.
+	LongestTTL time.Duration `field:"48" json:"longest_ttl_ns,omitempty"`
 }
 
 // transitionRule gives the modes that a transition joins, and whether it changes the primary.

@@ -12,7 +12,7 @@ func (m *Machine) getFingerprint() replication.Fingerprint {
 
 // compareCopy records whether the cluster's history includes the other cluster's copy.
 func (m *Machine) compareCopy(command *replication.CompareCommand) {
-	if m.control.GetFeatureVersion() < version.Corrections || command.End == m.control.Comparison.End {
+	if m.control.GetFeatureVersion() < version.Version3 || command.End == m.control.Comparison.End {
 		return
 	}
 	comparison := replication.Comparison{End: command.End, Acknowledged: m.local.Acknowledged, RestartID: m.control.Restart.ID}
@@ -27,7 +27,7 @@ func (m *Machine) compareCopy(command *replication.CompareCommand) {
 // checkPrevious refuses a change that continues other contents than the cluster's. Applying it would destroy an intact fork.
 func (m *Machine) checkPrevious(previous replication.Fingerprint) *kv.Error {
 	own := m.getFingerprint()
-	if previous == own || previous == (replication.Fingerprint{}) || m.control.GetFeatureVersion() < version.Corrections {
+	if previous == own || previous == (replication.Fingerprint{}) || m.control.GetFeatureVersion() < version.Version3 {
 		return nil
 	}
 	return kv.NewError(kv.CodeRefused, "change %d continues revision %d with digest %x, but cluster %s has revision %d with digest %x",
@@ -37,7 +37,7 @@ func (m *Machine) checkPrevious(previous replication.Fingerprint) *kv.Error {
 // findLoss returns the released changes that a seed from primary would erase.
 func (m *Machine) findLoss(primary replication.History) (replication.Loss, bool) {
 	own := m.control.WithRecentLineage().GetCopy(m.getFingerprint(), m.getCopy().Released)
-	if m.control.GetFeatureVersion() >= version.Corrections {
+	if m.control.GetFeatureVersion() >= version.Version3 {
 		return own.FindLoss(primary)
 	}
 	own.History.DroppedBranch = 0

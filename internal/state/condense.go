@@ -32,8 +32,8 @@ func (m *Machine) executeOp(command *Command, spaceErr error, change *replicatio
 	}
 	maxEffectBytes := command.Request.GetSize() + replication.MaxAmplificationBytes
 	environment.MaxScanCount, environment.MaxEventBytes = kv.MaxWriteScanCount, maxEffectBytes
-	environment.ChargesAllWork = m.control.GetFeatureVersion() >= version.Corrections
-	if expected := command.Request.ExpectedLease; expected != nil && m.control.GetFeatureVersion() >= version.Corrections {
+	environment.ChargesAllWork = m.control.GetFeatureVersion() >= version.Version3
+	if expected := command.Request.ExpectedLease; expected != nil && m.control.GetFeatureVersion() >= version.Version3 {
 		environment.HasLease = func(id kv.LeaseID) bool {
 			stored, found := m.leases.Get(id)
 			return found && (id != expected.ID || stored.GrantID == expected.GrantID)

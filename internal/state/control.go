@@ -14,7 +14,7 @@ func (m *Machine) applyControl(logged *Command) *kv.Error {
 		return kv.NewError(kv.CodeRefused, "cluster %s has seen ballot %d, so a command of ballot %d is obsolete", m.name, m.control.Ballot, command.Ballot)
 	}
 	m.control.Ballot = max(m.control.Ballot, command.Ballot)
-	if m.control.GetFeatureVersion() >= version.Corrections && command.LastStep.Serial > m.control.LastStep.Serial {
+	if m.control.GetFeatureVersion() >= version.Version3 && command.LastStep.Serial > m.control.LastStep.Serial {
 		m.control.LastStep = command.LastStep
 	}
 	switch {

@@ -16,7 +16,7 @@ func (m *Machine) jumpRevision(unixMicroseconds int64, isLossless bool, firstUnc
 	revision := max(m.position.Revision+minJumpLength, kv.Revision(unixMicroseconds))
 	parent := m.control.Lineage.GetCurrent().ID
 	branch := replication.Branch{ID: max(parent+1, replication.BranchID(unixMicroseconds)), Parent: parent, Base: m.position, IsLossless: isLossless}
-	if m.control.GetFeatureVersion() >= version.Corrections {
+	if m.control.GetFeatureVersion() >= version.Version3 {
 		branch.BaseDigest, branch.HasBaseDigest, branch.FirstUncertain = m.getDigest(), true, firstUncertain
 		// With a clock that was set back, every restore of one backup would count to the same id.
 		for branch.ID = replication.BranchID(max(1, unixMicroseconds)); m.control.WithRecentLineage().Lineage.Includes(branch.ID); {
@@ -29,7 +29,7 @@ func (m *Machine) jumpRevision(unixMicroseconds int64, isLossless bool, firstUnc
 
 // getJumpTime returns the argument of jumpRevision for a Control command.
 func (m *Machine) getJumpTime(logged *Command) int64 {
-	if m.control.GetFeatureVersion() < version.Corrections {
+	if m.control.GetFeatureVersion() < version.Version3 {
 		return logged.UnixMicroseconds
 	}
 	return max(logged.UnixMicroseconds, int64(logged.Control.MinRevision))
@@ -38,7 +38,7 @@ func (m *Machine) getJumpTime(logged *Command) int64 {
 // repeatShortJump jumps again before a Resume if the jump at the restart ended below the command's MinRevision.
 func (m *Machine) repeatShortJump(logged *Command) {
 	isResuming := m.control.ClaimsAuthority(m.name) && m.control.Restart.ID == logged.Control.Resume
-	if isResuming && m.position.Revision < logged.Control.MinRevision && m.control.GetFeatureVersion() >= version.Corrections {
+	if isResuming && m.position.Revision < logged.Control.MinRevision && m.control.GetFeatureVersion() >= version.Version3 {
 		m.jumpRevision(m.getJumpTime(logged), false, 0)
 	}
 }

@@ -204,7 +204,7 @@ func (m *Machine) applyEffects(change *replication.Change) {
 		m.awaitsFirstTick = m.leases.GetCount() > 0
 	}
 	// A standalone primary's disks may predate a migration, whose routes must continue to outrank its own.
-	keepsRoutes := m.control.Configuration.Mode == replication.ModeStandalone && m.control.GetFeatureVersion() >= version.Corrections
+	keepsRoutes := m.control.Configuration.Mode == replication.ModeStandalone && m.control.GetFeatureVersion() >= version.Version3
 	if change.Jump != 0 && !keepsRoutes {
 		m.control.Routes = m.control.Routes.Jump(change.Jump)
 	}

@@ -49,7 +49,7 @@ func (m *Machine) applyMirror(batch *replication.ChangeBatch) *kv.Error {
 func (m *Machine) announceGap(gap replication.Gap) {
 	m.keys.AnnounceGap(gap)
 	// In sync mode a lost history has released no revision that this cluster lacked.
-	if m.control.Configuration.Mode != replication.ModeSync && m.control.GetFeatureVersion() >= version.Corrections {
+	if m.control.Configuration.Mode != replication.ModeSync && m.control.GetFeatureVersion() >= version.Version3 {
 		m.local.FirstUncertain = gap.FirstUncertain
 	}
 }

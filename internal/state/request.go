@@ -115,7 +115,7 @@ func (m *Machine) prepareLease(request *kv.Request, isUnversioned bool) (*replic
 	if !isUnversioned {
 		granted.Group = lease.HashGroupName(request.Group)
 	}
-	if request.Grant.ID != 0 && m.control.GetFeatureVersion() >= version.Corrections {
+	if request.Grant.ID != 0 && m.control.GetFeatureVersion() >= version.Version3 {
 		granted.GrantID = replication.ComputeGrantID(request.ID)
 	}
 	return &granted, nil

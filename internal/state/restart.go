@@ -25,7 +25,7 @@ func (m *Machine) applyRestart(command *RestartCommand, unixMicroseconds int64) 
 	m.control.Link.Keyspace = cmp.Or(m.control.Link.Keyspace, command.Keyspace)
 	restart := &m.control.Restart
 	if !m.control.IsUnproven() {
-		if restart.Position = m.position; m.control.GetFeatureVersion() >= version.Corrections {
+		if restart.Position = m.position; m.control.GetFeatureVersion() >= version.Version3 {
 			restart.Branch, restart.HasBranch = m.control.Lineage.GetCurrent().ID, true
 		}
 	}
@@ -36,7 +36,7 @@ func (m *Machine) applyRestart(command *RestartCommand, unixMicroseconds int64) 
 	}
 	// A mirrored change was committed by the other cluster, whatever this log shows.
 	firstOwn := max(command.FirstUncertain, m.local.Acknowledged.Revision+1)
-	if command.FirstUncertain != 0 && firstOwn <= m.position.Revision && m.control.GetFeatureVersion() >= version.Corrections {
+	if command.FirstUncertain != 0 && firstOwn <= m.position.Revision && m.control.GetFeatureVersion() >= version.Version3 {
 		restart.FirstUncertain = cmp.Or(restart.FirstUncertain, firstOwn)
 	}
 }
@@ -78,7 +78,7 @@ func (m *Machine) fence(command *replication.FenceCommand) {
 	}
 	m.control.Phase = replication.PhaseFenced
 	m.breakLink()
-	if m.control.GetFeatureVersion() >= version.Corrections && command.LaterEpoch > max(command.Configuration.Epoch, m.control.LaterEpoch) {
+	if m.control.GetFeatureVersion() >= version.Version3 && command.LaterEpoch > max(command.Configuration.Epoch, m.control.LaterEpoch) {
 		m.control.LaterEpoch = command.LaterEpoch
 	}
 }

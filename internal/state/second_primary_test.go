@@ -9,7 +9,7 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-var versionsAroundCorrections = []version.Number{version.Oldest, version.Corrections}
+var versionsAroundCorrections = []version.Number{version.Oldest, version.Version3}
 
 func (c *testCluster) raiseFeatureVersionTo(number version.Number) {
 	c.requireApply(state.Command{Upgrade: &state.Upgrade{Version: number, SeedID: c.getView().Control.Link.SeedID}})
@@ -29,7 +29,7 @@ func TestRetiredSourceTakesNoEpochUpToItsRetire(t *testing.T) {
 			takeover := &replication.Transition{Kind: replication.Takeover, To: replication.Configuration{Epoch: epoch, Primary: "source"}}
 			return s.source.Apply(&state.Command{Control: &replication.Command{Transition: takeover}}).Error
 		}
-		requireEqual(t, "the refusal of epoch 4", takeOver(4) != nil, number == version.Corrections)
+		requireEqual(t, "the refusal of epoch 4", takeOver(4) != nil, number == version.Version3)
 		requireEqual(t, "the error of epoch 5", takeOver(5), nil)
 		requireEqual(t, "the retired epoch", s.source.getView().Control.LaterEpoch, 0)
 	}
@@ -43,7 +43,7 @@ func TestRouteUpdateOfAnEarlierStepIsRefused(t *testing.T) {
 		s.source.restart()
 		update := &replication.RouteUpdate{Group: "g", ClusterEpoch: 2, GroupEpoch: s.source.getView().Control.Routes.Default.Epoch, Destination: "target", Admitted: 1}
 		result := s.source.Apply(&state.Command{Control: &replication.Command{Ballot: 1, LastStep: replication.StepStamp{Serial: 2}, Route: update}})
-		requireEqual(t, "the refusal", result.Error != nil, number == version.Corrections)
+		requireEqual(t, "the refusal", result.Error != nil, number == version.Version3)
 	}
 }
 
@@ -53,13 +53,13 @@ func TestRestartOfAStandalonePrimaryKeepsItsGroupEpochs(t *testing.T) {
 		source.raiseFeatureVersionTo(number)
 		before := source.getView().Control.Routes.Default
 		source.requireApply(state.Command{Restart: &state.RestartCommand{}, UnixMicroseconds: 1_800_000_000_000_000})
-		requireEqual(t, "the equality of the routes", source.getView().Control.Routes.Default == before, number == version.Corrections)
+		requireEqual(t, "the equality of the routes", source.getView().Control.Routes.Default == before, number == version.Version3)
 	}
 }
 
 // The step before version 3 is expected to fail, and then skips; see journal/bug-stale-lease-leaves-lock-key.md.
 func TestPutUsesNoLaterLeaseThanTheExpectedOne(t *testing.T) {
-	for name, number := range map[string]version.Number{"version 2": version.Oldest, "version 3": version.Corrections} {
+	for name, number := range map[string]version.Number{"version 2": version.Oldest, "version 3": version.Version3} {
 		t.Run(name, func(t *testing.T) {
 			s := newTestSite(t)
 			s.source.raiseFeatureVersionTo(number)
@@ -76,7 +76,7 @@ func TestPutUsesNoLaterLeaseThanTheExpectedOne(t *testing.T) {
 				s.source.requireApply(s.newWrite(kv.Request{Revoke: &kv.RevokeRequest{ID: earlier.ID}}))
 				requireEqual(t, "the error with the later lease", putKey(grantLease(earlier.ID)), nil)
 				err := putKey(earlier)
-				requireEqual(t, "the refusal of the earlier lease", err != nil && err.Code == kv.CodeLeaseNotFound, number == version.Corrections)
+				requireEqual(t, "the refusal of the earlier lease", err != nil && err.Code == kv.CodeLeaseNotFound, number == version.Version3)
 			}
 			if number == version.Oldest {
 				t.Skip("expected failure: the key is attached to the later lease")

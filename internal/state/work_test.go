@@ -18,7 +18,7 @@ func newLargeSiteAtVersion(t *testing.T, retentionBytes int64, number version.Nu
 }
 
 func TestRangesAtAnOldRevisionAreChargedFromVersion3(t *testing.T) {
-	for _, number := range []version.Number{version.Oldest, version.Corrections} {
+	for _, number := range []version.Number{version.Oldest, version.Version3} {
 		s := newLargeSiteAtVersion(t, 1<<30, number)
 		s.fillKeys(3000, 8, 0)
 		ranges := slices.Repeat([]kv.Op{{Range: &kv.RangeRequest{Keys: kv.Prefix("k"), Revision: 1}}}, 64)
@@ -56,7 +56,7 @@ func TestRetentionCountsAllThatAChangeHolds(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			// The replay of an older log must not break a link that held.
-			for number, expected := range map[version.Number]replication.LinkState{version.Oldest: replication.LinkFollowing, version.Corrections: replication.LinkBroken} {
+			for number, expected := range map[version.Number]replication.LinkState{version.Oldest: replication.LinkFollowing, version.Version3: replication.LinkBroken} {
 				s := newLargeSiteAtVersion(t, 1<<20, number)
 				s.source.requireApply(s.newPut("large", strings.Repeat("v", 128<<10)))
 				for range 12 {

@@ -18,7 +18,7 @@ func TestHolderDoesNotAdoptALaterLeaseWithItsID(t *testing.T) {
 	const ttlSeconds = 9
 	s := startSite(t)
 	testsupport.WaitUntil(t, testTimeout, "the feature version has risen", func() bool {
-		return s.source.getStatus(0).Control.GetFeatureVersion() >= version.Corrections
+		return s.source.getStatus(0).Control.GetFeatureVersion() >= version.Version3
 	})
 	ctx, renewalsAllowed := s.source.newContext(), make(chan struct{})
 	holder, err := client.New(ctx, client.Config{
@@ -66,7 +66,7 @@ func TestHolderDoesNotAdoptALaterLeaseWithItsID(t *testing.T) {
 func grantAndEndLease(t *testing.T, id kv.LeaseID) (*testCluster, *client.Client) {
 	c := startCluster(t, "source", codec.V1, false)
 	testsupport.WaitUntil(t, testTimeout, "the feature version has risen", func() bool {
-		return c.getStatus(0).Control.GetFeatureVersion() >= version.Corrections
+		return c.getStatus(0).Control.GetFeatureVersion() >= version.Version3
 	})
 	holder, err := client.New(c.newContext(), client.Config{Clusters: []client.Cluster{{Protocol: "v1", Endpoints: c.address.Endpoints}}})
 	testsupport.RequireNoError(t, err)

@@ -101,7 +101,7 @@ func (n *Node) runCompaction(ctx context.Context) {
 		}
 		if link, peer := &v.Control.Link, &v.Peer.Confirmation; link.State == replication.LinkSeeding && peer.SeedID == link.SeedID {
 			usage.StagedChunkCount = peer.StagedChunkCount
-			usage.IsSeeding = v.Control.GetFeatureVersion() < version.Corrections && status.PeerContactAge < compactionInterval
+			usage.IsSeeding = v.Control.GetFeatureVersion() < version.Version3 && status.PeerContactAge < compactionInterval
 		}
 		c.mutex.Lock()
 		revision, isBlocked := c.policy.ChooseRevision(time.Now(), usage), c.policy.IsBlockedByStandby(time.Now(), usage)

@@ -10,10 +10,11 @@ type Number uint32
 const (
 	// Oldest is the first version with a handshake. Release v0.1.0 sends none, which decodes as 0.
 	Oldest Number = 2
-	// Corrections is the first version with the rules for commands that docs/upgrades.md lists under version 3.
-	Corrections Number = 3
+	// Version3 and Version4 have the rules that docs/upgrades.md lists for them.
+	Version3 Number = 3
+	Version4 Number = 4
 	// Current is the version of this build.
-	Current Number = 3
+	Current Number = 4
 )
 
 // CheckSupported returns an error if subject needs a newer build than this one.

@@ -176,7 +176,7 @@ func (f *siteFacts) listUnplannedGroups() []string {
 // listUnplannedRoutes returns listUnplannedGroups, and then the name of the default route if the primary can update it.
 // A takeover points that route at the new primary.
 func (f *siteFacts) listUnplannedRoutes() []string {
-	if f.primary.latest.Control.GetFeatureVersion() < version.Corrections {
+	if f.primary.latest.Control.GetFeatureVersion() < version.Version3 {
 		return f.listUnplannedGroups()
 	}
 	return append(f.listUnplannedGroups(), kv.AllGroups)

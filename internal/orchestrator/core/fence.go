@@ -28,7 +28,7 @@ func (f *siteFacts) isSourceUnawareOfRetire() bool {
 	control, epoch := &f.source.latest.Control, f.configuration.Epoch
 	return f.isRetired() && f.record.Applied && !f.needsAdoption() && f.source.isHealthy() && f.holdsCopy(f.source, f.source.latest) &&
 		control.Configuration.Epoch < epoch && control.Ballot <= f.record.Ballot &&
-		(control.Phase == replication.PhaseReady || control.GetFeatureVersion() >= version.Corrections && control.LaterEpoch < epoch)
+		(control.Phase == replication.PhaseReady || control.GetFeatureVersion() >= version.Version3 && control.LaterEpoch < epoch)
 }
 
 // predatesMigration reports whether cluster resumes unaided at an epoch that the log has seen end, while reconcileClusters

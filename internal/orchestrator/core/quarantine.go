@@ -90,7 +90,7 @@ func (t *tick) quarantineFork() {
 
 // canJumpPast reports whether a jump of the primary would end above revision. Before feature version 3 it reaches only the clock.
 func (t *tick) canJumpPast(revision kv.Revision) bool {
-	return t.primary.latest.Control.GetFeatureVersion() >= version.Corrections || revision < kv.Revision(t.now.UnixMicro())
+	return t.primary.latest.Control.GetFeatureVersion() >= version.Version3 || revision < kv.Revision(t.now.UnixMicro())
 }
 
 // runDiscard erases a quarantined standby if revisions are exactly those that only it holds.

@@ -47,7 +47,7 @@ func (s SiteState) hasResumeAfter(stamp replication.StepStamp) bool {
 // canStoreStep reports whether cluster would store the stamp of a command.
 func (f *siteFacts) canStoreStep(cluster *clusterFacts) bool {
 	control := &cluster.latest.Control
-	return cluster.isHealthy() && f.holdsCopy(cluster, cluster.latest) && control.GetFeatureVersion() >= version.Corrections
+	return cluster.isHealthy() && f.holdsCopy(cluster, cluster.latest) && control.GetFeatureVersion() >= version.Version3
 }
 
 func (f *siteFacts) lacksLastStep(cluster *clusterFacts) bool {
