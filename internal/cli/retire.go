@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"strings"
-
 	"github.com/spf13/cobra"
 
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
@@ -20,13 +18,8 @@ or an etcd client may still need it.`,
 	}
 	options := addStepFlags(command)
 	confirmed := command.Flags().Bool("yes", false, "do not ask for confirmation")
-	abandoned := command.Flags().IPSlice("abandon-etcd-hosts", nil, "retire although etcd clients at these IP `addresses` may need the source; any that does will fail")
 	abandonsSource := command.Flags().Bool("abandon-source", false, "retire although the source does not answer; if it still runs, its clients will fail")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		var hosts []string
-		for _, address := range *abandoned {
-			hosts = append(hosts, address.String())
-		}
 		migration, sites, err := options.loadSites(false)
 		if err == nil && !*confirmed {
 			err = confirmRetire(command, sites)
@@ -34,7 +27,7 @@ or an etcd client may still need it.`,
 		if err != nil {
 			return err
 		}
-		step := core.Step{Action: core.ActionRetire, AbandonedEtcdHosts: strings.Join(hosts, ","), AbandonsSource: *abandonsSource}
+		step := core.Step{Action: core.ActionRetire, AbandonsSource: *abandonsSource}
 		return options.submitStep(command, migration, sites, step)
 	}
 	return command

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"sync"
 	"text/tabwriter"
 	"time"
@@ -235,24 +234,22 @@ func writeGroupTable(table io.Writer, site core.SiteStatus) {
 	}
 }
 
-// writeEtcdHostTable lists the hosts with the most dependent clients first.
+// writeEtcdHostTable lists the hosts with the most connections to the source first.
 func writeEtcdHostTable(table io.Writer, hosts []core.EtcdHost) {
 	const maxRowCount = 20
 	if len(hosts) > 0 {
-		fmt.Fprintln(table, "\n  ETCD CLIENTS OF\tLIBRARY\tON SOURCE\tON GATEWAYS\tDEPEND ON SOURCE")
+		fmt.Fprintln(table, "\n  ETCD CLIENTS OF\tLIBRARY\tON SOURCE\tON GATEWAYS")
 	}
-	hosts = slices.SortedStableFunc(slices.Values(hosts), func(a, b core.EtcdHost) int { return cmp.Compare(b.DependentCount, a.DependentCount) })
+	hosts = slices.SortedStableFunc(slices.Values(hosts), func(a, b core.EtcdHost) int { return cmp.Compare(b.SourceCount, a.SourceCount) })
 	if len(hosts) > maxRowCount {
 		others := core.EtcdHost{Host: fmt.Sprintf("%d more hosts", len(hosts)-maxRowCount)}
 		for _, host := range hosts[maxRowCount:] {
 			others.SourceCount += host.SourceCount
 			others.GatewayCount += host.GatewayCount
-			others.DependentCount += host.DependentCount
 		}
 		hosts = append(hosts[:maxRowCount], others)
 	}
 	for _, host := range hosts {
-		dependents := strings.TrimSuffix(fmt.Sprintf("%d: %s", host.DependentCount, host.Reason), ": ")
-		printLine(table, "  %s\t%s\t%d\t%d\t%s", host.Host, host.Library, host.SourceCount, host.GatewayCount, dependents)
+		printLine(table, "  %s\t%s\t%d\t%d", host.Host, host.Library, host.SourceCount, host.GatewayCount)
 	}
 }

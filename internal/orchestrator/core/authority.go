@@ -2,22 +2,13 @@ package core
 
 import (
 	"fmt"
-	"slices"
-	"time"
 
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/kv"
 )
 
 const (
 	operatorReason = "requested by the operator"
 	retiredNote    = "the source is retired"
-	// Retire is irreversible, so its gate must hold for longer than any client count can be out of date.
-	retireGateDuration = 500 * time.Millisecond
-	// Clients learn of a retire with their next progress notice.
-	idleCloseTimeout = kv.ProgressInterval + kv.MaxHeartbeatInterval
-	// etcdCloseTimeout outlasts gRPC's wait for a client that does not answer a GOAWAY.
-	etcdCloseTimeout = 10 * time.Second
 )
 
 // startTransition starts the current task with a transition, if its gate passes.
@@ -88,61 +79,6 @@ func (t *tick) runReturnAuthority() {
 	default:
 		t.reportActivity("%s; the rollback will be forced unless it recovers", t.target.checkHealth().reason)
 	}
-}
-
-func (t *tick) runRetire() {
-	if t.isRetired() {
-		t.waitUntilSourceIsUnused()
-		return
-	}
-	if t.isRetireWaitingForGateways() {
-		operation := t.next.Operation
-		operation.Tasks = slices.Insert(slices.Clone(operation.Tasks), operation.TaskIndex, Task{Kind: taskMove, Group: kv.GatewayGroup})
-		t.task.operation = "" // The index is the same, but the task is new.
-		t.decide(DecisionAdvance, "group %q must move before retire", kv.GatewayGroup)
-		return
-	}
-	var pendingHostCount int
-	t.passedEtcdHosts, pendingHostCount = t.findPassedEtcdHosts()
-	gate := t.checkRetire()
-	if uncounted := t.source.describeUncountedNodes(); gate == nil && uncounted != "" {
-		t.reportActivity("waiting up to %s because %s", clientFailoverDuration, uncounted)
-		return
-	}
-	if gate == nil && pendingHostCount > 0 {
-		t.reportActivity("waiting up to %s for the streams of etcd clients on %d hosts to leave cluster %s", 2*streamMoveTimeout, pendingHostCount, t.source.Name)
-		return
-	}
-	if gate == nil && t.measureCondition("retire gate", t.task.serial) < retireGateDuration {
-		t.reportActivity("confirming that no client depends on cluster %s", t.source.Name)
-		return
-	}
-	t.startTransition(gate, replication.Retire, t.target, replication.ModeStandalone)
-}
-
-// waitUntilSourceIsUnused ends a retire when the source has no connections to clients, so
-// that stopping it interrupts no call and makes no client dial it again.
-func (t *tick) waitUntilSourceIsUnused() {
-	const note = "cluster %s is retired; stop its nodes, and the bridges unless their gateways have clients"
-	switch count := countEtcdConnections(t.source.fresh); {
-	case t.isSourceUnawareOfRetire() && t.measureCondition("retire fence", t.task.serial) < etcdCloseTimeout:
-		t.reportActivity("waiting for cluster %s to record its retire", t.source.Name)
-	case count == 0 && t.source.countIdleSessions() > 0 && t.measureCondition("idle sessions", t.task.serial) < idleCloseTimeout:
-		t.reportActivity("waiting for %d clients to close their idle sessions on cluster %s", t.source.countIdleSessions(), t.source.Name)
-	case count == 0:
-		t.finishTask(note, t.source.Name)
-	case t.measureCondition("etcd clients", t.task.serial) >= etcdCloseTimeout:
-		t.finishTask(note+"; %d connections of etcd clients are still open after %s", t.source.Name, count, etcdCloseTimeout)
-	default:
-		t.reportActivity("waiting for cluster %s to close %d connections of etcd clients", t.source.Name, count)
-	}
-}
-
-// isRetireWaitingForGateways reports whether the gateways are the last group on the source.
-// An operator who moved each group by name has not moved them.
-func (f *siteFacts) isRetireWaitingForGateways() bool {
-	return len(f.site.ListGateways()) > 0 && f.primary == f.target && f.checkPrimary() == nil && !f.isRoutedTo(kv.GatewayGroup, f.target) &&
-		!slices.ContainsFunc(f.source.listActiveGroups(), func(group string) bool { return group != kv.GatewayGroup })
 }
 
 // runCloseLink follows taskReturnAuthority.

@@ -19,8 +19,6 @@ type siteFacts struct {
 
 	source, target *clusterFacts
 	gateways       []NodeView
-	// passedEtcdHosts is set only for the gate of a running retire.
-	passedEtcdHosts map[etcdHostKey]bool
 	// configuration is the decided one, except that an unapplied Reattach does not count.
 	// Without a decision it is the observed one.
 	configuration    replication.Configuration

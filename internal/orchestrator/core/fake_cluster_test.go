@@ -303,7 +303,6 @@ func (s *fakeSite) getStatus(c *fakeCluster, index int, now time.Time) *replicat
 		if status.UnmanagedClients = c.unmanagedClients; len(c.unmanagedClients) > 0 {
 			status.UnmanagedHosts = []replication.HostClients{{
 				Host: "127.0.0.1", Library: replication.LibraryClientv3, ConnectionCount: int64(len(c.unmanagedClients)),
-				Connections: []replication.EtcdConnection{{Address: c.unmanagedClients[0]}},
 			}}
 		}
 		for _, group := range slices.Sorted(maps.Keys(s.groupSizes)) {

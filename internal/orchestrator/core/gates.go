@@ -165,29 +165,6 @@ func (f *siteFacts) checkClientCounts(cluster *clusterFacts) *refusal {
 		cluster.Name, cluster.countVoters(), len(cluster.Endpoints), cluster.getQuorumSize())
 }
 
-func (f *siteFacts) checkRetire() *refusal {
-	if f.primary == f.source {
-		return refusePermanently("cutover promote", "cluster %s is still the primary", f.source.Name)
-	}
-	if failed := cmp.Or(f.checkPrimary(), f.checkQuarantine(), f.checkClientCounts(f.source)); failed != nil {
-		return failed
-	}
-	if clients := append(f.source.describeGroups(), f.describeDependentEtcdClients()...); len(clients) > 0 {
-		next := "cutover move all"
-		groups := f.source.listActiveGroups()
-		if len(groups) == 0 {
-			next = f.describeEtcdRemedy()
-		} else if !slices.Contains(f.site.ListGroups(), groups[0]) {
-			next = formatMoveCommand(groups[0])
-		}
-		return refuseTemporarily(next, "responsive clients remain on cluster %s, expected none: %s", f.source.Name, formatList(clients))
-	}
-	if f.isMismatched() {
-		return f.checkVerified()
-	}
-	return cmp.Or(f.source.checkNodesObserved(), f.checkSourceIsNotSilent())
-}
-
 // checkSeed is the gate of a seed, which erases the standby.
 func (f *siteFacts) checkSeed() *refusal {
 	return cmp.Or(f.checkIdentity(), f.checkClusters(), f.checkOwnership(), f.checkQuarantine(), f.checkDiskSpace(), f.checkMemory(), f.checkBuilds())

@@ -176,7 +176,6 @@ type taskMemory struct {
 	// firstCount and firstCountTime are the first nonzero progress count, for estimates.
 	firstCount     int64
 	firstCountTime time.Time
-	etcdHosts      hostRecords
 	seed           seedProgress
 	wasPaused      bool
 }

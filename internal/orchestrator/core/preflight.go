@@ -115,9 +115,6 @@ func (f *siteFacts) listChecks() (checks []Check, firstFailure *refusal) {
 	if groups := f.listUnplannedGroups(); len(groups) > 0 {
 		addWarning("groups", "groups missing from the plan, which only cutover move GROUP moves: %s", formatList(quoteAll(groups)))
 	}
-	if clients := f.describeDependentEtcdClients(); len(clients) > 0 {
-		addWarning("etcd clients", "these must be pointed at the gateways before retire: %s", formatList(clients))
-	}
 	if failed := f.source.checkNodesObserved(); failed != nil {
 		addWarning("clients", "retire will be refused while %s", failed.reason)
 	}

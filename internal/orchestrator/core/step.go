@@ -39,7 +39,7 @@ type Step struct {
 	// ActionRecover either makes the cluster named Primary take over, or erases a quarantined standby that alone holds Discard.
 	Primary kv.ClusterName `json:"primary,omitempty"`
 	Discard RevisionRange  `json:"discard,omitzero"`
-	// AbandonedEtcdHosts lists, with commas, the hosts whose etcd clients do not block ActionRetire.
+	// AbandonedEtcdHosts has no effect. A stored log may hold it, and its replay compares steps.
 	AbandonedEtcdHosts string `json:"abandoned_etcd_hosts,omitempty"`
 	// AbandonsSource lets ActionRetire treat a source that does not answer as stopped.
 	AbandonsSource bool `json:"abandons_source,omitempty"`
@@ -59,8 +59,6 @@ func (s Step) String() string {
 		return string(s.Action) + " --primary " + quote.FormatShellWord(string(s.Primary))
 	case s.Discard != RevisionRange{}:
 		return string(s.Action) + " --discard " + s.Discard.String()
-	case s.AbandonedEtcdHosts != "":
-		return string(s.Action) + " --abandon-etcd-hosts " + quote.FormatShellWord(s.AbandonedEtcdHosts)
 	case s.Retire:
 		return string(s.Action) + " --retire"
 	}

@@ -42,8 +42,11 @@ func (s Submission) Validate() error {
 	if s.Step.AbandonsSource && s.Step.Action != ActionRetire {
 		return fmt.Errorf("%s takes no abandons_source", s.Step.Action)
 	}
-	if size := max(len(s.Step.AbandonedEtcdHosts), len(s.Step.Primary)); size > maxArgumentBytes {
-		return fmt.Errorf("abandoned_etcd_hosts or primary has %d bytes; the limit is %d", size, maxArgumentBytes)
+	if s.Step.AbandonedEtcdHosts != "" {
+		return errors.New("abandoned_etcd_hosts no longer exists, because a retired node forwards its clients")
+	}
+	if size := len(s.Step.Primary); size > maxArgumentBytes {
+		return fmt.Errorf("primary has %d bytes; the limit is %d", size, maxArgumentBytes)
 	}
 	if s.Step.Group == plan.AllGroups {
 		return nil
@@ -84,8 +87,6 @@ func (s Step) validate() error {
 		return fmt.Errorf("%s requires either a primary or revisions to discard", s.Action)
 	case s.Action != ActionRecover && (s.Primary != "" || s.Discard != RevisionRange{}):
 		return fmt.Errorf("%s takes no primary and no revisions to discard", s.Action)
-	case s.AbandonedEtcdHosts != "" && s.Action != ActionRetire:
-		return fmt.Errorf("%s takes no abandoned_etcd_hosts", s.Action)
 	case s.Retire && s.Action != ActionRun:
 		return fmt.Errorf("%s takes no retire option", s.Action)
 	}

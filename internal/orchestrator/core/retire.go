@@ -1,0 +1,95 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
+)
+
+const (
+	// Retire is irreversible, so its gate must hold for longer than any client count can be out of date.
+	retireGateDuration = 500 * time.Millisecond
+	// Clients learn of a retire with their next progress notice.
+	idleCloseTimeout = kv.ProgressInterval + kv.MaxHeartbeatInterval
+	// retireRecordTimeout bounds the wait for the source to record its retire.
+	retireRecordTimeout = 10 * time.Second
+)
+
+func (t *tick) runRetire() {
+	if t.isRetired() {
+		t.waitForRetiredSource()
+		return
+	}
+	if t.isRetireWaitingForGateways() {
+		operation := t.next.Operation
+		move := Task{Kind: taskMove, Group: kv.GatewayGroup}
+		operation.Tasks = slices.Insert(slices.Clone(operation.Tasks), operation.TaskIndex, move)
+		t.task.operation = "" // The index is the same, but the task is new.
+		t.decide(DecisionAdvance, "group %q must move before retire", kv.GatewayGroup)
+		return
+	}
+	gate := t.checkRetire()
+	if uncounted := t.source.describeUncountedNodes(); gate == nil && uncounted != "" {
+		t.reportActivity("waiting up to %s because %s", clientFailoverDuration, uncounted)
+		return
+	}
+	if gate == nil && t.measureCondition("retire gate", t.task.serial) < retireGateDuration {
+		t.reportActivity("confirming that no client depends on cluster %s", t.source.Name)
+		return
+	}
+	t.startTransition(gate, replication.Retire, t.target, replication.ModeStandalone)
+}
+
+// waitForRetiredSource ends a retire when the source has recorded it, and clients have closed their idle sessions there.
+func (t *tick) waitForRetiredSource() {
+	idleCount := t.source.countIdleSessions()
+	switch {
+	case t.isSourceUnawareOfRetire() && t.measureCondition("retire fence", t.task.serial) < retireRecordTimeout:
+		t.reportActivity("waiting for cluster %s to record its retire", t.source.Name)
+	case idleCount > 0 && t.measureCondition("idle sessions", t.task.serial) < idleCloseTimeout:
+		t.reportActivity("waiting for %d clients to close their idle sessions on cluster %s", idleCount, t.source.Name)
+	default:
+		t.finishTask("cluster %s is retired; stop its nodes, and the bridges unless their gateways have clients", t.source.Name)
+	}
+}
+
+// isRetireWaitingForGateways reports whether the gateways are the last group on the source.
+// An operator who moved each group by name has not moved them.
+func (f *siteFacts) isRetireWaitingForGateways() bool {
+	return len(f.site.ListGateways()) > 0 && f.primary == f.target && f.checkPrimary() == nil &&
+		!f.isRoutedTo(kv.GatewayGroup, f.target) &&
+		!slices.ContainsFunc(f.source.listActiveGroups(), func(group string) bool { return group != kv.GatewayGroup })
+}
+
+func (f *siteFacts) checkRetire() *refusal {
+	if f.primary == f.source {
+		return refusePermanently("cutover promote", "cluster %s is still the primary", f.source.Name)
+	}
+	if failed := cmp.Or(f.checkPrimary(), f.checkQuarantine(), f.checkClientCounts(f.source)); failed != nil {
+		return failed
+	}
+	if groups := f.source.listActiveGroups(); len(groups) > 0 {
+		next := "cutover move all"
+		if !slices.Contains(f.site.ListGroups(), groups[0]) {
+			next = formatMoveCommand(groups[0])
+		}
+		return refuseTemporarily(next, "responsive clients remain on cluster %s, expected none: %s",
+			f.source.Name, formatList(f.source.describeGroups()))
+	}
+	if f.isMismatched() {
+		return f.checkVerified()
+	}
+	return cmp.Or(f.source.checkNodesObserved(), f.checkSourceIsNotSilent(), f.checkForwarding())
+}
+
+// checkForwarding passes if no client of the source's addresses would lose service by a retire.
+func (f *siteFacts) checkForwarding() *refusal {
+	if addresses := f.source.listUnmanagedClients(); len(addresses) > 0 {
+		return refuseTemporarily("point those clients at the gateways, then cutover retire",
+			"cluster %s does not forward, and has the etcd client %s", f.source.Name, formatList(addresses))
+	}
+	return nil
+}
