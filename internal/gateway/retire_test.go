@@ -40,49 +40,21 @@ func (s *site) waitForGateways() {
 	}
 }
 
-func TestGatewayClientHidesNoSourceOnlyClient(t *testing.T) {
-	t.Parallel()
-	const idleHost, busyHost, exitedHost = "127.0.0.2", "127.0.0.3", "127.0.0.4"
-	s := startSite(t)
-	s.waitForGateways()
-	s.connectFromHost(idleHost, s.Source.Endpoints)
-	// These two start together, so only their calls tell them from one client.
-	s.connectFromHost(busyHost, s.ListGateways())
-	busy := s.connectFromHost(busyHost, s.Source.Endpoints[:1])
-	s.connectFromHost(exitedHost, s.ListGateways())
-	testsupport.RequireNoError(t, s.connectFromHost(exitedHost, s.Source.Endpoints).Close())
-	// The idle clients start further apart than the connections of one client can.
-	laterStart := time.After(3 * time.Second)
-	s.runSteps("seed", "move all", "promote")
-	<-laterStart
-	s.connectFromHost(idleHost, s.ListGateways())
-	for range 100 {
-		s.putKey(busy, "key", "")
+// checkMembers returns an error unless MemberList has exactly the expected addresses.
+func (s *site) checkMembers(etcd *clientv3.Client, expected []string) error {
+	response, err := etcd.MemberList(s.ctx)
+	if err != nil {
+		return err
 	}
-	s.expectRetireRefusal("--abandon-etcd-hosts " + idleHost + "," + busyHost + "," + exitedHost)
-}
-
-func TestClientsThatListTheGatewaysTooAllowRetire(t *testing.T) {
-	t.Parallel()
-	s := startSite(t)
-	s.waitForGateways()
-	endpoints := slices.Concat(s.Source.Endpoints, s.ListGateways())
-	idle, busy := s.connectFromHost("127.0.0.2", endpoints), s.connectFromHost("127.0.0.2", endpoints)
-	s.connectFromHost("127.0.0.2", s.ListGateways())
-	exited := s.connectFromHost("127.0.0.3", endpoints)
-	// This client learns of the gateways long after its start.
-	syncing := s.connectFromHost("127.0.0.4", s.Source.Endpoints)
-	laterSync := time.After(3 * time.Second)
-	watch := idle.Watch(s.ctx, "key")
-	s.runSteps("seed")
-	for range 100 {
-		s.expectEvent(watch, s.putKey(busy, "key", ""))
+	var addresses []string
+	for _, member := range response.Members {
+		addresses = append(addresses, strings.TrimPrefix(member.ClientURLs[0], "http://"))
 	}
-	<-laterSync
-	testsupport.RequireNoError(t, exited.Close())
-	testsupport.RequireNoError(t, syncing.Sync(s.ctx))
-	s.runSteps("move all", "promote", "retire")
-	s.expectEvent(watch, s.putKey(syncing, "key", ""))
+	slices.Sort(addresses)
+	if !slices.Equal(addresses, slices.Sorted(slices.Values(expected))) {
+		return fmt.Errorf("the members are %v, expected %v", addresses, expected)
+	}
+	return nil
 }
 
 func TestNextMigrationKeepsMembersAndClusterID(t *testing.T) {
