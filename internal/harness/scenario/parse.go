@@ -123,7 +123,7 @@ func checkScale(s *Scenario, factor float64) error {
 	}
 	largest := Count(0)
 	for _, keyspace := range s.Keyspaces {
-		largest = max(largest, keyspace.KeyCount)
+		largest = max(largest, keyspace.KeyCount, keyspace.PrefixCount)
 	}
 	for _, group := range s.Groups {
 		largest = max(largest, group.ClientCount, Count(group.GetLeaseCount()))

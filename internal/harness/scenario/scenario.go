@@ -158,6 +158,8 @@ func (g *Group) GetLeaseCount() int {
 
 // Scale returns a copy of s whose key, client, watch, lease and core counts (rounded
 // up), operation rates, bandwidths and retention limit are multiplied by factor.
+// A factor above 1 also multiplies the prefix counts. A prefix then keeps its rate of changes,
+// so the deliveries to prefix watches grow with factor, not with its square.
 func (s *Scenario) Scale(factor float64) (*Scenario, error) {
 	if err := checkScale(s, factor); err != nil {
 		return nil, err
@@ -170,6 +172,7 @@ func (s *Scenario) Scale(factor float64) (*Scenario, error) {
 	for name, original := range s.Keyspaces {
 		keyspace := *original
 		keyspace.KeyCount = keyspace.KeyCount.scale(factor)
+		keyspace.PrefixCount = keyspace.PrefixCount.scale(max(1, factor))
 		scaled.Keyspaces[name] = &keyspace
 	}
 	scaled.Groups = make(map[string]*Group, len(s.Groups))

@@ -182,6 +182,19 @@ func TestScaleRoundsCountsUpAndKeepsTheOriginal(t *testing.T) {
 	}
 }
 
+func TestScaleMultipliesPrefixCountsOnlyAboveOne(t *testing.T) {
+	original := parseText(t, strings.Replace(validText, "key_count: 100}", "key_count: 100, prefix_count: 10}", 1))
+	for factor, expected := range map[float64]Count{0.1: 10, 1: 10, 1.25: 13, 5: 50} {
+		scaled, err := original.Scale(factor)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual := scaled.Keyspaces["state"].PrefixCount; actual != expected {
+			t.Errorf("Scale(%v) gives prefix_count %d, expected %d", factor, actual, expected)
+		}
+	}
+}
+
 func TestScaleMultipliesCoreCounts(t *testing.T) {
 	original := parseText(t, strings.Replace(validText, "action: kill", "action: limit_cpu, core_count: 5", 1))
 	scaled, err := original.Scale(0.25)

@@ -9,7 +9,11 @@ import (
 	"slices"
 )
 
-const corruptionBytes = 64
+const (
+	corruptionBytes = 64
+	// fileIdentitiesName is the file by which a node detects that its data directory is a copy.
+	fileIdentitiesName = "file-identities"
+)
 
 func (processes Processes) selectWithDisks() Processes {
 	return slices.DeleteFunc(slices.Clone(processes), func(p *Process) bool { return p.DataDirectory == "" })
@@ -24,29 +28,54 @@ func (processes Processes) EraseDisks() error {
 	return errors.Join(problems...)
 }
 
-// CopyDisks takes a crash-consistent copy of each data directory, for which it
-// pauses the processes. restore puts the copies back while the processes are down, and may be repeated.
-func (processes Processes) CopyDisks() (restore func() error, err error) {
-	processes = processes.selectWithDisks()
-	defer processes.Pause()()
-	copies := make([]string, len(processes))
-	for i, process := range processes {
+// DirectoryCopies holds a crash-consistent copy of the data directory of each of some processes.
+type DirectoryCopies struct {
+	processes Processes
+	// Paths is parallel to the processes that have a data directory.
+	Paths []string
+}
+
+// CopyDirectories copies each data directory, for which it pauses the processes.
+func (processes Processes) CopyDirectories() (*DirectoryCopies, error) {
+	copies := &DirectoryCopies{processes: processes.selectWithDisks()}
+	defer copies.processes.Pause()()
+	for _, process := range copies.processes {
 		process.waitUntilStopped()
-		if copies[i], err = os.MkdirTemp(filepath.Dir(process.DataDirectory), process.Name+"-copy-"); err != nil {
+		path, err := os.MkdirTemp(filepath.Dir(process.DataDirectory), process.Name+"-copy-")
+		if err != nil {
 			return nil, err
 		}
 		// A directory that another event has erased is copied as an empty one.
-		if err := os.CopyFS(copies[i], os.DirFS(process.DataDirectory)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := os.CopyFS(path, os.DirFS(process.DataDirectory)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		copies.Paths = append(copies.Paths, path)
+	}
+	return copies, nil
+}
+
+// ReplaceOriginals replaces each data directory by its copy while the processes are down. It may be repeated.
+func (c *DirectoryCopies) ReplaceOriginals() error {
+	problems := []error{c.processes.EraseDisks()}
+	for index, process := range c.processes {
+		problems = append(problems, os.CopyFS(process.DataDirectory, os.DirFS(c.Paths[index])))
+	}
+	return errors.Join(problems...)
+}
+
+// CopyDisks emulates a snapshot of each process's volume: restore is ReplaceOriginals with copies that a node
+// cannot tell from its original files.
+func (processes Processes) CopyDisks() (restore func() error, err error) {
+	copies, err := processes.CopyDirectories()
+	if err != nil {
+		return nil, err
+	}
+	for _, path := range copies.Paths {
+		if err := os.RemoveAll(filepath.Join(path, fileIdentitiesName)); err != nil {
 			return nil, err
 		}
 	}
-	return func() error {
-		problems := []error{processes.EraseDisks()}
-		for i, process := range processes {
-			problems = append(problems, os.CopyFS(process.DataDirectory, os.DirFS(copies[i])))
-		}
-		return errors.Join(problems...)
-	}, nil
+	return copies.ReplaceOriginals, nil
 }
 
 // CorruptDisks inverts up to corruptionBytes bytes in each large file of

@@ -1,0 +1,26 @@
+package testsupport
+
+import (
+	"fmt"
+	"testing"
+)
+
+// ExpectFailure ends a test of a known issue. issueID is the name of the issue's file in journal/, without ".md".
+// If hasFailed, it skips the test with the formatted symptom. Otherwise it fails the test, so that a fix
+// turns it into a regression test.
+func ExpectFailure(tb testing.TB, issueID string, hasFailed bool, format string, arguments ...any) {
+	tb.Helper()
+	symptom := fmt.Sprintf(format, arguments...)
+	if !hasFailed {
+		tb.Fatalf("known issue %s no longer occurs, so make this a regression test; expected: %s", issueID, symptom)
+	}
+	tb.Skipf("expected failure %s: %s", issueID, symptom)
+}
+
+// SkipIfShort skips a test that starts real processes or waits for real timeouts, if the flag -short is set.
+func SkipIfShort(tb testing.TB) {
+	tb.Helper()
+	if testing.Short() {
+		tb.Skip("-short skips the tests that start real processes or wait for real timeouts")
+	}
+}
