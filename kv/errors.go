@@ -46,6 +46,8 @@ const (
 	CodeReplyTooLarge
 	// CodeOverloaded means that the node shed this copy of the request; see Error.RetryAfter. An earlier copy may still take effect.
 	CodeOverloaded
+	// CodeLockDelay refuses a transaction that puts a key with a lease, for a time after a restore; see Error.RetryAfter.
+	CodeLockDelay
 )
 
 // Error is an error that crosses the network. errors.Is compares only Code.
@@ -58,7 +60,7 @@ type Error struct {
 	Assignment Assignment `field:"4"`
 	// RevisionBytes is the size of the revision that ended a watch with CodeReplyTooLarge.
 	RevisionBytes int64 `field:"5"`
-	// RetryAfter is the wait before another attempt, with CodeOverloaded.
+	// RetryAfter is the wait before another attempt, with CodeOverloaded or CodeLockDelay.
 	RetryAfter time.Duration `field:"6"`
 }
 
@@ -72,6 +74,7 @@ var (
 	ErrLeaseNotFound  = &Error{Code: CodeLeaseNotFound, Message: "lease not found"}
 	ErrLeaseExists    = &Error{Code: CodeLeaseExists, Message: "lease already exists"}
 	ErrOverloaded     = &Error{Code: CodeOverloaded, Message: "node is overloaded"}
+	ErrLockDelay      = &Error{Code: CodeLockDelay, Message: "locks are delayed after a restore"}
 	ErrRefused        = &Error{Code: CodeRefused, Message: "call refused"}
 	ErrIncompatible   = &Error{Code: CodeIncompatible, Message: "incompatible protocol version"}
 )

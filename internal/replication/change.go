@@ -69,6 +69,8 @@ type Change struct {
 	FeatureVersion version.Number `field:"23"`
 	// FirstUncertain is that of the Gap that Jump makes.
 	FirstUncertain kv.Revision `field:"24"`
+	// LockDelayEnd, unless 0, is the new Control.LockDelayEnd.
+	LockDelayEnd LeaseTime `field:"48"`
 }
 
 // Gap is the revisions between From and To, both excluded, which a jump skipped. To has no event.

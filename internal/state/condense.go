@@ -39,6 +39,9 @@ func (m *Machine) executeOp(command *Command, spaceErr error, change *replicatio
 			return found && (id != expected.ID || stored.GrantID == expected.GrantID)
 		}
 	}
+	if op.Txn != nil {
+		environment.LeasedPutRefusal = m.checkLockDelay()
+	}
 	sizeBefore := m.keys.GetPutBytes()
 	if result, change.Events, err = m.keys.Execute(op, environment); err != nil {
 		return result, err

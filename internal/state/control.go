@@ -71,6 +71,9 @@ func (m *Machine) applyTransition(logged *Command) *kv.Error {
 			m.jumpRevision(m.getJumpTime(logged), isLossless, firstUncertain)
 		}
 	}
+	if isTakeover && transition.LongestTTL > 0 && m.control.GetFeatureVersion() >= version.Version4 {
+		m.endLeasesOfLostHistory(transition.LongestTTL)
+	}
 	m.emit(&replication.Change{Configuration: &transition.To})
 	return nil
 }

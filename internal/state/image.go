@@ -196,7 +196,7 @@ func (l *Loader) Add(chunk *replication.Chunk) error {
 // Finish returns the machine, after checking its revision and digest against the header.
 func (l *Loader) Finish() (*Machine, error) {
 	m := l.machine
-	m.keys, m.awaitsFirstTick = l.keys.Finish(), m.leases.GetCount() > 0
+	m.keys = l.keys.Finish()
 	if m.control.Phase == replication.PhaseReady && (m.keys.GetRevision() != m.position.Revision || m.getDigest() != l.digest) {
 		return nil, fmt.Errorf("image has revision %d and digest %x, but its header says %d and %x",
 			m.keys.GetRevision(), m.getDigest(), m.position.Revision, l.digest)

@@ -66,3 +66,22 @@ func TestCompactionInsideGapKeepsItAndOneAfterItDropsIt(t *testing.T) {
 	requireEqual(t, "the number of gaps", len(s.target.getView().Keys.GetGaps(0)), 0)
 	s.target.requireOldestReadable(jumpTime-10, jumpTime+1)
 }
+
+func TestCompactionInsideGapKeepsItsDistance(t *testing.T) {
+	for distance, expected := range map[kv.Revision]kv.Revision{
+		2: 2 * jumpTime, 3: jumpTime + 4, 7: jumpTime, 8: 10, 16: 2, 17: 1, 18: 0, 10_000: 0,
+	} {
+		s := newCurrentSite(t)
+		for index, putCount := range []int{10, 5, 2} {
+			if index > 0 {
+				s.source.JumpRevision(int64(index) * jumpTime)
+			}
+			for range putCount {
+				s.source.requireApply(s.newPut("a", "1"))
+			}
+		}
+		s.source.requireApply(s.newCompact(s.source.getView().Position.Revision - distance))
+		s.source.mirrorTo(s.target)
+		requireEqual(t, "the compaction revision", s.target.getView().GetCompaction(), expected)
+	}
+}

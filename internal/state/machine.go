@@ -94,7 +94,6 @@ type Machine struct {
 	// The rest is not replicated: a restored replica starts without it.
 	pinnedSeed        *Image
 	expiredLeaseCount int64
-	awaitsFirstTick   bool
 	// maxLeaseCount, if not 0, lowers MaxLeaseCount in a test.
 	maxLeaseCount int
 }
@@ -193,7 +192,12 @@ func (m *Machine) applyEffects(change *replication.Change) {
 	}
 	if change.LeaseClock != 0 {
 		m.leases.SetClock(change.LeaseClock)
-		m.awaitsFirstTick = false
+		if change.LeaseClock >= m.control.LockDelayEnd {
+			m.control.LockDelayEnd = 0
+		}
+	}
+	if change.LockDelayEnd != 0 {
+		m.control.LockDelayEnd = change.LockDelayEnd
 	}
 	if change.Compaction != 0 {
 		m.compact(change.Compaction, change.Position.Sequence)
@@ -201,7 +205,10 @@ func (m *Machine) applyEffects(change *replication.Change) {
 	if change.NewBranch != nil {
 		m.control.Lineage = m.control.Lineage.With(*change.NewBranch)
 		m.local.FirstUncertain = 0
-		m.awaitsFirstTick = m.leases.GetCount() > 0
+	}
+	if change.Jump != 0 && m.control.GetFeatureVersion() >= version.Version4 {
+		// A lost history may have acknowledged a renewal of any lease.
+		m.leases.RestartTTLs()
 	}
 	// A standalone primary's disks may predate a migration, whose routes must continue to outrank its own.
 	keepsRoutes := m.control.Configuration.Mode == replication.ModeStandalone && m.control.GetFeatureVersion() >= version.Version3

@@ -90,7 +90,13 @@ func (m *Machine) executeWrite(command *Command, change *replication.Change, res
 		if revision < 0 || m.compaction > 0 && revision <= m.compaction {
 			return kv.NewCompactedError(revision, m.compaction)
 		}
-		change.Compaction = revision
+		if m.control.GetFeatureVersion() >= version.Version4 {
+			// A client that subtracts from the current revision means to keep that many.
+			revision = m.keys.CountBackAcrossGaps(revision)
+		}
+		if revision > m.compaction {
+			change.Compaction = revision
+		}
 	default:
 		response.Result, err = m.executeOp(command, spaceErr, change)
 	}
@@ -98,7 +104,10 @@ func (m *Machine) executeWrite(command *Command, change *replication.Change, res
 }
 
 func (m *Machine) prepareLease(request *kv.Request, isUnversioned bool) (*replication.Lease, error) {
-	id, ttlSeconds := request.Grant.ID, max(request.Grant.TTLSeconds, lease.MinTTLSeconds)
+	id, ttlSeconds := request.Grant.ID, max(request.Grant.TTLSeconds, lease.MinTTLSecondsBeforeVersion4)
+	if m.control.GetFeatureVersion() >= version.Version4 {
+		ttlSeconds = max(ttlSeconds, lease.MinTTLSeconds)
+	}
 	if ttlSeconds > lease.MaxTTLSeconds {
 		return nil, kv.NewError(kv.CodeLeaseTTLTooLarge, "lease TTL of %d s exceeds the maximum of %d s", ttlSeconds, int64(lease.MaxTTLSeconds))
 	}

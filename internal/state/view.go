@@ -20,8 +20,6 @@ type View struct {
 	ExpiredLeaseCount int64
 	LeaseDeferral     lease.Deferral
 	RetainedBytes     int64
-	// AwaitsFirstTick is true if the machine held leases at its latest jump or load, and has applied no tick since.
-	AwaitsFirstTick bool
 	// DatabaseBytes is the size that Command.MaxDatabaseBytes limits.
 	DatabaseBytes int64
 	// Keys may be ahead of Position: read it only at GetReleased's revision.
@@ -102,7 +100,7 @@ func (m *Machine) GetView(peer PeerState) *View {
 	m.matchAcknowledgements(&peer)
 	return &View{
 		Name: m.name, Control: m.control, Position: m.position, Digest: m.getDigest(), Local: m.local,
-		LeaseClock: m.leases.GetClock(), LeaseCount: m.leases.GetCount(), ExpiredLeaseCount: m.expiredLeaseCount, AwaitsFirstTick: m.awaitsFirstTick,
+		LeaseClock: m.leases.GetClock(), LeaseCount: m.leases.GetCount(), ExpiredLeaseCount: m.expiredLeaseCount,
 		RetainedBytes: m.retained.byteCount, Keys: m.keys, PinnedSeed: m.pinnedSeed, Peer: peer,
 		LeaseDeferral: m.leases.GetDeferral(), compaction: m.compaction, retained: m.retained,
 		DatabaseBytes: m.keys.GetSize(m.compaction),
@@ -118,6 +116,18 @@ func (v *View) IsPrimary() bool { return v.Control.IsPrimary(v.Name) && !v.IsSup
 // IsAuthoritative reports whether the cluster's own log holds every acknowledged
 // write and no other cluster can take authority from it.
 func (v *View) IsAuthoritative() bool { return v.IsPrimary() && !v.Local.Gated }
+
+// NeedsTicks reports whether the cluster's leader should advance the lease clock.
+func (v *View) NeedsTicks() bool {
+	return v.IsPrimary() && (v.LeaseCount > 0 || v.Control.LockDelayEnd != 0)
+}
+
+// GetClockSample returns the input of lease.Grace.
+func (v *View) GetClockSample() lease.ClockSample {
+	return lease.ClockSample{
+		Clock: v.LeaseClock, Branch: v.Control.Lineage.GetCurrent(), HasLeases: v.LeaseCount > 0, IsUnproven: v.Control.IsUnproven(),
+	}
+}
 
 // SharesStream reports whether this cluster and the one that sent confirmation
 // hold prefixes of one change stream.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
-	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state"
 	"github.com/zorvanne/cutover/internal/state/lease"
 	"github.com/zorvanne/cutover/internal/store/serving"
@@ -68,24 +67,20 @@ func (n *Node) renewBatch(ctx context.Context, renewals []kv.LeaseRenewal) (*kv.
 // the earlier ones that the link has had time to carry, so the clock stops whenever renewals cannot be acknowledged.
 func (n *Node) runLeaseClock(ctx context.Context) {
 	var ticker lease.Ticker
+	var grace lease.Grace
 	var unreleased []state.Result
-	select {
-	case <-ctx.Done():
-		return
-	case <-n.recovered:
-	}
-	restart := lease.NewRestart(replication.BranchID(n.initialBranch.Load()))
 	wakeup.RunEvery(ctx, tickInterval, func() {
 		raft, v := n.raft.GetState(), n.current.Load()
 		now := time.Now()
-		sample := lease.RestartSample{Branch: v.Control.Lineage.GetCurrent(), IsUnproven: v.Control.IsUnproven(), AwaitsFirstTick: v.AwaitsFirstTick}
-		if raft.Recovering || restart.IsInGrace(sample, now) {
+		if raft.Recovering || v.isRecovering {
 			return
 		}
+		grace.RecordSample(v.GetClockSample(), now)
 		tick, due := ticker.GetTick(v.Local.Origin, v.LeaseClock, now)
-		if !due || !raft.IsLeader || !v.IsPrimary() || v.LeaseCount == 0 {
+		if !due || !raft.IsLeader || !v.NeedsTicks() {
 			return
 		}
+		tick = grace.LimitTick(tick, now)
 		tick.Deferral = v.LeaseDeferral
 		result, err := n.commit(ctx, state.Command{Tick: &tick}, v.role.Done())
 		if err != nil || result.Error != nil {

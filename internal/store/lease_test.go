@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state/lease"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
@@ -37,7 +38,7 @@ func TestTheFirstLeaseOfANewClusterHasNoRestartGrace(t *testing.T) {
 	s := startSite(t)
 	s.source.do(&kv.Request{Grant: &kv.GrantRequest{ID: 5, TTLSeconds: 60}})
 	initialSeconds := s.source.do(&kv.Request{InspectLease: &kv.InspectLeaseRequest{ID: 5}}).Leases[0].RemainingSeconds
-	testsupport.WaitUntil(t, lease.RestartGrace*4/5, "the lease clock advances before a grace could end", func() bool {
+	testsupport.WaitUntil(t, lease.GraceDuration*4/5, "the lease clock advances before a grace could end", func() bool {
 		return s.source.do(&kv.Request{InspectLease: &kv.InspectLeaseRequest{ID: 5}}).Leases[0].RemainingSeconds < initialSeconds
 	})
 }
@@ -54,8 +55,10 @@ func TestPromoteAfterARestartKeepsTheGraceOfALeaseThatTheStandbyLacked(t *testin
 	stoppedClock := s.source.nodes[0].GetView().LeaseClock
 	s.startBridge()
 	s.promote()
-	testsupport.WaitUntil(t, lease.RestartGrace+testTimeout, "the lease clock advances", func() bool { return s.target.nodes[0].GetView().LeaseClock > stoppedClock })
-	if elapsed := time.Since(restartedAt); elapsed < lease.RestartGrace {
-		t.Errorf("the lease clock advanced %s after the restart, expected at least %s", elapsed, lease.RestartGrace)
+	testsupport.WaitUntil(t, lease.GraceDuration+testTimeout, "the lease clock advances", func() bool {
+		return s.target.nodes[0].GetView().LeaseClock > stoppedClock+replication.LeaseTime(time.Millisecond)
+	})
+	if elapsed := time.Since(restartedAt); elapsed < lease.GraceDuration {
+		t.Errorf("the lease clock advanced %s after the restart, expected at least %s", elapsed, lease.GraceDuration)
 	}
 }

@@ -89,14 +89,10 @@ type Node struct {
 	bulk          bulkTracker
 	compactor     compactor
 	replayed      replayedRevisions
-	// recovered is signalled when a recovery has ended.
-	recovered chan struct{}
 
 	// checkpointRevision holds back trimming, so that the next checkpoint can be incremental.
 	checkpointRevision atomic.Int64
 	failedRequestCount atomic.Int64
-	// initialBranch is the replication.BranchID of the checkpoint that the node started with, or 0.
-	initialBranch atomic.Uint64
 	// OlderGatewayCount is that of wireserver.Backend.
 	OlderGatewayCount atomic.Int64
 	// versionHeldAt is when this node last applied an Upgrade that raised nothing.
@@ -119,7 +115,7 @@ var (
 
 // Open prepares a node. It serves once Run has been called.
 func Open(config Config) (*Node, error) {
-	n := &Node{config: config, format: config.Disk.Format(), ownWriter: kv.WriterID(rand.Uint64() | 1), recovered: make(chan struct{}, 1)}
+	n := &Node{config: config, format: config.Disk.Format(), ownWriter: kv.WriterID(rand.Uint64() | 1)}
 	n.machine = state.NewStandby(config.Cluster)
 	n.hub = watch.NewHub(n.machine.GetView(n.peer).Keys)
 	n.proposals.nextToken = rand.Uint64()

@@ -103,10 +103,6 @@ func (r *replica) Restore(root disk.Root) error {
 	defer n.mutex.Unlock()
 	n.machine = machine
 	n.publishView()
-	// The node loads its own checkpoint before it has a term, and installs a peer's only afterwards.
-	if n.raft.GetState().Term == 0 {
-		n.initialBranch.Store(uint64(n.current.Load().Control.Lineage.GetCurrent().ID))
-	}
 	n.checkpointRevision.Store(int64(n.current.Load().Position.Revision))
 	return n.recordFeatureVersion()
 }

@@ -69,7 +69,6 @@ func (n *Node) finishRecovery() {
 	defer n.mutex.Unlock()
 	n.replayed.clearIfRecovered(n.raft)
 	n.publishView()
-	wakeup.SendSignal(n.recovered)
 }
 
 // runStandaloneResume resumes a restarted standalone primary, which has no other party to wait for.

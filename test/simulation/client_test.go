@@ -169,7 +169,7 @@ func (c *client) startOperation() {
 func (c *client) grantLease() {
 	sentAt, sendTime := c.Now, c.GetTime()
 	c.run(kv.Request{Grant: &kv.GrantRequest{TTLSeconds: int64(leaseTTL / time.Second)}}, func(response *kv.Response) {
-		c.lease = c.checker.addLease(c.id, response.Leases[0].ID, sentAt+leaseTTL)
+		c.lease = c.checker.addLease(c.id, response.Leases[0].ID, sentAt+getGrantedTTL(response))
 		c.lease.clockSample = kv.LeaseClockSample{Reading: response.LeaseClock, SentAt: sendTime}
 		c.run(kv.Request{Op: c.newPut(c.lease.getKey(), c.lease.id)}, func(*kv.Response) {})
 	})
@@ -211,11 +211,16 @@ func (c *client) renewLease(lease *leaseRecord) {
 		case err != nil:
 		case response.Leases[0].TTLSeconds != 0:
 			lease.clockSample = kv.LeaseClockSample{Reading: response.LeaseClock, SentAt: sendTime}
-			c.checker.recordRenewal(lease, sentAt+leaseTTL)
+			c.checker.recordRenewal(lease, sentAt+getGrantedTTL(response))
 		default:
 			if c.checker.recordLeaseEnd(lease); c.lease == lease {
 				c.lease = nil
 			}
 		}
 	})
+}
+
+// getGrantedTTL returns the TTL in the reply to a grant or a renewal, which can exceed the requested one.
+func getGrantedTTL(response *kv.Response) time.Duration {
+	return time.Duration(response.Leases[0].TTLSeconds) * time.Second
 }

@@ -52,6 +52,7 @@ type nodeMemory struct {
 	watchCursor kv.Revision
 
 	ticker       lease.Ticker
+	grace        lease.Grace
 	tickDeadline time.Duration
 
 	health   serving.Health
@@ -252,10 +253,12 @@ func (n *node) tickLeaseClock() {
 		return
 	}
 	proposedAt := n.GetTime()
+	n.grace.RecordSample(n.view.GetClockSample(), proposedAt)
 	tick, due := n.ticker.GetTick(n.view.Local.Origin, n.view.LeaseClock, proposedAt)
-	if !due || !n.isLeader() || !n.view.IsPrimary() || n.view.LeaseCount == 0 {
+	if !due || !n.isLeader() || !n.view.NeedsTicks() {
 		return
 	}
+	tick = n.grace.LimitTick(tick, proposedAt)
 	tick.Deferral = n.view.LeaseDeferral
 	deadline := n.Now + callTimeout
 	n.tickDeadline = deadline

@@ -20,8 +20,10 @@ import (
 )
 
 const (
-	// MinTTLSeconds is etcd's minimum. A shorter TTL is raised to it.
-	MinTTLSeconds = 2
+	// MinTTLSeconds outlasts the longest promised wait and a client's interval between renewals. A shorter TTL is raised to it.
+	MinTTLSeconds = 5
+	// MinTTLSecondsBeforeVersion4 is etcd's minimum.
+	MinTTLSecondsBeforeVersion4 = 2
 	// MaxTTLSeconds is etcd's maximum.
 	MaxTTLSeconds = 9_000_000_000
 
@@ -102,8 +104,27 @@ func (t *Table) Contains(id kv.LeaseID) bool {
 
 // NewLease returns a lease whose TTL starts now. It does not add it.
 func (t *Table) NewLease(id kv.LeaseID, ttlSeconds int64) replication.Lease {
-	lifetime := replication.LeaseTime(time.Duration(ttlSeconds)*time.Second + deadlineMargin)
-	return replication.Lease{ID: id, TTLSeconds: ttlSeconds, Deadline: t.clock + min(lifetime, math.MaxInt64-t.clock)}
+	return replication.Lease{ID: id, TTLSeconds: ttlSeconds, Deadline: t.GetDeadlineAfter(time.Duration(ttlSeconds) * time.Second)}
+}
+
+// GetDeadlineAfter returns a reading that the clock reaches no sooner than duration after the current command was sent.
+func (t *Table) GetDeadlineAfter(duration time.Duration) replication.LeaseTime {
+	return t.clock + min(replication.LeaseTime(duration+deadlineMargin), math.MaxInt64-t.clock)
+}
+
+// RestartTTLs gives every lease its whole TTL again.
+func (t *Table) RestartTTLs() {
+	for lease := range t.byID.Capture() {
+		t.extendDeadline(lease, t.NewLease(lease.ID, lease.TTLSeconds).Deadline)
+	}
+}
+
+// extendDeadline stores lease with deadline, unless its own is later.
+func (t *Table) extendDeadline(lease record, deadline replication.LeaseTime) {
+	t.digest -= hashLease(lease.Lease)
+	lease.Deadline = max(lease.Deadline, deadline)
+	t.digest += hashLease(lease.Lease)
+	t.byID.Set(lease.ID, lease)
 }
 
 // Put adds or replaces a lease.
@@ -134,10 +155,8 @@ func (t *Table) Renew(renewal kv.LeaseRenewal) {
 		delay := max(0, time.Duration(t.clock)-renewal.SendClock)
 		deadline -= replication.LeaseTime(min(delay, ttl/2))
 	}
-	t.digest -= hashLease(lease.Lease)
-	lease.Deadline, lease.LastRenewal = max(lease.Deadline, deadline), renewal.ID
-	t.digest += hashLease(lease.Lease)
-	t.byID.Set(lease.ID, lease)
+	lease.LastRenewal = renewal.ID
+	t.extendDeadline(lease, deadline)
 }
 
 // Delete removes the lease with id, if it exists.

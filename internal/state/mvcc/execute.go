@@ -15,6 +15,8 @@ type Environment struct {
 	HasLease func(kv.LeaseID) bool
 	// PutRefusal, if set, is the error of an op that would execute a put.
 	PutRefusal error
+	// LeasedPutRefusal, if set, is the error of one that would execute a put with a lease.
+	LeasedPutRefusal error
 	// An op gets kv.CodeReplyTooLarge if the kv.OpResult.GetSize of its reply would exceed MaxReplyBytes,
 	// or if its compares and ranges would examine more than MaxScanCount keys. 0 is no limit.
 	MaxReplyBytes int
@@ -148,6 +150,9 @@ func (e *execution) preparePut(request *kv.PutRequest) error {
 	}
 	if (request.KeepValue || request.KeepLease) && !e.store.index.find(request.Key).isLive() {
 		return kv.NewError(kv.CodeKeyNotFound, "key %.64q does not exist, so its value or lease cannot be kept", request.Key)
+	}
+	if request.Lease != 0 && e.environment.LeasedPutRefusal != nil {
+		return e.environment.LeasedPutRefusal
 	}
 	return e.environment.PutRefusal
 }

@@ -44,6 +44,21 @@ func (s *Store) SkipGap(revision kv.Revision) kv.Revision {
 	return revision
 }
 
+// CountBackAcrossGaps returns revision if it is in no gap. Otherwise it returns the revision that is as
+// far before the end of that gap if only assigned revisions are counted, which may be below 1.
+func (s *Store) CountBackAcrossGaps(revision kv.Revision) kv.Revision {
+	gaps := s.GetGaps(0)
+	if s.SkipGap(revision) == revision {
+		return revision
+	}
+	for _, gap := range slices.Backward(gaps[:len(gaps)-len(s.GetGaps(revision))+1]) {
+		if revision < gap.To {
+			revision -= gap.To - gap.From
+		}
+	}
+	return revision
+}
+
 // checkRevision returns kv.CodeCompacted if revision is inside a gap, or is uncertain.
 func (s *Store) checkRevision(revision kv.Revision) error {
 	if end := s.SkipGap(revision); end != revision {

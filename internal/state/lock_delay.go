@@ -1,0 +1,34 @@
+package state
+
+import (
+	"time"
+
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// A lost history may have granted a lock that this one shows as free, or released one that it shows as held.
+// So every lease ends, and no lock is granted until each former holder has seen its lease lapse. See journal/lock-delay.md.
+
+// endLeasesOfLostHistory follows the jump of a takeover. longestTTL bounds the TTL of every holder of a lock.
+func (m *Machine) endLeasesOfLostHistory(longestTTL time.Duration) {
+	for _, stored := range m.leases.Capture()() {
+		change := &replication.Change{}
+		m.revokeLease(stored.ID, false, change)
+		m.emit(change)
+	}
+	end := m.leases.GetDeadlineAfter(replication.GetLockDelay(longestTTL))
+	m.emit(&replication.Change{LockDelayEnd: max(end, m.control.LockDelayEnd)})
+}
+
+// checkLockDelay returns the error of a transaction that would put a key with a lease, or nil.
+func (m *Machine) checkLockDelay() error {
+	if m.control.LockDelayEnd == 0 {
+		return nil
+	}
+	remaining := m.control.GetRemainingLockDelay(m.leases.GetClock())
+	err := kv.NewError(kv.CodeLockDelay, "a transaction may not put a key with a lease for another %v: "+
+		"the cluster has lost writes, and a lock may still have a holder from that history", remaining.Round(time.Second/10))
+	err.RetryAfter = remaining
+	return err
+}
