@@ -11,6 +11,7 @@ import (
 
 	"github.com/zorvanne/cutover/client"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/state/lease"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -114,10 +115,10 @@ func TestLeaseAndWatchOutliveAHandoverLongerThanTheTTL(t *testing.T) {
 func TestLeaseOutlivesALostQuorumButNotRepeatedHandovers(t *testing.T) {
 	s := startSite(t)
 	s.seed()
-	s.source.do(newGrant(5, 3))
+	s.source.do(newGrant(5, lease.MinTTLSeconds))
 	s.source.nodes[1].stop()
 	s.source.nodes[2].stop()
-	time.Sleep(4 * time.Second)
+	time.Sleep((lease.MinTTLSeconds + 1) * time.Second)
 	s.source.startNode(1)
 	s.source.startNode(2)
 	if leases := s.source.do(&kv.Request{Renew: &kv.RenewRequest{IDs: []kv.LeaseID{5}}}).Leases; leases[0].TTLSeconds == 0 {

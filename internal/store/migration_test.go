@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/state/lease"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -234,7 +235,7 @@ func TestRetentionLimitBreaksTheLinkAndANewSeedRepairsIt(t *testing.T) {
 func TestLeaseIsRenewedThroughTheStandbyAndExpiresAfterItsHolderStops(t *testing.T) {
 	s := startSite(t)
 	s.seed()
-	grant := &kv.Request{Grant: &kv.GrantRequest{ID: 5, TTLSeconds: 2}}
+	grant := &kv.Request{Grant: &kv.GrantRequest{ID: 5, TTLSeconds: lease.MinTTLSeconds}}
 	s.source.do(grant)
 	var lastSentAt time.Time
 	// renewThrough renews until during has returned, and for longer than the TTL.
@@ -243,12 +244,12 @@ func TestLeaseIsRenewedThroughTheStandbyAndExpiresAfterItsHolderStops(t *testing
 		var isDone atomic.Bool
 		ctx := renewer.newContext()
 		group.Go(func() {
-			for count := 0; count < 15 || !isDone.Load(); count++ {
+			for count := 0; count < 30 || !isDone.Load(); count++ {
 				time.Sleep(200 * time.Millisecond)
 				lastSentAt = time.Now()
 				response, err := renewer.nodes[0].Do(ctx, &kv.Request{Renew: &kv.RenewRequest{IDs: []kv.LeaseID{6, 5}}})
-				if err != nil || response.Leases[0].TTLSeconds != 0 || response.Leases[1].TTLSeconds != 2 {
-					t.Errorf("renewal returned %+v, %v; expected TTLs 0 and 2", response, err)
+				if err != nil || response.Leases[0].TTLSeconds != 0 || response.Leases[1].TTLSeconds != lease.MinTTLSeconds {
+					t.Errorf("renewal returned %+v, %v; expected TTLs 0 and %d", response, err, lease.MinTTLSeconds)
 					return
 				}
 			}
@@ -265,7 +266,7 @@ func TestLeaseIsRenewedThroughTheStandbyAndExpiresAfterItsHolderStops(t *testing
 	testsupport.WaitUntil(t, testTimeout, "the lease expires", func() bool {
 		return s.source.do(&kv.Request{InspectLease: &kv.InspectLeaseRequest{ID: 5}}).Leases[0].TTLSeconds == 0
 	})
-	if elapsed := time.Since(lastSentAt); elapsed < 2*time.Second {
-		t.Fatalf("lease expired %v after its last renewal was sent; its TTL is 2 s", elapsed)
+	if elapsed := time.Since(lastSentAt); elapsed < lease.MinTTLSeconds*time.Second {
+		t.Fatalf("lease expired %v after its last renewal was sent; its TTL is %d s", elapsed, lease.MinTTLSeconds)
 	}
 }
