@@ -145,7 +145,6 @@ func (s *server) handleSubmission(writer http.ResponseWriter, request *http.Requ
 		return
 	}
 	s.config.Logger.Info("received a step", "step", submission.Step.String(), "sites", submission.Sites, "id", submission.ID, "identity", origin.Identity, "client", origin.Address)
-	s.raiseLogFormat(request.Context())
 	refusals := s.reviewSubmission(request.Context(), submission)
 	ctx, cancel := context.WithTimeout(request.Context(), quorumTimeout)
 	defer cancel()

@@ -16,7 +16,7 @@ import (
 const (
 	// logFormatVersion is the first byte of every log entry and checkpoint. JSON follows it.
 	logFormatVersion = 3
-	// earlierLogFormatVersion is written until the log has a record of logFormatVersion; see core.State.HasEarlierRules.
+	// earlierLogFormatVersion is only read. A leader's claim has logFormatVersion, so it upgrades the log before any decision.
 	earlierLogFormatVersion = 2
 	// releasedLogFormatVersion is that of v0.1.0, whose submissions have another meaning.
 	releasedLogFormatVersion = 1
@@ -31,6 +31,8 @@ type logEntry struct {
 // snapshot is one version of the replicated state.
 type snapshot struct {
 	core.State
+	// format is that of the latest checkpoint, or of an entry since with a higher one.
+	format byte
 	// replaced is closed when a newer snapshot exists.
 	replaced chan struct{}
 }
@@ -47,7 +49,7 @@ type decisionLog struct {
 
 func newDecisionLog(logger *slog.Logger) *decisionLog {
 	l := &decisionLog{logger: logger}
-	l.current.Store(&snapshot{State: core.State{HasEarlierRules: true}, replaced: make(chan struct{})})
+	l.current.Store(&snapshot{format: earlierLogFormatVersion, replaced: make(chan struct{})})
 	l.reachQuery.Store(&core.Reach{})
 	l.reachOffer.Store(&core.Reach{})
 	return l
@@ -55,15 +57,8 @@ func newDecisionLog(logger *slog.Logger) *decisionLog {
 
 func (l *decisionLog) getSnapshot() *snapshot { return l.current.Load() }
 
-func (l *decisionLog) publishState(state core.State) {
-	close(l.current.Swap(&snapshot{State: state, replaced: make(chan struct{})}).replaced)
-}
-
-func getLogFormat(state core.State) byte {
-	if state.HasEarlierRules {
-		return earlierLogFormatVersion
-	}
-	return logFormatVersion
+func (l *decisionLog) publishState(state core.State, format byte) {
+	close(l.current.Swap(&snapshot{State: state, format: format, replaced: make(chan struct{})}).replaced)
 }
 
 func encodeRecord(format byte, value any) ([]byte, error) {
@@ -84,10 +79,8 @@ func (l *decisionLog) Apply(index uint64, commands [][]byte) error {
 		if err := decodeRecord(command, &entry); err != nil {
 			return fmt.Errorf("decode entry %d: %w", index, err)
 		}
-		if state := l.getSnapshot().State; state.HasEarlierRules && command[0] == logFormatVersion {
-			l.logger.Info("raised the log's format; older builds are refused from now on", "format", logFormatVersion)
-			state.HasEarlierRules = false
-			l.publishState(state)
+		if current := l.getSnapshot(); command[0] > current.format {
+			l.publishState(current.State, command[0])
 		}
 		if entry.Reach != nil {
 			l.storeReach(entry.Reach)
@@ -96,7 +89,11 @@ func (l *decisionLog) Apply(index uint64, commands [][]byte) error {
 		if command[0] == releasedLogFormatVersion && entry.Submission != nil {
 			core.ConvertReleasedSubmission(entry.Submission)
 		}
-		state, err := l.getSnapshot().Apply(entry.Entry)
+		current, apply := l.getSnapshot(), core.State.Apply
+		if current.format == earlierLogFormatVersion {
+			apply = core.State.ApplyFormat2
+		}
+		state, err := apply(current.State, entry.Entry)
 		if errors.Is(err, core.ErrStaleDecision) {
 			continue
 		} else if err != nil {
@@ -108,7 +105,7 @@ func (l *decisionLog) Apply(index uint64, commands [][]byte) error {
 			// No command can follow from the decision until it is published.
 			fault.Reach(decidedPointPrefix + string(decision.Kind))
 		}
-		l.publishState(state)
+		l.publishState(state, current.format)
 	}
 	return nil
 }
@@ -130,9 +127,9 @@ func (l *decisionLog) logDecision(decision *core.Decision) {
 }
 
 func (l *decisionLog) Checkpoint() func(context.Context, disk.Root) (disk.Root, error) {
-	state := l.getSnapshot().State
+	current := l.getSnapshot()
 	return func(context.Context, disk.Root) (disk.Root, error) {
-		data, err := encodeRecord(getLogFormat(state), state)
+		data, err := encodeRecord(current.format, current.State)
 		return disk.Root{Data: data}, err
 	}
 }
@@ -142,7 +139,6 @@ func (l *decisionLog) Restore(root disk.Root) error {
 	if err := decodeRecord(root.Data, &state); err != nil {
 		return fmt.Errorf("decode checkpoint: %w", err)
 	}
-	state.HasEarlierRules = root.Data[0] < logFormatVersion
-	l.publishState(state)
+	l.publishState(state, max(root.Data[0], earlierLogFormatVersion))
 	return nil
 }

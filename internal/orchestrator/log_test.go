@@ -73,7 +73,7 @@ func TestReleasedSubmissionsKeepTheirMeaning(t *testing.T) {
 	}
 }
 
-func TestEntriesKeepTheEarlierRulesUntilTheFormatIsRaised(t *testing.T) {
+func TestStoredEntriesOfFormat2KeepTheirEffect(t *testing.T) {
 	pause := "\x02" + strings.Replace(submissionEntry[1:], `"run"`, `"pause"`, 1)
 	otherTarget := "\x02" + strings.NewReplacer(`"id": "a"`, `"id": "b"`, `"new"`, `"other"`).Replace(submissionEntry[1:])
 	for format, expectsPause := range map[byte]bool{earlierLogFormatVersion: false, logFormatVersion: true} {

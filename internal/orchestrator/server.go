@@ -69,7 +69,7 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("open the decision log: %w", err)
 	}
 	defer store.Close()
-	restart, err := encodeRecord(earlierLogFormatVersion, core.Entry{Restart: true})
+	restart, err := encodeRecord(logFormatVersion, core.Entry{Restart: true})
 	if err != nil {
 		return fmt.Errorf("encode the restart entry: %w", err)
 	}
@@ -92,10 +92,6 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return s.node.Run(ctx) })
 	group.Go(func() error {
 		s.runForEachSite(ctx, func(name string) { s.recordSite(ctx, name) })
-		return nil
-	})
-	group.Go(func() error {
-		wakeup.RunEvery(ctx, formatCheckInterval, func() { s.raiseLogFormat(ctx) })
 		return nil
 	})
 	group.Go(func() error {
@@ -193,11 +189,7 @@ func (s *server) getDriver(site string) (*siteDriver, bool) {
 
 // proposeEntry proposes entry once. It may be lost, so callers repeat it until they see its effect.
 func (s *server) proposeEntry(ctx context.Context, entry logEntry) {
-	s.proposeRecord(ctx, getLogFormat(s.log.getSnapshot().State), entry)
-}
-
-func (s *server) proposeRecord(ctx context.Context, format byte, entry logEntry) {
-	data, err := encodeRecord(format, entry)
+	data, err := encodeRecord(logFormatVersion, entry)
 	if err == nil {
 		s.proposals.recordProposal(time.Now(), s.node.GetState().AppliedIndex)
 		err = s.node.Propose(ctx, data)

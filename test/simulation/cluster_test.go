@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state"
@@ -85,6 +86,7 @@ func (c *cluster) newMachine() *state.Machine {
 	machine := state.NewStandby(c.Name)
 	if c.startsAsPrimary {
 		machine.Apply(&state.Command{Control: &replication.Command{Init: &replication.InitCommand{Keyspace: 1}}})
+		machine.Apply(&state.Command{Upgrade: &state.Upgrade{Version: version.Version3}})
 	}
 	return machine
 }

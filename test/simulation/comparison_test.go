@@ -171,7 +171,7 @@ func TestFencedPrimaryContinuesIfItsStandbyFailsBeforeTheTakeover(t *testing.T) 
 	})
 }
 
-func TestTailOfABackupAtFeatureVersion2ReplacesNoWrite(t *testing.T) {
+func TestTailOfABackupAtAnEarlierFeatureVersionReplacesNoWrite(t *testing.T) {
 	runSequence(t, func(s *site) {
 		s.upgradeTime = time.Hour
 		s.requireSteps(core.ActionRun)
@@ -185,10 +185,8 @@ func TestTailOfABackupAtFeatureVersion2ReplacesNoWrite(t *testing.T) {
 	})
 }
 
-// At feature version 2 only the branch of a change keeps a standby from applying it.
-func TestForkedStandbyAtFeatureVersion2AppliesNothing(t *testing.T) {
+func TestForkedStandbyAppliesNothing(t *testing.T) {
 	runSequence(t, func(s *site) {
-		s.upgradeTime = time.Hour
 		s.requireSteps(core.ActionSeed)
 		s.replaceDisks(s.source, s.saveDisks(s.source))
 		s.target.hidden = true

@@ -33,7 +33,7 @@ type site struct {
 	leasesEnded bool
 	// allowsLoss permits faults that destroy the only copy of a write. Only after one may the operator use an override.
 	allowsLoss, isHealed bool
-	// upgradeTime is when every build supports the current feature version.
+	// upgradeTime is when every build supports the current feature version. Until then the clusters are at version 3.
 	upgradeTime time.Duration
 	// coverage counts decisions, faults and client outcomes by name.
 	coverage map[string]int

@@ -77,7 +77,7 @@ func (f *siteFacts) getRecordedEpoch() (epoch replication.Epoch) {
 			continue
 		}
 		epoch = max(epoch, control.LaterEpoch)
-		// Below feature version 3 a fence leaves no epoch. Only a party that knows a later one fences the decided standalone primary.
+		// A fence that was stored below feature version 3 has no epoch. Only a party that knows a later one fences the decided standalone primary.
 		if own := control.Configuration; own == f.record.Transition.To && own.Mode == replication.ModeStandalone && own.Primary == cluster.Name {
 			epoch = max(epoch, own.Epoch+1)
 		}
@@ -197,7 +197,7 @@ func (t *tick) adoptConfiguration(newest replication.Configuration, source, targ
 	t.endAdoption()
 	t.decide(DecisionAdopt, "the clusters are at epoch %d (%s, %s)", newest.Epoch, newest.Primary, newest.Mode)
 	lacksStep, lacksEpoch := t.adoptLastStep(source, target, t.source.latest, t.target.latest), decided.Epoch != 0 && newest.Epoch > decided.Epoch
-	if lacksEpoch && !t.record.isPlanConfirmed() && !t.state.HasEarlierRules {
+	if lacksEpoch && !t.record.isPlanConfirmed() {
 		t.next.MayLackPlan = true
 	}
 	if operation := t.record.Operation; operation != nil &&
@@ -212,14 +212,7 @@ func isAwaitingRelease(status *replication.Status) bool {
 }
 
 func (t *tick) endAdoption() {
-	t.next.IsUnproven, t.next.Ballot = false, t.ballot
-	t.recordKeyspace()
-}
-
-func (t *tick) recordKeyspace() {
-	if t.next.Keyspace = t.getKeyspace(); t.record.Keyspace != 0 && t.next.Keyspace != t.record.Keyspace {
-		t.next.OriginalSource = 0
-	}
+	t.next.IsUnproven, t.next.Ballot, t.next.Keyspace = false, t.ballot, t.getKeyspace()
 }
 
 // holdOverride reports whether a takeover by the cluster called name must wait. Its gates need the site's

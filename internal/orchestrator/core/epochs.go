@@ -20,8 +20,7 @@ func (t *tick) confirmTransition() {
 func (t *tick) decideTransition(kind replication.TransitionKind, from replication.Epoch, primary *clusterFacts, mode replication.Mode, reason string) {
 	to := replication.Configuration{Epoch: t.record.Transition.To.Epoch + 1, Primary: primary.Name, Mode: mode}
 	t.next.Transition, t.next.Applied = replication.Transition{Kind: kind, From: from, To: to}, false
-	t.recordKeyspace()
-	t.next.MayLackRollback = false
+	t.next.Keyspace, t.next.MayLackRollback = t.getKeyspace(), false
 	t.decide(DecisionKind(GetTransitionName(kind)), "%s", reason)
 }
 

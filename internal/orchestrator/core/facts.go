@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
@@ -171,11 +170,8 @@ func (f *siteFacts) listUnplannedGroups() []string {
 	return slices.DeleteFunc(slices.Compact(groups), func(group string) bool { return slices.Contains(f.site.ListGroups(), group) })
 }
 
-// listUnplannedRoutes returns listUnplannedGroups, and then the name of the default route if the primary can update it.
+// listUnplannedRoutes returns listUnplannedGroups, and then the name of the default route.
 // A takeover points that route at the new primary.
 func (f *siteFacts) listUnplannedRoutes() []string {
-	if f.primary.latest.Control.GetFeatureVersion() < version.Version3 {
-		return f.listUnplannedGroups()
-	}
 	return append(f.listUnplannedGroups(), kv.AllGroups)
 }

@@ -1,9 +1,6 @@
 package core
 
 import (
-	"cmp"
-
-	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
@@ -28,21 +25,16 @@ func (f *siteFacts) isSourceUnawareOfRetire() bool {
 	control, epoch := &f.source.latest.Control, f.configuration.Epoch
 	return f.isRetired() && f.record.Applied && !f.needsAdoption() && f.source.isHealthy() && f.holdsCopy(f.source, f.source.latest) &&
 		control.Configuration.Epoch < epoch && control.Ballot <= f.record.Ballot &&
-		(control.Phase == replication.PhaseReady || control.GetFeatureVersion() >= version.Version3 && control.LaterEpoch < epoch)
+		(control.Phase == replication.PhaseReady || control.LaterEpoch < epoch)
 }
 
 // predatesMigration reports whether cluster resumes unaided at an epoch that the log has seen end, while reconcileClusters
 // does not act on it. Even an old log proves that, so this does not wait for an adoption.
 func (f *siteFacts) predatesMigration(cluster *clusterFacts) bool {
 	status := cluster.latest
-	if !status.CanWriteAlone() || status.Control.Configuration.Mode != replication.ModeStandalone ||
-		!f.hasEpochEnded(cluster) || f.isStandalone() && cluster == f.primary {
-		return false
-	}
-	if f.isForeign(cluster, status) {
-		return status.Instance != 0 && status.Instance == f.record.getOriginalInstance(cluster.role)
-	}
-	return f.needsAdoption()
+	return status.CanWriteAlone() && status.Control.Configuration.Mode == replication.ModeStandalone &&
+		f.hasEpochEnded(cluster) && (!f.isStandalone() || cluster != f.primary) &&
+		!f.isForeign(cluster, status) && f.needsAdoption()
 }
 
 // isReplacedAsyncPrimary is predatesMigration for a running async primary whose authority the log has moved to the other cluster.
@@ -59,14 +51,4 @@ func (f *siteFacts) hasEpochEnded(cluster *clusterFacts) bool {
 		return cluster.getEpoch() < f.record.Transition.To.Epoch
 	}
 	return cluster.getEpoch() < f.record.getAppliedEpoch()
-}
-
-// recordSourceInstance completes a record whose seed an earlier release has decided.
-func (t *tick) recordSourceInstance() {
-	isIncomplete := t.record.Instances[RoleSource] == 0 || t.record.OriginalSource == 0
-	if instance := t.source.latest.Instance; instance != 0 && isIncomplete && !t.state.HasEarlierRules &&
-		!t.needsAdoption() && t.source.getLink().SeedID != 0 && t.holdsCopy(t.source, t.source.latest) {
-		t.next.Instances[RoleSource], t.next.OriginalSource = instance, cmp.Or(t.record.OriginalSource, instance)
-		t.decide(DecisionAdvance, "cluster %s is instance %d", t.source.Name, instance)
-	}
 }

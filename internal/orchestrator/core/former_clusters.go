@@ -13,16 +13,15 @@ const maxFormerClusterCount = 16
 
 // FormerCluster is a standby that the site's plan or record no longer describes. Restored from a backup, it could act as a primary.
 type FormerCluster struct {
-	Cluster  plan.Cluster           `json:"cluster"`
-	Keyspace kv.KeyspaceID          `json:"keyspace"`
-	Instance replication.InstanceID `json:"instance,omitempty"`
+	Cluster  plan.Cluster  `json:"cluster"`
+	Keyspace kv.KeyspaceID `json:"keyspace"`
 	// Epoch is one that Keyspace had reached when the cluster was dropped.
 	Epoch replication.Epoch `json:"epoch"`
 }
 
 // Equal reports whether c and other have the same values.
 func (c FormerCluster) Equal(other FormerCluster) bool {
-	return c.Cluster.Equal(other.Cluster) && c.Keyspace == other.Keyspace && c.Instance == other.Instance && c.Epoch == other.Epoch
+	return c.Cluster.Equal(other.Cluster) && c.Keyspace == other.Keyspace && c.Epoch == other.Epoch
 }
 
 // listFormerClusters returns the FormerClusters of next, which replaces s.
@@ -31,7 +30,7 @@ func (s SiteState) listFormerClusters(next SiteState) []FormerCluster {
 	if s.Record.Transition.To.Primary == s.Site.Target.Name {
 		role, standby, nextStandby = RoleSource, s.Site.Source, next.Site.Source
 	}
-	former := FormerCluster{Cluster: standby, Keyspace: s.Record.Keyspace, Instance: s.Record.getOriginalInstance(role), Epoch: s.Record.getAppliedEpoch()}
+	former := FormerCluster{Cluster: standby, Keyspace: s.Record.Keyspace, Epoch: s.Record.getAppliedEpoch()}
 	// The plan of a step that may still be refused can name any addresses.
 	isProvisional := s.Replaced != nil && former.Epoch <= s.Replaced.Record.Transition.To.Epoch &&
 		!standby.Equal(s.Replaced.Site.Source) && !standby.Equal(s.Replaced.Site.Target)
@@ -55,7 +54,7 @@ func (s State) FindFormerClusterFence(former FormerCluster, views []NodeView) *r
 	}
 	proof := replication.Status{Control: replication.Control{
 		Configuration: replication.Configuration{Epoch: former.Epoch},
-		Link:          replication.Link{Keyspace: former.Keyspace, Members: []replication.Member{{Name: former.Cluster.Name, Instance: former.Instance}}},
+		Link:          replication.Link{Keyspace: former.Keyspace},
 	}}
 	return replication.GetFence(&proof, summarizeCluster(former.Cluster, RoleSource, views).latest)
 }

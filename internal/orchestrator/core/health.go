@@ -121,7 +121,7 @@ func (t *tick) findHealthProblem() (problem string, isKnown bool) {
 		return "", true
 	case t.waitForRates():
 		return "", false
-	case operation.Baseline == nil: // A leader of feature version 2 started the task, or an adoption added the bake.
+	case operation.Baseline == nil: // An adoption added the bake, or the log had format 2.
 		t.recordBaseline()
 		if operation.hasTask(taskBake) {
 			t.recordPendingBake(operation.Tasks[operation.TaskIndex].Group)
@@ -165,16 +165,14 @@ func (t *tick) pauseIfUnhealthy(group string) bool {
 	}
 	failure := fmt.Sprintf("%s, and that persisted for gates.rollback_after %s", problem, *t.settings.Gates.RollbackAfter)
 	if group == "" {
-		t.recordPendingBake("") // A leader of feature version 2 may have decided the promote.
+		t.recordPendingBake("") // A log of format 2 records no pending bake.
 		t.endOperation(OutcomeInterrupted, fmt.Sprintf("%s; cluster %s is still the primary; next: cutover rollback all, or cutover run", failure, t.primary.Name))
 		return true
 	}
 	operation := t.next.Operation
 	operation.Failure, operation.TaskStarted = failure, false
 	operation.TaskIndex++
-	if !t.state.HasEarlierRules {
-		t.next.StepSerial++ // No delayed admission may follow the move back.
-	}
+	t.next.StepSerial++ // No delayed admission may follow the move back.
 	operation.Tasks = append(slices.Clip(operation.Tasks[:operation.TaskIndex]), Task{Kind: taskMoveBack, Group: group})
 	t.next.LastRecovery = fmt.Sprintf("decided to move group %q back: %s", group, failure)
 	t.decide(DecisionAdvance, "%s", t.next.LastRecovery)
@@ -279,7 +277,7 @@ func (t *tick) requireBakeAfterAdoptedMove(statuses ...*replication.Status) {
 // runBake waits until the site has been healthy for the bake time. group is the
 // group that has just moved, or empty after the promote.
 func (t *tick) runBake(group string) {
-	if _, isPending := t.record.findPendingBake(group); !isPending { // A leader of feature version 2 started the task.
+	if _, isPending := t.record.findPendingBake(group); !isPending { // The log had format 2 when the task started.
 		t.recordPendingBake(group)
 		t.decide(DecisionAdvance, "the bake has yet to pass")
 		return

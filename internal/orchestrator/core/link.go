@@ -131,9 +131,6 @@ func (t *tick) decideSeed(reason string) {
 	}
 	t.next.SeedEpoch = t.configuration.Epoch
 	t.next.Instances = [2]replication.InstanceID{t.source.getInstance(), t.target.getInstance()}
-	if t.record.OriginalSource == 0 && t.holdsCopy(t.source, t.source.latest) {
-		t.next.OriginalSource = t.source.getInstance()
-	}
 	t.decide(DecisionSeed, "seed %d: %s", t.next.Seed, reason)
 }
 

@@ -133,7 +133,7 @@ func (m *Machine) Tick(input Input) Output {
 	t := m.beginTick(input)
 	t.fenceOutdatedClusters()
 	t.sendLastStep()
-	for _, stage := range []func(){t.adoptClusters, t.adoptLateStep, t.confirmTransition, t.reconcileClusters, t.compareDisks, t.recoverWrites, t.sendDecided, t.quarantineFork, t.maintainLink, t.advanceOperation, t.recordSourceInstance} {
+	for _, stage := range []func(){t.adoptClusters, t.adoptLateStep, t.confirmTransition, t.reconcileClusters, t.compareDisks, t.recoverWrites, t.sendDecided, t.quarantineFork, t.maintainLink, t.advanceOperation} {
 		if stage(); t.hasDecided() {
 			break
 		}
@@ -192,7 +192,7 @@ func (t *tick) decide(kind DecisionKind, format string, arguments ...any) {
 }
 
 func (t *tick) proposeDecision() {
-	t.decision.IgnoresPause = !t.isMovingForward && !t.state.HasEarlierRules
+	t.decision.IgnoresPause = !t.isMovingForward
 	isRepeat := t.proposal.version == t.durable.Version && t.proposal.kind == t.decision.Kind &&
 		t.now.Sub(t.proposal.time) < reproposeInterval
 	if !t.hasDecided() || isRepeat {

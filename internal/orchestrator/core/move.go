@@ -129,7 +129,7 @@ func (t *tick) completeMove(group string, destination *clusterFacts) {
 		t.blockTask(refuseTemporarily(commandStatus, "cluster %s has not confirmed this step%s", t.primary.Name, t.stepSenders[t.primary.role].describeError()))
 		return
 	}
-	// Below feature version 3 the primary stores no step, and only this leader's own updates can be awaited.
+	// A forward step takes no serial, so this leader's own updates are awaited too.
 	if !t.record.Operation.TaskStarted && !t.routeSender.isQuiet(t.now) {
 		return
 	}

@@ -391,7 +391,7 @@ func (t *tick) endOperation(outcome Outcome, message string) {
 	if running := t.record.Operation; outcome == OutcomeRefused && running.Changes != "" {
 		outcome, message = OutcomeInterrupted, running.Changes+", but "+message
 	}
-	if outcome != OutcomeDone && !t.state.HasEarlierRules && !t.needsAdoption() {
+	if outcome != OutcomeDone && !t.needsAdoption() {
 		t.next.StepSerial++ // A restored log must not continue this operation.
 	}
 	t.decision.Outcome, t.decision.Message = outcome, message

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -82,15 +81,10 @@ func (t *tick) quarantineFork() {
 				t.sendFence(t.standby)
 			}
 		}
-	case loss.Through.Revision > t.primary.latest.Position.Revision && t.configuration.Mode != replication.ModeSync && t.canJumpPast(loss.Through.Revision):
+	case loss.Through.Revision > t.primary.latest.Position.Revision && t.configuration.Mode != replication.ModeSync:
 		// Clients that used the fork would refuse the primary, and its fencing tokens would be too low.
 		t.decideTakeover(t.primary, fmt.Sprintf("cluster %s must jump past revision %d of the quarantined cluster %s", t.primary.Name, loss.Through.Revision, t.standby.Name))
 	}
-}
-
-// canJumpPast reports whether a jump of the primary would end above revision. Before feature version 3 it reaches only the clock.
-func (t *tick) canJumpPast(revision kv.Revision) bool {
-	return t.primary.latest.Control.GetFeatureVersion() >= version.Version3 || revision < kv.Revision(t.now.UnixMicro())
 }
 
 // runDiscard erases a quarantined standby if revisions are exactly those that only it holds.

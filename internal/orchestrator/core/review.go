@@ -11,7 +11,7 @@ import (
 // ListSitesToReview returns the planned sites on which submission would end a step, replace the running plan or change the clusters.
 func (s State) ListSitesToReview(submission Submission) (sites []plan.Site) {
 	next, err := s.Apply(Entry{Submission: &submission})
-	if err != nil || s.HasEarlierRules {
+	if err != nil {
 		return nil
 	}
 	for _, name := range submission.Sites {

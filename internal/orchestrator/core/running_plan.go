@@ -114,7 +114,7 @@ func (s State) replaceRenamedSites(site *SiteState, replacesPlan bool) (next Sta
 		if name == site.Site.Name || !other.hasPrimaryIn(site.Site) {
 			continue
 		}
-		// The earlier rules kept both names of a renamed site. A name with the latest epoch may replace the other.
+		// Log format 2 kept both names of a renamed site. A name with the latest epoch may replace the other.
 		epoch := site.Record.Transition.To.Epoch
 		isDuplicate := other.hasPrimaryIn(s.Sites[site.Site.Name].Site) && other.Record.Transition.To.Epoch <= epoch
 		if !other.isIdle() && !replacesPlan || epoch > 0 && !isDuplicate {
@@ -144,7 +144,7 @@ func (s SiteState) hasPrimaryIn(planned plan.Site) bool {
 
 // resolveRenamedSites gives the sites of a stopping step the names under which they are migrating.
 func (s State) resolveRenamedSites(submission Submission) (State, Submission) {
-	if s.HasEarlierRules || submission.ReplacePlan || !submission.Step.isStopping() {
+	if submission.ReplacePlan || !submission.Step.isStopping() {
 		return s, submission
 	}
 	submission.Plan, submission.Sites = new(*submission.Plan), slices.Clone(submission.Sites)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/kv"
 )
 
 // newSpareCluster returns an empty cluster with the target's name, on other machines.
@@ -173,18 +172,14 @@ func TestEndpointsOfTwoClustersAreRefused(t *testing.T) {
 }
 
 func TestSourceFromBeforeTheMigrationIsFencedWithoutTheTarget(t *testing.T) {
-	// A backup of release v0.1.0 may get another keyspace id.
-	for _, keyspace := range []kv.KeyspaceID{7, 8} {
-		s := newSimulation(t, 1)
-		backup := s.source.control
-		backup.Link.Keyspace = keyspace
-		s.runSteps("run")
-		s.source.control, s.source.log, s.target.down, s.views = backup, nil, true, Observation{}
-		s.restoreLog(s.state)
-		s.runFor(replication.StandaloneResumeDelay)
-		if phase := s.source.control.Phase; phase != replication.PhaseFenced {
-			t.Errorf("the source with keyspace %d is %s, expected fenced", keyspace, phase)
-		}
+	s := newSimulation(t, 1)
+	backup := s.source.control
+	s.runSteps("run")
+	s.source.control, s.source.log, s.target.down, s.views = backup, nil, true, Observation{}
+	s.restoreLog(s.state)
+	s.runFor(replication.StandaloneResumeDelay)
+	if phase := s.source.control.Phase; phase != replication.PhaseFenced {
+		t.Errorf("the source is %s, expected fenced", phase)
 	}
 }
 

@@ -27,8 +27,6 @@ type State struct {
 	// Term is the latest term whose leader has claimed the log.
 	Term  Term                 `json:"term"`
 	Sites map[string]SiteState `json:"sites"`
-	// HasEarlierRules is true while a replica of feature version 2 may apply the log. Entries then have the effect that they have there.
-	HasEarlierRules bool `json:"-"`
 }
 
 // SiteState is the durable state of one site.
@@ -78,8 +76,6 @@ type Record struct {
 	IsEpochInherited bool `json:"is_epoch_inherited,omitempty"`
 	// Instances holds, by Role, the clusters that Seed was decided for.
 	Instances [2]replication.InstanceID `json:"instances,omitzero"`
-	// OriginalSource is the first instance of the source that held the keyspace.
-	OriginalSource replication.InstanceID `json:"original_source,omitempty"`
 	// EarlierPlanSeed is the latest seed that was decided under a plan with other endpoints.
 	EarlierPlanSeed replication.SeedID `json:"earlier_plan_seed,omitempty"`
 	// StepSerial accompanies every command; see replication.StepStamp.
@@ -116,16 +112,6 @@ func (r Record) getAppliedEpoch() replication.Epoch {
 		return r.Transition.From - 1 // It may cancel a promote that was never executed.
 	}
 	return r.Transition.From
-}
-
-// getOriginalInstance returns the instance of role if it belongs to the site whatever keyspace id it shows, or else 0.
-// A source's backup of release v0.1.0 has no id, so it may not get the one that the site has now. An instance that was empty
-// has no such backup, and may be given another keyspace if no seed has reached it.
-func (r Record) getOriginalInstance(role Role) replication.InstanceID {
-	if role != RoleSource {
-		return 0
-	}
-	return r.OriginalSource
 }
 
 // DecisionKind labels a decision. Each transition has its own; see GetTransitionName.
@@ -309,9 +295,7 @@ func (s State) replaceSite(site SiteState) State {
 func (s State) storeSite(site SiteState) State {
 	sites := make(map[string]SiteState, len(s.Sites)+1)
 	maps.Copy(sites, s.Sites)
-	if !s.HasEarlierRules {
-		site.FormerClusters = s.Sites[site.Site.Name].listFormerClusters(site)
-	}
+	site.FormerClusters = s.Sites[site.Site.Name].listFormerClusters(site)
 	sites[site.Site.Name] = site
 	s.Sites = sites
 	return s

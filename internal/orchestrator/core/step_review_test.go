@@ -23,7 +23,7 @@ func TestStoppingStepsReachASiteThatThePlanRenames(t *testing.T) {
 	s.expectTransitions("attach promote rollback retire")
 }
 
-func TestStepDeactivatesADuplicateOfTheEarlierRules(t *testing.T) {
+func TestStepDeactivatesADuplicateOfLogFormat2(t *testing.T) {
 	s := newSimulation(t, 1)
 	s.keepsPlan = true
 	s.runSteps("seed", "cancel")
@@ -83,11 +83,11 @@ func TestResumeOutranksThePauseOfAPausedBackup(t *testing.T) {
 	s.runSteps("promote")
 }
 
-func TestPauseOfTheEarlierRulesReachesTheClusters(t *testing.T) {
+func TestPauseOfLogFormat2ReachesTheClusters(t *testing.T) {
 	s := newSimulation(t, 1)
-	s.state.HasEarlierRules = true
-	s.runSteps("seed", "pause")
-	s.state.HasEarlierRules = false
+	s.runSteps("seed")
+	pause := Submission{ID: "pause", Plan: s.plan, Sites: []string{s.Name}, Step: Step{Action: ActionPause}}
+	s.state, _ = s.state.ApplyFormat2(Entry{Submission: &pause})
 	s.runUntil("the source stores the pause", func() bool { return s.source.control.LastStep.IsPaused })
 }
 

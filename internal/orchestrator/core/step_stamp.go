@@ -1,10 +1,8 @@
 package core
 
 import (
-	"slices"
 	"strings"
 
-	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
@@ -28,6 +26,7 @@ func (r Record) countsSteps() bool { return r.Transition.To.Epoch > 0 && !r.IsUn
 func (s SiteState) getStepStamp() replication.StepStamp {
 	stamp := replication.StepStamp{Serial: s.Record.StepSerial, IsPaused: s.Paused, IsSyncPlanned: !s.Settings.AsyncReverseMirror}
 	if s.Paused {
+		// Only a leader of v0.2.0 reads PausedAt, during a rolling upgrade.
 		stamp.PausedAt = int64(s.Record.Ballot) // A pause that an adoption has restored is in no audit record.
 		for _, record := range s.Audit {
 			stamp.PausedAt = max(stamp.PausedAt, record.Time.UnixMicro())
@@ -36,18 +35,9 @@ func (s SiteState) getStepStamp() replication.StepStamp {
 	return stamp
 }
 
-// hasResumeAfter reports whether the log has a resume that the log which made stamp did not know. An older build gives
-// a resume no serial, and keeps only its audit record. One in a backup of the pausing log never counts, whatever the clocks.
-func (s SiteState) hasResumeAfter(stamp replication.StepStamp) bool {
-	return slices.ContainsFunc(s.Audit, func(record AuditRecord) bool {
-		return record.Step == string(ActionResume) && record.Outcome == OutcomeDone && record.Time.UnixMicro() > stamp.PausedAt
-	})
-}
-
 // canStoreStep reports whether cluster would store the stamp of a command.
 func (f *siteFacts) canStoreStep(cluster *clusterFacts) bool {
-	control := &cluster.latest.Control
-	return cluster.isHealthy() && f.holdsCopy(cluster, cluster.latest) && control.GetFeatureVersion() >= version.Version3
+	return cluster.isHealthy() && f.holdsCopy(cluster, cluster.latest)
 }
 
 func (f *siteFacts) lacksLastStep(cluster *clusterFacts) bool {
@@ -69,16 +59,13 @@ func (t *tick) sendLastStep() {
 
 // adoptLastStep continues after the latest step that statuses show, and reports whether the log lacks it. A status may be nil.
 func (t *tick) adoptLastStep(statuses ...*replication.Status) (isLogOlder bool) {
-	if t.state.HasEarlierRules {
-		return false
-	}
 	last := replication.StepStamp{Serial: t.record.StepSerial}
 	for _, status := range statuses {
 		if status != nil && status.Control.Link.Keyspace == t.getKeyspace() && status.Control.LastStep.Serial > last.Serial {
 			last = status.Control.LastStep
 		}
 	}
-	t.next.StepSerial, t.next.IsResumed, t.decision.Pauses = last.Serial+1, false, last.IsPaused && !t.record.IsResumed && !t.durable.hasResumeAfter(last)
+	t.next.StepSerial, t.next.IsResumed, t.decision.Pauses = last.Serial+1, false, last.IsPaused && !t.record.IsResumed
 	t.decision.PlansSync = last.IsSyncPlanned && t.settings.AsyncReverseMirror && !t.record.isPlanConfirmed()
 	return last.Serial > t.record.StepSerial
 }
@@ -88,13 +75,13 @@ func (r Record) isPlanConfirmed() bool {
 	return r.IsResumed || r.Operation != nil && !r.Operation.PredatesRestart && !r.Operation.Step.isStopping()
 }
 
-// adoptLateStep continues after a step that the adoption missed, because its cluster was down or the log had the earlier rules.
+// adoptLateStep continues after a step that the adoption missed, because its cluster was down.
 // That cluster would otherwise refuse every route update.
 func (t *tick) adoptLateStep() {
 	isAhead := func(cluster *clusterFacts) bool {
 		return t.canStoreStep(cluster) && cluster.latest.Control.LastStep.Serial > t.record.StepSerial && cluster.latest.Control.Ballot <= t.record.Ballot
 	}
-	if t.needsAdoption() || t.state.HasEarlierRules {
+	if t.needsAdoption() {
 		return
 	}
 	if !isAhead(t.source) && !isAhead(t.target) {
@@ -111,7 +98,7 @@ func (t *tick) adoptLateStep() {
 }
 
 // reconcilePause pauses the site under a new serial if the log and a cluster disagree on the pause of the current one.
-// A pause of the earlier rules took no serial, and an adoption may take that of a pause that it missed.
+// A pause in log format 2 took no serial, and an adoption may take that of a pause that it missed.
 func (t *tick) reconcilePause() {
 	for _, cluster := range []*clusterFacts{t.source, t.target} {
 		control := &cluster.latest.Control

@@ -108,22 +108,6 @@ func TestDelayedAdmissionDoesNotFollowARollback(t *testing.T) {
 	s.expectHome("billing", "old")
 }
 
-func TestLogWithTheEarlierRulesCatchesUpOnceItIsRaised(t *testing.T) {
-	s := newSimulation(t, 1)
-	s.state.HasEarlierRules = true
-	s.runSteps("seed")
-	backup := s.state
-	s.state.HasEarlierRules = false
-	s.runSteps("pause", "resume", "pause", "resume", "pause")
-	s.runFor(time.Second)
-	s.restoreLog(backup)
-	s.runFor(time.Second)
-	s.state.HasEarlierRules = false
-	s.runFor(time.Second)
-	s.expectOutcome(s.submitStep("move billing"), OutcomeRefused, "paused")
-	s.runSteps("resume", "move billing")
-}
-
 func TestPauseWarnsUntilThePrimaryStoresIt(t *testing.T) {
 	s := newSimulation(t, 1)
 	s.runSteps("seed")

@@ -361,27 +361,6 @@ func (s *simulation) setTakeoverRoutes() replication.Routes {
 	return routes
 }
 
-// A leader of feature version 2 applies checkGroup to every task that moves a group. See journal/bug-rollback-keeps-default-route.md.
-func TestKnownIssueOlderLeaderRefusesTheDefaultRoute(t *testing.T) {
-	s := newSimulation(t, 1)
-	s.state.HasEarlierRules = true
-	s.runSteps("seed")
-	s.setTakeoverRoutes()
-	var failed *refusal
-	s.onDecision = func(Decision) {
-		if site := s.state.Sites[s.Name]; failed == nil && site.Record.Operation.isAtTask(taskMoveBack) {
-			task := site.Record.Operation.Tasks[site.Record.Operation.TaskIndex]
-			failed = newSiteFacts(site.Site, site.Settings, site.Record, s.views).checkGroup(task.Group)
-		}
-	}
-	s.runSteps("rollback all")
-	s.expectHome("unlisted", s.source.Name)
-	if failed != nil {
-		t.Skipf("expected failure: an older leader would stop with %q", failed.reason)
-	}
-	t.Error("an older leader accepts every task; remove the known issue")
-}
-
 func TestRollbackAllReturnsTheDefaultRoute(t *testing.T) {
 	s := newSimulation(t, 1)
 	s.runSteps("seed")

@@ -125,23 +125,16 @@ func (s State) applySubmission(entry Entry) (State, error) {
 		return s, err
 	}
 	s, submission = s.resolveRenamedSites(submission)
-	conflict := s.findPlanConflict(submission)
-	if !s.HasEarlierRules {
-		conflict = cmp.Or(conflict, s.findOrderConflict(submission))
-	}
+	conflict := cmp.Or(s.findPlanConflict(submission), s.findOrderConflict(submission))
 	for index, name := range submission.Sites {
 		if _, found := s.Sites[name].FindProgress(submission.ID); found {
 			continue
 		}
 		before := s.Sites[name]
-		site := before
-		if s.HasEarlierRules {
-			site.submitByEarlierRules(submission, index, conflict)
-		} else {
-			s, site = s.submit(submission, index, cmp.Or(conflict, entry.Refusals[name]))
-		}
-		progress, _ := site.FindProgress(submission.ID) // Both branches record it.
-		changesOnlyHistory := progress.Outcome == OutcomeRefused && !s.HasEarlierRules
+		var site SiteState
+		s, site = s.submit(submission, index, cmp.Or(conflict, entry.Refusals[name]))
+		progress, _ := site.FindProgress(submission.ID) // submit records it.
+		changesOnlyHistory := progress.Outcome == OutcomeRefused
 		if changesOnlyHistory && submission.Step.Action != ActionPause {
 			conflict = cmp.Or(conflict, describeHaltedSequence(name))
 		}
@@ -150,7 +143,7 @@ func (s State) applySubmission(entry Entry) (State, error) {
 		switch {
 		case changesOnlyHistory:
 			s = s.storeSite(site)
-		case submission.Step.isImmediate() && !s.HasEarlierRules && site.differsOnlyInPause(before):
+		case submission.Step.isImmediate() && site.differsOnlyInPause(before):
 			if site.repeatsImmediateStep(before) {
 				site.Record = before.Record
 			} else {
