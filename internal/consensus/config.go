@@ -57,10 +57,11 @@ type Config struct {
 	// NewRestartCommand returns the command that records a restart for which no running members could vouch,
 	// so that the disks may be old. A leader that hears from such a node appends it before any further command,
 	// and passes no read barrier until it is committed. One restart may yield several.
-	// The entries after provenIndex may never have been committed before the restart, so a history that the disks have lost
-	// may have others there. This node has applied them while it was Recovering, unless it lacks a required checkpoint.
 	// The function runs on the loop and must not block. If it is nil, restarts are not recorded.
-	NewRestartCommand func(provenIndex uint64) []byte
+	NewRestartCommand func(Restart) []byte
+	// AcceptsCopies lets a quorum restart from copied directories, which Restart.IsFromCopies then reports.
+	// Otherwise a copy counts as an empty disk, so a quorum of copies waits with JoinWait.NeedsRestore.
+	AcceptsCopies bool
 	// OnRecovered, if not nil, is called after State.Recovering has become false.
 	OnRecovered func()
 	// DecodeRequest, if not nil, returns the client's request in command for encoding/json, or nil. It may run concurrently with Machine's methods.
@@ -72,6 +73,21 @@ type Config struct {
 
 	// tuning replaces defaultTuning in tests and benchmarks.
 	tuning *tuning
+}
+
+// Restart describes the restart of a quorum to Config.NewRestartCommand.
+type Restart struct {
+	// The entries after ProvenIndex may never have been committed before the restart, so a history that the disks have
+	// lost may have others there. This node has applied them while Recovering, unless it lacks a required checkpoint.
+	ProvenIndex uint64
+	// IsFromCopies means that the quorum could start only because of Config.AcceptsCopies.
+	IsFromCopies bool
+}
+
+// JoinWait is why a starting node cannot take part yet. The zero value means that it is not known to wait.
+type JoinWait struct {
+	// NeedsRestore means that a majority of the disks is copied, empty or corrupt, so no further answer can help.
+	NeedsRestore bool
 }
 
 // StateMachine is the replicated state. Its methods are never called concurrently.
@@ -103,6 +119,7 @@ type State struct {
 	// That includes a restart command, if the node is unproven. A running node is Recovering again from before it
 	// applies an entry that an unproven one may have helped to commit, until a later read barrier has passed.
 	Recovering bool
+	Wait       JoinWait
 	// IsLagging is true from when the log lacks an entry that was committed a second ago, as after a
 	// partition, until the node has applied all such entries. Its reads and writes wait meanwhile.
 	IsLagging bool

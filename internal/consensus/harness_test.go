@@ -183,6 +183,9 @@ type testCluster struct {
 	recordsRestarts bool
 	// firstProvenIndex is the argument of its first call.
 	firstProvenIndex atomic.Pointer[uint64]
+	// hasRestartFromCopies is set by a call with Restart.IsFromCopies, and acceptsCopies is Config.AcceptsCopies.
+	hasRestartFromCopies atomic.Bool
+	acceptsCopies        bool
 	// padsCheckpoints wraps each listMachine in a paddedMachine.
 	padsCheckpoints bool
 
@@ -323,10 +326,12 @@ func (c *testCluster) start(index int) *testProcess {
 	config := Config{
 		Cluster: c.name, Node: c.peers[index].Name, Peers: c.peers, Listener: borrowedListener{node.listener},
 		Dial: c.newDialer(node), Disk: store, Machine: process.machine, InitialCommand: node.initialCommand, Logger: logger, tuning: &nodeTuning,
+		AcceptsCopies: c.acceptsCopies,
 	}
 	if c.recordsRestarts {
-		config.NewRestartCommand = func(provenIndex uint64) []byte {
-			c.firstProvenIndex.CompareAndSwap(nil, &provenIndex)
+		config.NewRestartCommand = func(restart Restart) []byte {
+			c.firstProvenIndex.CompareAndSwap(nil, &restart.ProvenIndex)
+			c.hasRestartFromCopies.CompareAndSwap(false, restart.IsFromCopies)
 			return binary.BigEndian.AppendUint64(nil, restartIDBit|c.lastID.Add(1))
 		}
 	}

@@ -92,7 +92,11 @@ func (n *Node) prepareDisk(joined identity) error {
 		joined.Owner = n.members.self
 	}
 	// This precedes any new segment, which hides a damaged end of the log.
-	if err := n.updateIdentity(joined); err != nil || !n.hasObsoleteLog {
+	if err := n.updateIdentity(joined); err != nil {
+		return err
+	}
+	// From here on only identity.IsCopy shows that the directory is a copy.
+	if err := n.disk.RecordIdentities(); err != nil || !n.hasObsoleteLog {
 		return err
 	}
 	return n.disk.ResetLog()
@@ -133,6 +137,7 @@ func (n *Node) updateIdentity(value identity) error {
 }
 
 func (n *Node) waitForDecision(ctx context.Context) (joinDecision, error) {
+	defer n.wait.Store(new(JoinWait))
 	logTime := time.Now()
 	var proofDeadline time.Time
 	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
@@ -154,7 +159,8 @@ func (n *Node) waitForDecision(ctx context.Context) (joinDecision, error) {
 			}
 			return decision, err
 		}
-		if time.Since(logTime) > waitLogInterval {
+		wait := JoinWait{NeedsRestore: errors.Is(err, errNeedsRestore)}
+		if previous := n.wait.Swap(&wait); time.Since(logTime) > waitLogInterval || wait != *previous {
 			logTime = time.Now()
 			n.logger.Warn("waiting to join the cluster", "reason", err)
 		}
@@ -279,6 +285,10 @@ func (n *Node) runRecovery(ctx context.Context, floorReached <-chan struct{}) er
 		begunCount := n.recovery.begunCount.Load()
 		if err := n.ReadBarrier(ctx); err != nil {
 			return cmp.Or(ctx.Err(), err)
+		}
+		complete.IsCopy = false
+		if err := n.updateIdentity(complete); err != nil {
+			return err
 		}
 		n.inbox.push(event{isProven: true})
 		n.reporter.committedIndex.Store(0)

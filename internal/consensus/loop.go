@@ -189,7 +189,7 @@ func (l *loop) handleEvent(event event) {
 			l.expectRestartCommand()
 		}
 	case event.isProven:
-		l.replica.own.IsUnproven = false
+		l.replica.own.IsUnproven, l.replica.own.IsFromCopies = false, false
 	case event.successor != nil:
 		l.transferLeadership(*event.successor)
 	}
@@ -386,7 +386,8 @@ func (l *loop) proposeDueRestart() bool {
 		return false
 	}
 	pollers := l.node.reporter.listPollers()
-	entry := l.node.format.Marshal(&commandBatch{Commands: [][]byte{l.node.newRestartCommand(provenIndex)}})
+	command := l.node.newRestartCommand(Restart{ProvenIndex: provenIndex, IsFromCopies: l.replica.isRestartFromCopies()})
+	entry := l.node.format.Marshal(&commandBatch{Commands: [][]byte{command}})
 	if l.isRefusing = l.replica.proposeRestart(entry, pollers) != nil; l.isRefusing {
 		return false
 	}

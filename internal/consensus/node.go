@@ -26,7 +26,7 @@ type Node struct {
 	disk    *disk.Store
 	machine StateMachine
 	// newRestartCommand is Config.NewRestartCommand.
-	newRestartCommand func(provenIndex uint64) []byte
+	newRestartCommand func(Restart) []byte
 	// onRecovered is Config.OnRecovered.
 	onRecovered func()
 	// decodeRequest is Config.DecodeRequest.
@@ -56,6 +56,7 @@ type Node struct {
 	// acceptedCommitIndex follows commitIndex once storage no longer has the entries that the committed ones replace.
 	acceptedCommitIndex atomic.Uint64
 	recovery            *recoveryState
+	wait                atomic.Pointer[JoinWait]
 	isDiskStalled       atomic.Bool
 	// isForwardingStalled is State.IsForwardingStalled.
 	isForwardingStalled atomic.Bool
@@ -126,6 +127,11 @@ func Open(config Config) (*Node, error) {
 	if stored.lacksInitialCommand {
 		stored.identity.InitialCommand = string(config.InitialCommand)
 	}
+	if n.disk.IsCopy() && stored.identity.Instance != 0 {
+		n.logger.Warn("the data directory is a copy, and may be old")
+		stored.identity.IsCopy = true
+		stored.identity.IsComplete = stored.identity.IsComplete && config.AcceptsCopies
+	}
 	stored.identity.IsLogEndDamaged = stored.identity.IsLogEndDamaged || stored.isLogEndDamaged
 	n.hasObsoleteLog, n.lacksLog, n.storedCommitIndex = stored.hasObsoleteLog, stored.lacksLog, stored.commitIndex
 	n.checkpoints = newCheckpointStore(n.disk, stored.checkpoint)
@@ -138,6 +144,7 @@ func Open(config Config) (*Node, error) {
 	n.transport = newTransport(n, config)
 	n.proposals = newProposalQueue(n.inbox.wake)
 	n.reads = newReadQueue(n.inbox.wake)
+	n.wait.Store(new(JoinWait))
 	n.leadership.Store(&leadership{changed: make(chan struct{})})
 	return n, nil
 }
@@ -221,6 +228,7 @@ func (n *Node) GetState() State {
 	state := State{
 		IsLeader:            current.leader == n.members.self,
 		Recovering:          n.recovery.isActive(),
+		Wait:                *n.wait.Load(),
 		IsLagging:           n.isLagging(),
 		IsDiskStalled:       n.isDiskStalled.Load(),
 		IsForwardingStalled: n.isForwardingStalled.Load(),

@@ -150,7 +150,7 @@ func TestSecondCrashLeavesTheTailOfABackupUncertain(t *testing.T) {
 				return &raftpb.HardState{Term: new(last.Term + 3)}, []*raftpb.Entry{{Term: new(last.Term + 3), Index: new(last.Index + 1), Data: data}}
 			}).Index
 			for index := 1; isCopied && index < len(c.nodes); index++ {
-				c.restoreDirectory(index, c.nodes[0].directory)
+				c.restoreDirectory(index, c.copyDirectory(0))
 			}
 			// A leader appends the restart command only after it has applied the tail.
 			ctx, release := context.WithCancel(t.Context())

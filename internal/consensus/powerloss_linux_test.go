@@ -3,11 +3,14 @@ package consensus
 import (
 	"errors"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/consensus/disk"
 	"github.com/zorvanne/cutover/test/crashfs"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -85,6 +88,10 @@ func TestPowerLossOfEveryNodeKeepsAcknowledgedCommands(t *testing.T) {
 				stalled.isDiskStalled.Store(false)
 				files, c.acknowledged = files.CutPower(point, crashfs.Loss{Seed: seed}), acknowledged
 				c.useFileSystem(files)
+				for _, node := range c.nodes {
+					// crashfs has rebuilt the directory with other inodes.
+					testsupport.RequireNoError(t, os.Remove(filepath.Join(node.directory, disk.IdentitiesName)))
+				}
 				c.startAll()
 				c.verify()
 			}

@@ -29,6 +29,8 @@ type identity struct {
 	CopiedEnd entryID `field:"6"`
 	// IsLogEndDamaged is set from when disk.Log.IsEndDamaged is found until the log has caught up.
 	IsLogEndDamaged bool `field:"7"`
+	// IsCopy is set from when disk.Store.IsCopy is found until the node has passed a read barrier.
+	IsCopy bool `field:"8"`
 }
 
 // report is a node's answer to a poll.
@@ -63,6 +65,8 @@ type joinDecision struct {
 	isCreation bool
 	// isUnproven means that too few peers can vouch, so that floor may lack committed entries.
 	isUnproven bool
+	// isFromCopies is Restart.IsFromCopies.
+	isFromCopies bool
 	// boots lists the processes that answered.
 	boots []bootID
 	// committed is the last entry that the reports prove to be committed.
@@ -74,10 +78,14 @@ type joinDecision struct {
 var (
 	// errTooFewReports means that the node must poll again.
 	errTooFewReports = errors.New("too few peers have answered with an intact disk")
+	// errNeedsRestore is an errTooFewReports that no further answer can end.
+	errNeedsRestore = fmt.Errorf("%w: a majority of the data directories is copied, empty or corrupt, so acknowledged "+
+		"writes may be missing; bring back the original directories, or accept the loss with "+
+		"`cutover restore --from-data-dir DIR`", errTooFewReports)
 	errOtherInstance = errors.New("the data directory belongs to an earlier instance of this cluster, " +
 		"which has since been created again on empty disks; move the directory away to join the new one")
 	errOnlyCopyDamaged = errors.New("the data of this one-node cluster is corrupt and no peer has a copy; " +
-		"restore the data directory, or remove it to start an empty cluster")
+		"use `cutover restore`, or remove the data directory to start an empty cluster")
 )
 
 // decideJoin decides from the answers to one poll whether node self, which has
@@ -129,6 +137,8 @@ func decideJoin(self nodeID, size int, own report, reports []report) (joinDecisi
 	requiredCount := size - quorumSize + 1
 	decision.isCreation = isUnused && len(reports) == size-1
 	decision.isUnproven = voucherCount < requiredCount && !decision.isCreation
+	decision.isFromCopies = decision.isUnproven && countOriginals(logs) < requiredCount &&
+		slices.ContainsFunc(logs, func(log report) bool { return log.Identity.IsCopy })
 	decision.committed = findCommittedEntry(size, logs, 0)
 	decision.isProofIncomplete = decision.isUnproven && decision.committed.isBefore(findCommittedEntry(size, logs, size-1-len(reports)))
 	decision.committed = adoptEarlierProof(decision.committed, logs)
@@ -152,6 +162,9 @@ func decideJoin(self nodeID, size int, own report, reports []report) (joinDecisi
 			return decision, nil
 		}
 	}
+	if !isUnused && countComplete(logs, instance)+size-1-len(reports) < requiredCount {
+		return joinDecision{}, errNeedsRestore
+	}
 	return joinDecision{}, fmt.Errorf("%w: %d of %d answered, %d of them intact; joining needs %d intact, and creating the cluster needs every node",
 		errTooFewReports, len(reports), size-1, completeCount, min(requiredCount, size-1))
 }
@@ -166,6 +179,17 @@ func countComplete(reports []report, instance instanceID) int {
 	count := 0
 	for _, other := range reports {
 		if other.Identity.IsComplete && other.Identity.Instance == instance {
+			count++
+		}
+	}
+	return count
+}
+
+// countOriginals returns the number of reports whose disks are complete and not copies.
+func countOriginals(reports []report) int {
+	count := 0
+	for _, other := range reports {
+		if other.Identity.IsComplete && !other.Identity.IsCopy {
 			count++
 		}
 	}

@@ -17,10 +17,11 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-// copyDirectory returns a copy of a stopped node's data directory.
+// copyDirectory returns a copy of a stopped node's data directory that, like a volume snapshot, is not detected.
 func (c *testCluster) copyDirectory(index int) string {
 	backup := filepath.Join(c.t.TempDir(), "backup")
 	testsupport.RequireNoError(c.t, os.CopyFS(backup, os.DirFS(c.nodes[index].directory)))
+	testsupport.RequireNoError(c.t, os.RemoveAll(filepath.Join(backup, disk.IdentitiesName)))
 	return backup
 }
 

@@ -44,6 +44,8 @@ type stamp struct {
 	// CommittedIndex and CommittedTerm name the last entry that a recovering sender knows to be in every history.
 	CommittedIndex uint64 `field:"6"`
 	CommittedTerm  uint64 `field:"7"`
+	// IsFromCopies is the sender's joinDecision.isFromCopies, while it IsUnproven.
+	IsFromCopies bool `field:"8"`
 }
 
 // replica is a raft.RawNode that stays safe when nodes lose their disks. It does no I/O.
@@ -126,6 +128,7 @@ func newReplica(self nodeID, storage *logStorage, own stamp, decision joinDecisi
 		getClockTerm: getClockTerm,
 	}
 	r.own.IsUnproven, r.unprovenGeneration, r.restart.polled = decision.isUnproven, own.Generation, decision.boots
+	r.own.IsFromCopies = decision.isFromCopies
 	r.recordProof(decision.committed)
 	_, last := storage.getPosition()
 	r.checkFloor(last)

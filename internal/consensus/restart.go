@@ -69,6 +69,16 @@ func (r *replica) isRestartDue(term uint64) bool {
 	return r.restart.dueTerm == term || r.own.IsUnproven && r.restart.term != term
 }
 
+// isRestartFromCopies returns Restart.IsFromCopies for the command that is due.
+func (r *replica) isRestartFromCopies() bool {
+	for _, seen := range r.seen {
+		if seen.IsFromCopies {
+			return true
+		}
+	}
+	return r.own.IsFromCopies
+}
+
 // isRestartSettled reports whether this node, which leads term, has committed every restart command that was due.
 func (r *replica) isRestartSettled(term, commitIndex uint64) bool {
 	return !r.isRestartDue(term) && (r.restart.term != term || commitIndex >= r.restart.index)

@@ -77,7 +77,7 @@ func Run(ctx context.Context, config Config) error {
 	s.node, err = consensus.Open(consensus.Config{
 		Cluster: raftGroupName, Node: config.Name, Peers: config.Peers, Listener: config.PeerListener,
 		Dial: config.PeerDial, Disk: store, Machine: s.log, Logger: config.Logger,
-		NewRestartCommand: func(uint64) []byte { return restart },
+		NewRestartCommand: func(consensus.Restart) []byte { return restart }, AcceptsCopies: true,
 	})
 	if err != nil {
 		return fmt.Errorf("open the decision log: %w", err)

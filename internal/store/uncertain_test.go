@@ -3,19 +3,23 @@ package store_test
 import (
 	"context"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/consensus/disk"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // copyDirectory returns a copy of the directory of a node that is not writing.
+// Like a volume snapshot, it is not detected.
 func (c *testCluster) copyDirectory(directory string) string {
 	backup := c.t.TempDir()
 	testsupport.RequireNoError(c.t, os.CopyFS(backup, os.DirFS(directory)))
+	testsupport.RequireNoError(c.t, os.RemoveAll(filepath.Join(backup, disk.IdentitiesName)))
 	return backup
 }
 

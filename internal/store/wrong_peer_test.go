@@ -3,7 +3,6 @@ package store_test
 import (
 	"context"
 	"fmt"
-	"os"
 	"testing"
 	"time"
 
@@ -25,9 +24,7 @@ func (c *testCluster) restartWithBackup() (restore func()) {
 	c.stopAll()
 	var directories []string
 	for _, node := range c.nodes {
-		directory := c.t.TempDir()
-		testsupport.RequireNoError(c.t, os.CopyFS(directory, os.DirFS(node.directory)))
-		directories = append(directories, directory)
+		directories = append(directories, c.copyDirectory(node.directory))
 	}
 	restart := func() {
 		c.startAll()

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -146,6 +147,23 @@ func (f *FileSystem) Close() {
 
 // GetPath returns the path of name in the file system.
 func (f *FileSystem) GetPath(name string) string { return filepath.Join(f.root, name) }
+
+// GetFileID returns a number for the file at path that, like the inode of a real file system, survives a crash.
+func GetFileID(path string) (uint64, error) {
+	var status unix.Stat_t
+	if err := unix.Stat(path, &status); err != nil {
+		return 0, err
+	}
+	for root, mounted := range mounts.Range {
+		if f := mounted.(*FileSystem); strings.HasPrefix(path, root.(string)+"/") {
+			f.mutex.Lock()
+			id := f.files[status.Ino].id
+			f.mutex.Unlock()
+			return uint64(id), nil
+		}
+	}
+	return 0, fmt.Errorf("%s is not in a FileSystem", path)
+}
 
 // SetFreeBytes makes writes fail with ENOSPC once they have taken byteCount more than deletions have freed.
 func (f *FileSystem) SetFreeBytes(byteCount int64) {

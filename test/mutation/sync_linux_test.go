@@ -34,6 +34,7 @@ var (
 	closeTest       = crashTest{"consensus/disk", "TestPowerLossAfterCloseKeepsLastRecordVerifiable"}
 	replacementTest = crashTest{"consensus/disk", "TestPowerLossDuringReplacementKeepsCopyAndMark"}
 	savedFileTest   = crashTest{"consensus/disk", "TestPowerLossKeepsSavedFile"}
+	identitiesTest  = crashTest{"consensus/disk", "TestPowerLossIsNeverTakenForACopy"}
 	votesTest       = crashTest{"consensus", "TestPowerLossKeepsIdentityAndVotes"}
 	certsTest       = crashTest{"plan/certs", "TestPowerLossLeavesTreeThatCanBeCompleted"}
 	historyTest     = crashTest{"harness/history", "TestPowerLossDropsOnlyTheLastBlocks"}
@@ -57,6 +58,7 @@ var syncSites = map[string]crashTest{
 	"consensus/disk/diskv1/database.go openDatabase SyncDirectory": writesTest,
 	"consensus/disk/diskv2/files.go WriteRoot SyncDirectory":       writesTest,
 	"consensus/disk/diskv2/files.go replaceRootFile SyncDirectory": writesTest,
+	"consensus/disk/identities.go RecordIdentities SyncDirectory":  identitiesTest,
 	"consensus/disk/log.go appendOnce syncSegment":                 writesTest,
 	"consensus/disk/log.go close syncSegment":                      closeTest,
 	"consensus/disk/log.go close syncSegment+":                     closeTest,

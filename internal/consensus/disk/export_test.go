@@ -10,3 +10,12 @@ func (s *Store) ReplaceLogFile(file *os.File) error {
 	s.log.file = file
 	return replaced.Close()
 }
+
+// ReplaceInodeReader makes the package identify files by readInode, until the result is called.
+func ReplaceInodeReader(readInode func(path string) (uint64, error)) (restore func()) {
+	readFileIdentity = func(path string) (fileIdentity, error) {
+		inode, err := readInode(path)
+		return fileIdentity{Inode: inode}, err
+	}
+	return func() { readFileIdentity = statFileIdentity }
+}

@@ -39,6 +39,8 @@ type writeAheadLog struct {
 	// Open is never extended, because valid unsynced records may follow its torn tail.
 	file *os.File
 	salt uint64
+	// identityRecordID is the identityRecord.ID for new segments, or 0.
+	identityRecordID uint64
 	// Invariant: syncedSize <= size, the valid bytes of the last segment.
 	size, syncedSize int64
 	record           logRecord
@@ -106,7 +108,7 @@ func (l *writeAheadLog) appendRecord(state *raftpb.HardState, entries []*raftpb.
 	if l.failure != nil || state == nil && len(entries) == 0 {
 		return 0, l.failure
 	}
-	if l.file == nil || l.size >= segmentBytes {
+	if l.file == nil || l.size >= segmentBytes || l.segments[len(l.segments)-1].identityRecordID != l.identityRecordID {
 		if err := l.startSegment(false); err != nil {
 			return 0, err
 		}

@@ -17,6 +17,9 @@ type segmentHeader struct {
 	State hardState `field:"4"`
 	// HasEndMarker means that each write to the segment ends with an end marker; see Backend.appendEndMarker.
 	HasEndMarker bool `field:"5"`
+	// Identity is that of the segment's file. It counts while IdentityRecordID is the directory's identityRecord.ID.
+	Identity         fileIdentity `field:"6"`
+	IdentityRecordID uint64       `field:"7"`
 }
 
 // logRecord is one call of AppendLog.

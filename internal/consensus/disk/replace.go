@@ -61,7 +61,7 @@ func (s *Store) moveContents(partialPath string) error {
 	if err := CreateDirectory(partialPath); err != nil {
 		return err
 	}
-	for _, name := range append([]string{s.backend.LogDirectory, primaryMarkerName}, s.backend.BlobNames...) {
+	for _, name := range append([]string{s.backend.LogDirectory, primaryMarkerName, IdentitiesName}, s.backend.BlobNames...) {
 		from, to := filepath.Join(s.directory, name), filepath.Join(partialPath, name)
 		_, err := os.Lstat(to)
 		if err == nil {

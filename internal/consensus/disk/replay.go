@@ -104,7 +104,7 @@ func (l *writeAheadLog) replaySegment(recovered *Log, sequence uint64, contents 
 		l.markSegmentsObsolete()
 	}
 	l.state, l.size = contents.header.State, contents.size
-	current := segment{sequence: sequence}
+	current := segment{sequence: sequence, identity: contents.header.Identity, identityRecordID: contents.header.IdentityRecordID}
 	for _, record := range contents.records {
 		if record.State != nil {
 			l.state = *record.State

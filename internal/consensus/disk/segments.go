@@ -25,6 +25,9 @@ type segment struct {
 	sequence uint64
 	// maxIndex is the highest entry index in the segment, or 0 if none is still needed.
 	maxIndex uint64
+	// identity and identityRecordID are those of the segmentHeader.
+	identity         fileIdentity
+	identityRecordID uint64
 }
 
 func openLog(dataDirectory string, backend *Backend) (*writeAheadLog, error) {
@@ -85,10 +88,13 @@ func (l *writeAheadLog) startSegment(reset bool) error {
 	if len(l.sparePaths) == 0 {
 		l.sparePaths = append(l.sparePaths, l.newSparePath())
 	}
-	header := segmentHeader{Salt: rand.Uint64(), PreviousSize: l.size, Reset: reset, State: l.state, HasEndMarker: true}
-	frame := l.backend.sealMessage(nil, &header, sequence)
+	header := segmentHeader{
+		Salt: rand.Uint64(), PreviousSize: l.size, Reset: reset, State: l.state, HasEndMarker: true,
+		IdentityRecordID: l.identityRecordID,
+	}
 	path := l.getSegmentPath(sequence)
-	if err := installSegment(l.sparePaths[len(l.sparePaths)-1], path, l.backend.appendEndMarker(frame, header.Salt)); err != nil {
+	headerSize, err := l.installSegment(l.sparePaths[len(l.sparePaths)-1], sequence, header)
+	if err != nil {
 		return err
 	}
 	l.sparePaths = l.sparePaths[:len(l.sparePaths)-1]
@@ -108,8 +114,8 @@ func (l *writeAheadLog) startSegment(reset bool) error {
 	if reset {
 		l.markSegmentsObsolete()
 	}
-	l.segments = append(l.segments, segment{sequence: sequence})
-	l.salt, l.size, l.syncedSize, l.recovered = header.Salt, int64(len(frame)), int64(len(frame)), nil
+	l.segments = append(l.segments, segment{sequence: sequence, identityRecordID: header.IdentityRecordID})
+	l.salt, l.size, l.syncedSize, l.recovered = header.Salt, headerSize, headerSize, nil
 	return nil
 }
 
@@ -122,18 +128,24 @@ func (l *writeAheadLog) eraseEndMarker(sequence uint64) {
 	}
 }
 
-func installSegment(sparePath, path string, headerFrame []byte) error {
+// installSegment completes header with the spare's identity, and returns the size of its frame.
+func (l *writeAheadLog) installSegment(sparePath string, sequence uint64, header segmentHeader) (int64, error) {
 	file, err := os.OpenFile(sparePath, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	if _, err = file.WriteAt(headerFrame, 0); err == nil {
+	header.Identity, err = readFileIdentity(sparePath)
+	frame := l.backend.sealMessage(nil, &header, sequence)
+	if err == nil {
+		_, err = file.WriteAt(l.backend.appendEndMarker(frame, header.Salt), 0)
+	}
+	if err == nil {
 		err = syncData(file)
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
-		return err
+		return 0, err
 	}
-	return os.Rename(sparePath, path)
+	return int64(len(frame)), os.Rename(sparePath, l.getSegmentPath(sequence))
 }
 
 func (l *writeAheadLog) markSegmentsObsolete() {

@@ -75,6 +75,7 @@ type Store struct {
 	pacer      *pacer
 	references *referenceTable
 	space      spaceState
+	identities identityState
 	// blobFailure is the first permanent failure of blobs, or nil.
 	blobFailure atomic.Pointer[error]
 
@@ -134,6 +135,9 @@ func (s *Store) recoverDirectory(prepare func(*Store) error) (err error) {
 		return err
 	}
 	if s.blobs, err = s.backend.OpenBlobs(s.directory); err != nil {
+		return err
+	}
+	if s.identities, err = s.compareIdentities(); err != nil {
 		return err
 	}
 	return s.recoverRoots()
