@@ -99,8 +99,7 @@ func (s *Status) GetCompareCommand(other *Status) *CompareCommand {
 	copied := other.GetCopy().History
 	shared, continuation := copied.findFork(s.GetHistory())
 	isInside := shared.Sequence == copied.Position.Sequence && shared.Sequence < max(continuation.Base.Sequence, s.Control.Restart.Position.Sequence)
-	if !isInside || !s.Control.HoldsCopy() || !other.Control.HoldsCopy() || s.Control.GetFeatureVersion() < version.Version3 ||
-		s.Control.Comparison.End == copied.getFingerprint() {
+	if !isInside || !s.Control.HoldsCopy() || !other.Control.HoldsCopy() || s.Control.Comparison.End == copied.getFingerprint() {
 		return nil
 	}
 	return &CompareCommand{SeedID: other.Control.Link.SeedID, End: copied.getFingerprint()}
@@ -111,9 +110,10 @@ func (s *Status) GetCompareCommand(other *Status) *CompareCommand {
 func (s *Status) IsTailRefutedBy(other *Status) bool {
 	own, copied := s.GetHistory(), other.GetCopy().History
 	shared, continuation := copied.findFork(own)
-	// A change begins each epoch and feature version. That also refutes a backup of version 2, which compares no digests.
+	// A change begins each epoch, and each feature version after version.Oldest, which a restart can set.
 	lacksEpoch := other.Control.Configuration.Epoch > s.Control.Configuration.Epoch
-	isDifferent := other.Control.GetFeatureVersion() > s.Control.GetFeatureVersion() || own.matchEnd(copied, continuation) == MatchDifferent
+	lacksVersion := other.Control.GetFeatureVersion() > max(s.Control.GetFeatureVersion(), version.Oldest)
+	isDifferent := lacksVersion || own.matchEnd(copied, continuation) == MatchDifferent
 	// Only a committed change is mirrored. One that the other cluster made itself may be the uncommitted tail of its own backup.
 	isEndMirrored := other.Control.Configuration.Primary != other.Cluster && other.Acknowledged.Sequence >= copied.Position.Sequence && !other.HasUnconfirmedChanges()
 	return s.Control.IsUnproven() && other.Control.HoldsCopy() && continuation.ID != 0 && continuation.Base == s.Control.Restart.Position &&

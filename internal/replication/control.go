@@ -50,7 +50,7 @@ type Member struct {
 }
 
 // InstanceID tells apart clusters with one name. A cluster draws it when it forms, and its backups keep it.
-// It is 0 if a build of feature version 2 has sent or relayed the message.
+// It is 0 if it is unknown, as in a link that was opened at feature version 2.
 type InstanceID uint64
 
 // DiffersFrom reports whether both ids are known and unequal.
@@ -205,4 +205,7 @@ func (c *Control) GetCopy(end Fingerprint, released Position) Copy {
 
 // GetFeatureVersion returns the version that the builds of both clusters and of the bridges all support. A field that a
 // later version adds to a command must have no effect below that version, because an older replica does not see it.
-func (c *Control) GetFeatureVersion() version.Number { return max(c.FeatureVersion, version.Oldest) }
+func (c *Control) GetFeatureVersion() version.Number { return max(c.FeatureVersion, version.Version2) }
+
+// IsOutdated reports whether the cluster holds data whose feature version must rise before it serves.
+func (c *Control) IsOutdated() bool { return c.HoldsCopy() && c.GetFeatureVersion() < version.Oldest }

@@ -81,7 +81,7 @@ type Confirmation struct {
 	IsBusy bool `field:"21"`
 	// SupportedVersion is the lowest among the builds of the cluster's nodes and of the relaying bridge, or 0 while a node is down.
 	SupportedVersion version.Number `field:"22"`
-	// Cluster and Instance name the cluster that answered. A build of feature version 2 omits them.
+	// Cluster and Instance name the cluster that answered.
 	Cluster  kv.ClusterName `field:"30"`
 	Instance InstanceID     `field:"31"`
 	// PlannedRelays lists the relay addresses in the relaying bridge's plan, or is empty if they are unknown.

@@ -63,8 +63,8 @@ func (l Lineage) TrimBefore(sequence Sequence) Lineage {
 	return l
 }
 
-// WithRecentLineage returns a copy of c with only the branches on which all replicas agree. A build of feature
-// version 2 drops the others, also from a checkpoint that it sends, so no command's result may depend on them.
+// WithRecentLineage returns a copy of c with only the branches on which all replicas agree. A checkpoint of
+// feature version 2 lacks the others, so no command's result may depend on them.
 func (c *Control) WithRecentLineage() *Control {
 	recent := *c
 	recent.Lineage = c.Lineage[max(0, len(c.Lineage)-recentBranchCount):]

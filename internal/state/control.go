@@ -54,6 +54,9 @@ func (m *Machine) applyTransition(logged *Command) *kv.Error {
 		return kv.ConvertError(err)
 	}
 	isTakeover := transition.Kind == replication.Takeover
+	if isTakeover {
+		m.upgradeWithoutStandby(logged.Upgrade)
+	}
 	isSyncStandby := m.control.IsUsable() && m.control.Configuration.Mode == replication.ModeSync && !m.control.IsPrimary(m.name)
 	isLossless := isSyncStandby || transition.Compared == m.getCopy().History.Position
 	if transition.Kind == replication.Detach && transition.Compared != (replication.Position{}) {

@@ -12,12 +12,13 @@ func EncodeUnversionedInit(format codec.Format) []byte {
 	return format.Marshal(&Command{Control: &replication.Command{Init: &replication.InitCommand{}}})
 }
 
-func (m *Machine) applyInit(keyspace kv.KeyspaceID, isUnversioned bool) *kv.Error {
-	switch {
-	case keyspace == 0 && !isUnversioned:
+func (m *Machine) applyInit(command *Command) *kv.Error {
+	switch keyspace := command.Control.Init.Keyspace; {
+	case keyspace == 0 && !command.isUnversioned:
 		return kv.NewError(kv.CodeInvalidRequest, "init needs a keyspace id other than 0")
 	case m.control.Phase == replication.PhaseEmpty:
 		m.createKeyspace(keyspace)
+		m.upgradeWithoutStandby(command.Upgrade)
 	case m.control.Link.Keyspace != keyspace:
 		return kv.NewError(kv.CodeRefused, "cluster %s already holds keyspace %d", m.name, m.control.Link.Keyspace)
 	}

@@ -16,7 +16,8 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// Command is one command in a cluster's log. Exactly one of its pointers and revisions is set.
+// Command is one command in a cluster's log. Exactly one of its pointers and revisions is set, except that
+// Upgrade may accompany a Restart, an Init or a Takeover. A build that is too old for it refuses the whole command.
 type Command struct {
 	// Token lets the proposing node find the caller that waits for the Result.
 	Token       uint64                       `field:"1"`
@@ -133,11 +134,11 @@ func (m *Machine) Apply(command *Command) Result {
 	case command.Acknowledge != nil:
 		m.applyAcknowledgement(command.Acknowledge)
 	case command.Control != nil && command.Control.Init != nil:
-		result.Error = m.applyInit(command.Control.Init.Keyspace, command.isUnversioned)
+		result.Error = m.applyInit(command)
 	case command.Control != nil:
 		result.Error = m.applyControl(command)
 	case command.Restart != nil:
-		m.applyRestart(command.Restart, command.UnixMicroseconds)
+		m.applyRestart(command)
 	case command.Upgrade != nil:
 		result.Error = m.applyUpgrade(command.Upgrade)
 	default:

@@ -18,7 +18,13 @@ type RestartCommand struct {
 
 // applyRestart makes a cluster that could serve unproven. A primary jumps at once,
 // so that no change that it makes can be mistaken for one that it has lost.
-func (m *Machine) applyRestart(command *RestartCommand, unixMicroseconds int64) {
+func (m *Machine) applyRestart(logged *Command) {
+	command, unixMicroseconds := logged.Restart, logged.UnixMicroseconds
+	isUpgrade := logged.Upgrade != nil && m.control.IsOutdated()
+	if isUpgrade {
+		// No rule of this version concerns a mirrored change, so each cluster may take it by itself.
+		m.control.FeatureVersion = version.Oldest
+	}
 	if m.control.Phase != replication.PhaseReady {
 		return
 	}
@@ -32,6 +38,9 @@ func (m *Machine) applyRestart(command *RestartCommand, unixMicroseconds int64) 
 	restart.ID = max(restart.ID+1, replication.RestartID(unixMicroseconds))
 	if m.control.ClaimsAuthority(m.name) {
 		m.jumpRevision(unixMicroseconds, false, command.FirstUncertain)
+		if isUpgrade {
+			m.emit(&replication.Change{FeatureVersion: logged.Upgrade.Version})
+		}
 		return
 	}
 	// A mirrored change was committed by the other cluster, whatever this log shows.

@@ -9,14 +9,14 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-var versionsAroundCorrections = []version.Number{version.Oldest, version.Version3}
+var versionsAroundVersion3 = []version.Number{version.Version2, version.Version3}
 
 func (c *testCluster) raiseFeatureVersionTo(number version.Number) {
 	c.requireApply(state.Command{Upgrade: &state.Upgrade{Version: number, SeedID: c.getView().Control.Link.SeedID}})
 }
 
 func TestRetiredSourceTakesNoEpochUpToItsRetire(t *testing.T) {
-	for _, number := range versionsAroundCorrections {
+	for _, number := range versionsAroundVersion3 {
 		s := newTestSite(t)
 		s.source.raiseFeatureVersionTo(number)
 		s.promote()
@@ -36,7 +36,7 @@ func TestRetiredSourceTakesNoEpochUpToItsRetire(t *testing.T) {
 }
 
 func TestRouteUpdateOfAnEarlierStepIsRefused(t *testing.T) {
-	for _, number := range versionsAroundCorrections {
+	for _, number := range versionsAroundVersion3 {
 		s := newTestSite(t)
 		s.source.raiseFeatureVersionTo(number)
 		s.source.requireApply(state.Command{Control: &replication.Command{Ballot: 1, LastStep: replication.StepStamp{Serial: 3}}})
@@ -48,7 +48,7 @@ func TestRouteUpdateOfAnEarlierStepIsRefused(t *testing.T) {
 }
 
 func TestRestartOfAStandalonePrimaryKeepsItsGroupEpochs(t *testing.T) {
-	for _, number := range versionsAroundCorrections {
+	for _, number := range versionsAroundVersion3 {
 		source := &testCluster{Machine: state.NewPrimary("source"), t: t, name: "source"}
 		source.raiseFeatureVersionTo(number)
 		before := source.getView().Control.Routes.Default
@@ -59,7 +59,7 @@ func TestRestartOfAStandalonePrimaryKeepsItsGroupEpochs(t *testing.T) {
 
 // The step before version 3 is expected to fail, and then skips; see journal/bug-stale-lease-leaves-lock-key.md.
 func TestPutUsesNoLaterLeaseThanTheExpectedOne(t *testing.T) {
-	for name, number := range map[string]version.Number{"version 2": version.Oldest, "version 3": version.Version3} {
+	for name, number := range map[string]version.Number{"version 2": version.Version2, "version 3": version.Version3} {
 		t.Run(name, func(t *testing.T) {
 			s := newTestSite(t)
 			s.source.raiseFeatureVersionTo(number)
@@ -78,7 +78,7 @@ func TestPutUsesNoLaterLeaseThanTheExpectedOne(t *testing.T) {
 				err := putKey(earlier)
 				requireEqual(t, "the refusal of the earlier lease", err != nil && err.Code == kv.CodeLeaseNotFound, number == version.Version3)
 			}
-			if number == version.Oldest {
+			if number == version.Version2 {
 				t.Skip("expected failure: the key is attached to the later lease")
 			}
 		})

@@ -28,6 +28,35 @@ func (m *Machine) applyUpgrade(upgrade *Upgrade) *kv.Error {
 	return nil
 }
 
+// upgradeWithoutStandby applies the Upgrade, if any, of a command after which only a new seed can follow this cluster.
+func (m *Machine) upgradeWithoutStandby(upgrade *Upgrade) {
+	if upgrade != nil {
+		m.control.FeatureVersion = max(m.control.FeatureVersion, upgrade.Version)
+	}
+}
+
+// GetControlUpgrade returns the Upgrade that accompanies command, or nil. supported is the lowest version among the
+// builds of the cluster's nodes, or 0.
+func GetControlUpgrade(command *replication.Command, supported version.Number) *Upgrade {
+	switch {
+	case command.Init != nil && supported >= version.Version4:
+		return &Upgrade{Version: supported}
+	case command.Transition != nil && command.Transition.LongestTTL > 0:
+		// A node that cannot delay locks must stop instead.
+		return &Upgrade{Version: version.Version4}
+	}
+	return nil
+}
+
+// GetRestartUpgrade returns the Upgrade that accompanies a RestartCommand, or nil. It makes the comparison
+// of the copies, and the jump, follow today's rules for the data of any release.
+func (v *View) GetRestartUpgrade() *Upgrade {
+	if !v.Control.IsOutdated() {
+		return nil
+	}
+	return &Upgrade{Version: version.Version4}
+}
+
 // getRequiredVersion returns the feature version that c would raise its cluster to, or 0.
 func (c *Command) getRequiredVersion() (required version.Number) {
 	if c.Upgrade != nil {

@@ -3,6 +3,7 @@ package state_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/base/version"
@@ -19,7 +20,7 @@ func TestUpgradeIsMirroredAndNeverLowersTheVersion(t *testing.T) {
 	}
 	requireCode(t, s.target.Apply(newUpgrade(9, seedID)), kv.CodeRefused)
 	requireCode(t, s.source.Apply(newUpgrade(9, seedID-1)), kv.CodeRefused)
-	requireEqual(t, "initial version", s.source.getView().Control.GetFeatureVersion(), version.Oldest)
+	requireEqual(t, "initial version", s.source.getView().Control.GetFeatureVersion(), version.Version2)
 
 	s.source.requireApply(*newUpgrade(8, seedID))
 	s.source.requireApply(*newUpgrade(7, seedID))
@@ -40,4 +41,80 @@ func TestOlderBuildDoesNotApplyAnUpgrade(t *testing.T) {
 			requireEqual(t, "refusal", err != nil && strings.Contains(err.Error(), "upgrade this process"), number > version.Current)
 		}
 	}
+}
+
+func (c *testCluster) applyRestart(restart state.RestartCommand) {
+	c.requireApply(state.Command{Restart: &restart, Upgrade: c.getView().GetRestartUpgrade(), UnixMicroseconds: 1e9})
+	c.requireApply(state.Command{Control: &replication.Command{Resume: 1e9}})
+}
+
+func TestRestartUpgradesOutdatedClustersInEitherOrder(t *testing.T) {
+	for _, isStandbyRestarted := range []bool{false, true} {
+		s := newTestSite(t)
+		s.source.requireApply(s.newGrant())
+		s.source.advanceLeaseClock(time.Second)
+		s.source.JumpRevision(1e8)
+		if isStandbyRestarted {
+			s.target.applyRestart(state.RestartCommand{})
+			requireEqual(t, "the standby's IsOutdated", s.target.getView().Control.IsOutdated(), false)
+		}
+		s.source.applyRestart(state.RestartCommand{})
+		s.source.mirrorTo(s.target)
+		for _, cluster := range []*testCluster{s.source, s.target} {
+			requireEqual(t, "the feature version", cluster.getView().Control.GetFeatureVersion(), version.Version4)
+		}
+	}
+}
+
+func TestRestartLeavesARollingUpgradeAtItsVersion(t *testing.T) {
+	s := newTestSite(t)
+	s.source.requireApply(state.Command{Upgrade: &state.Upgrade{Version: version.Oldest, SeedID: 1}})
+	requireEqual(t, "the restart's Upgrade", s.source.getView().GetRestartUpgrade(), nil)
+}
+
+// See journal/bug-standby-reads-uncertain-revision.md.
+func TestTakeoverKeepsARevisionOfOutdatedDataUncertain(t *testing.T) {
+	s := newTestSite(t)
+	s.target.applyRestart(state.RestartCommand{})
+	firstUncertain := s.source.getView().Position.Revision + 1
+	for range 2 {
+		s.source.requireApply(s.newPut("tail", "uncertain"))
+	}
+	s.source.applyRestart(state.RestartCommand{FirstUncertain: firstUncertain})
+	revision := s.mirrorOneChange()
+	s.takeOver(s.target, 0)
+	requireEqual(t, "a read after the takeover is compacted", s.target.isReadCompacted(revision), true)
+}
+
+// See journal/bug-restored-tail-erases-writes.md.
+func TestSeedKeepsWritesThatAnOutdatedBackupLacks(t *testing.T) {
+	s := newTestSite(t)
+	backup, firstUncertain := s.source.Capture(), s.source.getView().Position.Revision+1
+	s.source.requireApply(s.newPut("first", "acknowledged"))
+	s.source.mirrorTo(s.target)
+	s.source.loadImage(backup)
+	for range 2 {
+		s.source.requireApply(s.newPut("tail", "uncertain"))
+	}
+	s.source.applyRestart(state.RestartCommand{FirstUncertain: firstUncertain})
+	s.target.applyRestart(state.RestartCommand{})
+	s.source.requireApply(state.Command{Control: &replication.Command{OpenLink: s.newSeedCommand(2)}})
+	requireCode(t, s.target.Apply(&state.Command{Control: &replication.Command{BeginSeed: s.source.getStatus().GetSeedCommand()}}), kv.CodeRefused)
+}
+
+func TestInitAndLossyTakeoverRaiseTheVersionInTheirOwnEntry(t *testing.T) {
+	apply := func(machine *state.Machine, command *replication.Command, supported version.Number) *state.View {
+		result := machine.Apply(&state.Command{Control: command, Upgrade: state.GetControlUpgrade(command, supported)})
+		requireEqual(t, "the error", result.Error, nil)
+		return machine.GetView(state.PeerState{})
+	}
+	initialize := &replication.Command{Init: &replication.InitCommand{Keyspace: 7}}
+	requireEqual(t, "the version", apply(state.NewStandby("a"), initialize, version.Current).Control.GetFeatureVersion(), version.Current)
+	// A node of v0.2.0 would ignore the Upgrade.
+	mixed := state.NewStandby("a")
+	requireEqual(t, "IsOutdated", apply(mixed, initialize, version.Version3).Control.IsOutdated(), true)
+
+	to := replication.Configuration{Epoch: 9, Primary: "a"}
+	takeover := &replication.Command{Transition: &replication.Transition{Kind: replication.Takeover, To: to, LongestTTL: time.Second}}
+	requireEqual(t, "locks are delayed", apply(mixed, takeover, 0).Control.LockDelayEnd > 0, true)
 }

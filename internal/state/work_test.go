@@ -18,13 +18,13 @@ func newLargeSiteAtVersion(t *testing.T, retentionBytes int64, number version.Nu
 }
 
 func TestRangesAtAnOldRevisionAreChargedFromVersion3(t *testing.T) {
-	for _, number := range []version.Number{version.Oldest, version.Version3} {
+	for _, number := range []version.Number{version.Version2, version.Version3} {
 		s := newLargeSiteAtVersion(t, 1<<30, number)
 		s.fillKeys(3000, 8, 0)
 		ranges := slices.Repeat([]kv.Op{{Range: &kv.RangeRequest{Keys: kv.Prefix("k"), Revision: 1}}}, 64)
 		ops := append(slices.Repeat([]kv.Op{{Txn: &kv.TxnRequest{Then: ranges}}}, 63), kv.Op{Put: &kv.PutRequest{Key: []byte("effect")}})
 		command := s.newWrite(kv.Request{Op: kv.Op{Txn: &kv.TxnRequest{Then: ops}}})
-		if number == version.Oldest {
+		if number == version.Version2 {
 			s.source.requireApply(command)
 		} else {
 			requireCode(t, s.source.Apply(&command), kv.CodeReplyTooLarge)
@@ -56,7 +56,7 @@ func TestRetentionCountsAllThatAChangeHolds(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			// The replay of an older log must not break a link that held.
-			for number, expected := range map[version.Number]replication.LinkState{version.Oldest: replication.LinkFollowing, version.Version3: replication.LinkBroken} {
+			for number, expected := range map[version.Number]replication.LinkState{version.Version2: replication.LinkFollowing, version.Version3: replication.LinkBroken} {
 				s := newLargeSiteAtVersion(t, 1<<20, number)
 				s.source.requireApply(s.newPut("large", strings.Repeat("v", 128<<10)))
 				for range 12 {

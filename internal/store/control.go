@@ -43,7 +43,8 @@ func (n *Node) Execute(ctx context.Context, command *replication.Command) (*repl
 	if transition != nil {
 		fault.Reach(PointTransitionProposed)
 	}
-	result, err := n.commit(ctx, state.Command{Control: command, UnixMicroseconds: time.Now().UnixMicro()}, nil)
+	upgrade := state.GetControlUpgrade(command, n.raft.GetSupportedVersion())
+	result, err := n.commit(ctx, state.Command{Control: command, Upgrade: upgrade, UnixMicroseconds: time.Now().UnixMicro()}, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +52,7 @@ func (n *Node) Execute(ctx context.Context, command *replication.Command) (*repl
 		return nil, result.Error
 	}
 	if command.Init != nil {
-		// No write to a new keyspace needs the rules of an older version.
+		// With a node of v0.2.0, the Init had no Upgrade.
 		n.raiseFeatureVersion(ctx)
 	}
 	return n.GetStatus(ctx, nil)

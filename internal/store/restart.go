@@ -51,7 +51,8 @@ func (r *replayedRevisions) clearIfRecovered(raft *consensus.Node) {
 // newRestartCommand implements consensus.Config.NewRestartCommand.
 func (n *Node) newRestartCommand(details consensus.Restart) []byte {
 	restart := &state.RestartCommand{Keyspace: kv.KeyspaceID(n.getInstance()), FirstUncertain: n.replayed.findFirstAfter(details.ProvenIndex)}
-	return state.EncodeCommand(n.format, state.Command{Restart: restart, UnixMicroseconds: time.Now().UnixMicro()})
+	upgrade := n.current.Load().GetRestartUpgrade()
+	return state.EncodeCommand(n.format, state.Command{Restart: restart, Upgrade: upgrade, UnixMicroseconds: time.Now().UnixMicro()})
 }
 
 // decodeRequest implements consensus.Config.DecodeRequest.

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state"
@@ -93,15 +92,12 @@ func (n *Node) runCompaction(ctx context.Context) {
 	c.mutex.Unlock()
 	wakeup.RunEvery(ctx, compactionInterval, func() {
 		v := n.current.Load()
-		var status replication.Status
-		n.health.fillStatus(v, &status)
 		usage := compaction.Usage{
 			Revision: v.GetReleased().Revision, Compaction: v.GetCompaction(), Limit: v.GetCompactionLimit(),
 			SizeBytes: v.DatabaseBytes, MaxBytes: space.getDatabaseLimit(v.View), RetainedBytes: v.RetainedBytes,
 		}
 		if link, peer := &v.Control.Link, &v.Peer.Confirmation; link.State == replication.LinkSeeding && peer.SeedID == link.SeedID {
 			usage.StagedChunkCount = peer.StagedChunkCount
-			usage.IsSeeding = v.Control.GetFeatureVersion() < version.Version3 && status.PeerContactAge < compactionInterval
 		}
 		c.mutex.Lock()
 		revision, isBlocked := c.policy.ChooseRevision(time.Now(), usage), c.policy.IsBlockedByStandby(time.Now(), usage)

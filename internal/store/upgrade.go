@@ -44,6 +44,9 @@ func (n *Node) runUpgrades(ctx context.Context) {
 		}
 		switch {
 		case current >= version.Current || !v.IsPrimary():
+		case v.Control.IsOutdated():
+			// Every process that this build talks to supports it.
+			n.proposeVersion(ctx, v, version.Oldest)
 		case n.OlderGatewayCount.Load() > 0:
 			n.proposeVersion(ctx, v, current)
 		case supportedRoundCount >= minSupportedRounds && n.raft.GetState().IsLeader:

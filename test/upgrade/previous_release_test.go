@@ -18,8 +18,8 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-// previousCommit is the release at feature version 2.
-const previousCommit = "f45320d"
+// previousCommit is release v0.2.0, at feature version 3.
+const previousCommit = "537afa7"
 
 func runProgram(t *testing.T, directory, program string, arguments ...string) string {
 	t.Helper()
@@ -65,7 +65,7 @@ func TestRollingUpgradeFromThePreviousReleaseInSyncMode(t *testing.T) {
 	for index, process := range processes {
 		if index == len(processes)-1 {
 			time.Sleep(upgradeRoundsDuration)
-			waitForVersion(t, version.Oldest, s.clusters...)
+			waitForVersion(t, version.Version3, s.clusters...)
 		}
 		s.replaceProcesses(getOwnBinary(t), process)
 		checkPreviousLibrary(process.Name)
@@ -93,7 +93,7 @@ func TestRollingUpgradeWithoutALinkWaitsForTheBridges(t *testing.T) {
 	s.clusters = s.clusters[:1]
 	s.replaceProcesses(getOwnBinary(t), slices.Concat(s.sources, s.bridges[:1])...)
 	time.Sleep(upgradeRoundsDuration)
-	waitForVersion(t, version.Oldest, s.clusters...)
+	waitForVersion(t, version.Version3, s.clusters...)
 	s.replaceProcesses(getOwnBinary(t), s.bridges[1])
 	waitForVersion(t, version.Current, s.clusters...)
 	s.writes.checkReplicas(t, noAddedField, s.clusters...)

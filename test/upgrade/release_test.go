@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/harness/bench"
 	"github.com/zorvanne/cutover/internal/harness/testbed"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
@@ -29,6 +30,9 @@ func TestReleasedPrimaryOpensWhole(t *testing.T) {
 					reserveHost(t, host)
 					primary := node{format, "source", filepath.Join(fixture, "data"), host, 7100}
 					process := primary.start(t)
+					if actual := primary.waitUntilServing(t).Control.GetFeatureVersion(); actual < version.Oldest {
+						t.Fatalf("the node serves at feature version %d, expected at least %d", actual, version.Oldest)
+					}
 					primary.checkExchanges(t, fixture)
 					primary.putKey(t, "added")
 					process.Kill()

@@ -245,7 +245,7 @@ func upgradeStandalone(t *testing.T, nextBinary string, format codec.Format) {
 	for index := range servers {
 		servers[index] = startBinary(t, oldBinary, listArguments(index)...)
 	}
-	waitForVersion(t, version.Oldest, standalone)
+	waitForVersion(t, version.Version2, standalone)
 	_, err := cluster.Initialize(t.Context(), cluster.Address{Format: format, Endpoints: standalone.Endpoints}, network.DialTCP)
 	testsupport.RequireNoError(t, err)
 	waitForVersion(t, version.Current, standalone)

@@ -8,11 +8,13 @@ import "fmt"
 type Number uint32
 
 const (
-	// Oldest is the first version with a handshake. Release v0.1.0 sends none, which decodes as 0.
-	Oldest Number = 2
+	// Version2 is that of stored data that names none. Its rules apply only while such a log is replayed.
+	Version2 Number = 2
 	// Version3 and Version4 have the rules that docs/upgrades.md lists for them.
 	Version3 Number = 3
 	Version4 Number = 4
+	// Oldest is the lowest version at which a cluster serves, and the lowest build that a process talks to.
+	Oldest = Version3
 	// Current is the version of this build.
 	Current Number = 4
 )
@@ -29,7 +31,7 @@ func CheckSupported(subject string, required Number) error {
 func CheckPeer(peer string, supported, required Number) error {
 	switch {
 	case supported < Oldest:
-		return fmt.Errorf("%s runs release v0.1.0, whose protocol later releases do not speak; upgrade it", peer)
+		return fmt.Errorf("%s runs release v0.1.0 or another before v0.2.0, which this one does not talk to; upgrade it", peer)
 	case supported < required:
 		return fmt.Errorf("%s supports only feature version %d, but the cluster is at version %d; upgrade it", peer, supported, required)
 	}

@@ -94,7 +94,7 @@ func isUncertain(revision kv.Revision, gap *replication.Gap) bool {
 }
 
 // AnnounceGap records that the history which this store mirrors has gap, which the store has not reached.
-// It affects reads and watches, but not Execute, because a replica of feature version 2 ignores it.
+// It affects reads and watches, but not Execute, whose replay must give the results that feature version 2 gave.
 func (s *Store) AnnounceGap(gap replication.Gap) { s.announcedGap.Store(&gap) }
 
 // GetAnnouncedGap returns the gap of AnnounceGap until the next jump, or nil.

@@ -32,8 +32,6 @@ type Usage struct {
 	RetainedBytes int64
 	// StagedChunkCount is the standby's progress in its seed, which keeps Limit constant.
 	StagedChunkCount uint64
-	// IsSeeding is true during the seed of a standby that answers, and may be unable to report StagedChunkCount.
-	IsSeeding bool
 }
 
 func (u Usage) isUnderPressure() bool {
@@ -95,7 +93,7 @@ func (p *Policy) ChooseRevision(now time.Time, usage Usage) kv.Revision {
 // IsBlockedByStandby records usage, and reports whether the history for a stalled standby would soon fill the database.
 // Its link must then break, since a new seed costs less than refused writes.
 func (p *Policy) IsBlockedByStandby(now time.Time, usage Usage) bool {
-	if usage.Limit != p.limit || usage.Limit >= usage.Revision || usage.IsSeeding || usage.StagedChunkCount > p.maxStagedChunkCount {
+	if usage.Limit != p.limit || usage.Limit >= usage.Revision || usage.StagedChunkCount > p.maxStagedChunkCount {
 		p.limit, p.maxStagedChunkCount, p.progressAt = usage.Limit, usage.StagedChunkCount, now
 	}
 	return now.Sub(p.progressAt) >= p.MinHistory && usage.isUnderPressure() && usage.RetainedBytes >= usage.MaxBytes-usage.SizeBytes

@@ -77,10 +77,10 @@ func TestZeroMaxHistoryCompactsOnlyUnderPressure(t *testing.T) {
 
 func TestOnlyAStalledStandbyThatFillsTheDatabaseBlocks(t *testing.T) {
 	for name, modify := range map[string]func(*Usage){
-		"stalled":         func(*Usage) {},
-		"advancing":       func(usage *Usage) { usage.Limit++ },
-		"current":         func(usage *Usage) { usage.Revision = usage.Limit },
-		"seeding":         func(usage *Usage) { usage.IsSeeding = true },
+		"stalled":   func(*Usage) {},
+		"advancing": func(usage *Usage) { usage.Limit++ },
+		"current":   func(usage *Usage) { usage.Revision = usage.Limit },
+
 		"staging":         func(usage *Usage) { usage.StagedChunkCount++ },
 		"no pressure":     func(usage *Usage) { usage.SizeBytes = 74 },
 		"little retained": func(usage *Usage) { usage.RetainedBytes = 19 },

@@ -93,6 +93,9 @@ type Attempt struct {
 // BeginWrite returns the first step of a write or a renewal.
 func (a *Attempt) BeginWrite(v *state.View) Step {
 	a.view, a.stage, a.confirmation = v, stageExecution, nil
+	if v.IsPrimary() && v.Control.IsOutdated() {
+		return Step{Action: Retry, Timeout: refusalRetryDelay}
+	}
 	if v.IsPrimary() {
 		return Step{Action: Propose}
 	}
@@ -104,6 +107,8 @@ func (a *Attempt) BeginRead(v *state.View, isRecovering, canStandbyRead bool) St
 	a.view, a.stage, a.confirmation = v, stageExecution, nil
 	isUsable := v.IsReady() && !v.IsSuperseded()
 	switch {
+	case isUsable && v.Control.IsOutdated():
+		return Step{Action: Retry, Timeout: refusalRetryDelay}
 	case isUsable && a.Request.Monotonic && v.GetReleased().Revision >= a.Request.Floor && !isRecovering:
 		return Step{Action: Read}
 	case v.IsAuthoritative():

@@ -93,7 +93,7 @@ func (h *Health) Check(now time.Time, v *state.View, node Condition) Verdict {
 		lagLimit, stall, contactAge = stallLimit, min(stall, node.BulkAge), min(contactAge, node.BulkAge)
 	}
 	isCurrent := v.IsAuthoritative() || v.SharesStream(&v.Peer.Confirmation) && stall < lagLimit && contactAge < contactLimit
-	h.isServing = v.IsReady() && isCurrent && !node.IsBehind && !node.IsDiskStalled && !node.IsForwardingStalled && now.Sub(h.leaderSeenAt) < maxLeaderlessTime
+	h.isServing = v.IsReady() && !v.Control.IsOutdated() && isCurrent && !node.IsBehind && !node.IsDiskStalled && !node.IsForwardingStalled && now.Sub(h.leaderSeenAt) < maxLeaderlessTime
 	return Verdict{
 		IsServing:      h.isServing,
 		IsDisconnected: !isCurrent && (h.noContactCheckCount >= disconnectedCheckCount || node.HasLeader && !node.IsBehind && stall >= stallLimit),
