@@ -15,7 +15,7 @@ import (
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/plan/certs"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/wire/drain"
+	"github.com/zorvanne/cutover/internal/wire/etcdconn"
 	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -78,12 +78,9 @@ func serveBridge(ctx context.Context, site plan.Site, name string, policy securi
 		target.PlannedRelays += planned.SourceRelay + " "
 		source.PlannedRelays += planned.TargetRelay + " "
 	}
-	etcdClients := &drain.Table{IsGateway: true}
+	etcdClients := &etcdconn.Table{IsGateway: true}
 	source.NewStatusRequest = func() *replication.StatusRequest {
-		view := source.GetView()
-		request := etcdClients.NewStatusRequest(gateway.ListLoadStatuses(view))
-		request.EtcdMembers = gateway.ListMembers(site, view)
-		return request
+		return &replication.StatusRequest{EtcdMembers: gateway.ListMembers(site, source.GetView())}
 	}
 	lag, gatewayQueue := metrics.NewMirrorLag(site.Name), admission.NewQueue()
 	exporter.SetSource(func() metrics.Snapshot {
@@ -112,7 +109,7 @@ func serveBridge(ctx context.Context, site plan.Site, name string, policy securi
 
 // serveGateway only waits for ctx if the bridge has no gateway.
 func serveGateway(ctx context.Context, site plan.Site, addresses plan.Bridge, policy security.Policy, source, target *cluster.Client,
-	queue *admission.Queue, etcdClients *drain.Table,
+	queue *admission.Queue, etcdClients *etcdconn.Table,
 ) error {
 	if addresses.Gateway == "" {
 		<-ctx.Done()

@@ -23,8 +23,8 @@ import (
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/store"
 	"github.com/zorvanne/cutover/internal/wire"
-	"github.com/zorvanne/cutover/internal/wire/drain"
 	"github.com/zorvanne/cutover/internal/wire/etcdapi"
+	"github.com/zorvanne/cutover/internal/wire/etcdconn"
 	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -136,16 +136,13 @@ func serveNode(ctx context.Context, options nodeOptions) error {
 	if err != nil {
 		return err
 	}
-	var etcdClients drain.Table
+	var etcdClients etcdconn.Table
 	var memberNameByURL sync.Map
 	getStatus := func(request *replication.StatusRequest) *replication.Status {
 		for _, member := range request.EtcdMembers {
 			if slices.Contains(options.etcdEndpoints, member.Address) {
 				memberNameByURL.Store(security.GetURL(listener, member.Address), member.Name)
 			}
-		}
-		if request.IsEtcdBusy {
-			etcdClients.RecordBusyPeer()
 		}
 		status, _ := node.GetStatus(ctx, request) // A local call cannot fail.
 		etcdClients.FillStatus(status)
@@ -167,20 +164,17 @@ func serveNode(ctx context.Context, options nodeOptions) error {
 		}
 		backend.RegisterGRPC = func(server *grpc.Server) { etcdapi.Register(server, node, member) }
 	}
-	runDrain := func(ctx context.Context) error {
-		etcdClients.Run(ctx, node.GetDrainState)
-		return nil
-	}
 	measureOutages := func(ctx context.Context) error {
 		if backend.RegisterGRPC != nil {
-			etcdClients.MeasureOutages(ctx, node, node.IsServing)
+			getUnusableReason := func() string { return node.GetDrainState().UnusableReason }
+			etcdClients.Run(ctx, etcdconn.Health{Service: node, IsServing: node.IsServing, GetUnusableReason: getUnusableReason})
 		}
 		<-ctx.Done()
 		return nil
 	}
 	serveContext, stopServing := etcdClients.NewServeContext(ctx)
 	defer stopServing()
-	return runTogether(serveContext, node.Run, runDrain, measureOutages, func(ctx context.Context) error { return wireserver.Serve(ctx, options.version, listener, backend) })
+	return runTogether(serveContext, node.Run, measureOutages, func(ctx context.Context) error { return wireserver.Serve(ctx, options.version, listener, backend) })
 }
 
 func getMemberStatus(node *store.Node) etcdapi.MemberStatus {

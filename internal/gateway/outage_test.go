@@ -15,7 +15,7 @@ import (
 	"github.com/zorvanne/cutover/internal/flow/admission"
 	"github.com/zorvanne/cutover/internal/gateway"
 	"github.com/zorvanne/cutover/internal/network"
-	"github.com/zorvanne/cutover/internal/wire/drain"
+	"github.com/zorvanne/cutover/internal/wire/etcdconn"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -43,7 +43,7 @@ func TestClientLeavesAnIsolatedGateway(t *testing.T) {
 		conn, err := network.DialTCP(ctx, address)
 		return isolatableConnection{conn, &isIsolated}, err
 	}
-	table, stopped := &drain.Table{IsGateway: true}, make(chan error, 1)
+	table, stopped := &etcdconn.Table{IsGateway: true}, make(chan error, 1)
 	go func() {
 		stopped <- gateway.Serve(t.Context(), s.Site, s.Bridges[0], listener, dial, s.monitor.Source, s.monitor.Target, admission.NewQueue(), table, slog.New(slog.DiscardHandler))
 	}()

@@ -20,7 +20,7 @@ import (
 	"github.com/zorvanne/cutover/internal/gateway"
 	"github.com/zorvanne/cutover/internal/harness/testbed"
 	"github.com/zorvanne/cutover/internal/network"
-	"github.com/zorvanne/cutover/internal/wire/drain"
+	"github.com/zorvanne/cutover/internal/wire/etcdconn"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -84,7 +84,7 @@ func TestNextMigrationKeepsMembersAndClusterID(t *testing.T) {
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
 	serving.Go(func() {
-		if err := gateway.Serve(t.Context(), next, next.Bridges[0], listener, network.DialTCP, s.monitor.Target, target, admission.NewQueue(), &drain.Table{IsGateway: true}, slog.New(slog.DiscardHandler)); err != nil {
+		if err := gateway.Serve(t.Context(), next, next.Bridges[0], listener, network.DialTCP, s.monitor.Target, target, admission.NewQueue(), &etcdconn.Table{IsGateway: true}, slog.New(slog.DiscardHandler)); err != nil {
 			t.Error(err)
 		}
 	})

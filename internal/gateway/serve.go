@@ -17,8 +17,8 @@ import (
 	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/wire/drain"
 	"github.com/zorvanne/cutover/internal/wire/etcdapi"
+	"github.com/zorvanne/cutover/internal/wire/etcdconn"
 	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -28,7 +28,7 @@ import (
 // The caller keeps source and target, the clients of the site's clusters, polling. Serve runs queue, in which requests wait.
 // etcdClients tracks the connections. logger gets the refusals at the limit of client connections.
 func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net.Listener, dial network.DialFunc, source, target *cluster.Client,
-	queue *admission.Queue, etcdClients *drain.Table, logger *slog.Logger,
+	queue *admission.Queue, etcdClients *etcdconn.Table, logger *slog.Logger,
 ) error {
 	defer listener.Close()
 	startupContext, endStartup := context.WithCancel(ctx)
@@ -80,7 +80,7 @@ func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net
 	defer tasks.Wait()
 	defer stopServing()
 	tasks.Go(func() { queue.Run(serveContext) })
-	tasks.Go(func() { etcdClients.MeasureOutages(serveContext, service, service.isServing) })
+	tasks.Go(func() { etcdClients.Run(serveContext, etcdconn.Health{Service: service, IsServing: service.isServing}) })
 	return wireserver.Serve(serveContext, codec.V1, clientListener, wireserver.Backend{
 		RegisterGRPC: func(server *grpc.Server) { etcdapi.Register(server, admittedService{service, queue}, member) },
 		EtcdClients:  etcdClients,

@@ -38,9 +38,9 @@ type session struct {
 	mutex   sync.Mutex
 	closed  bool
 	watches map[kv.WatchID]*sessionWatch
-	// suspended holds the watches whose events had no room, and refused those for which a node had none.
+	// suspended holds the watches whose events had no room.
 	// resumed holds the watches that have left suspended and have not had their events again.
-	suspended, refused, resumed list.List
+	suspended, resumed list.List
 	// pending is the next Update, and pendingBytes the size of its events.
 	pending      kv.Update
 	pendingBytes int
@@ -124,7 +124,7 @@ func (s *session) pollUpdate(heartbeatDue bool) (*kv.Update, error) {
 		return nil, errSessionClosed
 	}
 	s.buffer.Flush(s.suspended.Len()+s.resumed.Len() > 0)
-	s.resumeWatches(heartbeatDue)
+	s.resumeWatches()
 	update, progressDue := s.pending, heartbeatDue || s.progressDue || s.notice == nil
 	s.pending, s.pendingBytes, s.progressDue = kv.Update{}, 0, false
 	if !progressDue {

@@ -13,7 +13,7 @@ import (
 	"github.com/zorvanne/cutover/internal/flow/admission"
 	"github.com/zorvanne/cutover/internal/gateway"
 	"github.com/zorvanne/cutover/internal/network"
-	"github.com/zorvanne/cutover/internal/wire/drain"
+	"github.com/zorvanne/cutover/internal/wire/etcdconn"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -32,7 +32,7 @@ func TestGatewayThatStartsIsolatedClosesConnections(t *testing.T) {
 	stopped := make(chan error, 1)
 	go func() {
 		stopped <- gateway.Serve(t.Context(), s.Site, s.Bridges[0], listener, dial, s.monitor.Source, s.monitor.Target,
-			admission.NewQueue(), &drain.Table{IsGateway: true}, slog.New(slog.DiscardHandler))
+			admission.NewQueue(), &etcdconn.Table{IsGateway: true}, slog.New(slog.DiscardHandler))
 	}()
 	t.Cleanup(func() { testsupport.RequireNoError(t, <-stopped) })
 

@@ -23,7 +23,7 @@ const (
 type sessionWatch struct {
 	// request says where the next library watch starts.
 	request kv.WatchRequest
-	// source is nil while the watch is in session.suspended or session.refused.
+	// source is nil while the watch is in session.suspended.
 	source *client.Watch
 	// droppedBytes is the size of the events that had no room, until they arrive.
 	droppedBytes int
@@ -117,12 +117,9 @@ func (s *session) pollSource(w *sessionWatch) bool {
 		s.queueEvents(w, batch.Events)
 	case err == nil:
 		return false
-	case kv.ConvertError(err).Code == kv.CodeLimitExceeded:
-		// The gateway has accepted the watch, and other clients have filled the node.
-		s.suspendWatch(w, w.source.GetCursor()+1, 0, &s.refused)
 	case kv.ConvertError(err).Code == kv.CodeReplyTooLarge:
 		w.request.Resume = true
-		s.suspendWatch(w, w.source.GetCursor()+1, int(kv.ConvertError(err).RevisionBytes), &s.suspended)
+		s.suspendWatch(w, w.source.GetCursor()+1, int(kv.ConvertError(err).RevisionBytes))
 	default:
 		s.endWatch(w, err)
 	}
@@ -136,7 +133,7 @@ func (s *session) queueEvents(w *sessionWatch, events []kv.Event) {
 	}
 	w.request.Resume = true
 	if s.pendingBytes >= maxPendingBytes || !s.buffer.TryAdd(size) {
-		s.suspendWatch(w, events[0].KV.ModRevision, size, &s.suspended)
+		s.suspendWatch(w, events[0].KV.ModRevision, size)
 		return
 	}
 	if size < maxClonedBytes {
@@ -144,7 +141,7 @@ func (s *session) queueEvents(w *sessionWatch, events []kv.Event) {
 	}
 	if w.droppedBytes > maxPendingBytes {
 		// The next library watch has the usual MaxRevisionBytes again.
-		s.suspendWatch(w, events[len(events)-1].KV.ModRevision+1, 0, &s.suspended)
+		s.suspendWatch(w, events[len(events)-1].KV.ModRevision+1, 0)
 	} else {
 		w.moveTo(nil)
 	}
@@ -155,20 +152,15 @@ func (s *session) queueEvents(w *sessionWatch, events []kv.Event) {
 }
 
 // suspendWatch leaves the events of w from startRevision on in the store's history.
-func (s *session) suspendWatch(w *sessionWatch, startRevision kv.Revision, droppedBytes int, destination *list.List) {
+func (s *session) suspendWatch(w *sessionWatch, startRevision kv.Revision, droppedBytes int) {
 	w.closeSource()
 	w.request.Resume = w.request.Resume || startRevision > w.request.StartRevision
 	w.request.StartRevision, w.droppedBytes = startRevision, droppedBytes
-	w.moveTo(destination)
+	w.moveTo(&s.suspended)
 }
 
 // resumeWatches reopens as many suspended watches as one update has room for, since each costs a node's resending its events.
-func (s *session) resumeWatches(retriesRefused bool) {
-	for size := 0; retriesRefused && size < maxPendingBytes/2 && s.refused.Len() > 0; size += kv.KeyValueOverheadBytes {
-		w := s.refused.Front().Value.(*sessionWatch)
-		w.moveTo(nil)
-		s.openSource(w)
-	}
+func (s *session) resumeWatches() {
 	for size := 0; size < maxPendingBytes/2 && s.suspended.Len() > 0 && !s.buffer.IsWaiting(); {
 		w := s.suspended.Front().Value.(*sessionWatch)
 		if w.droppedBytes > maxPendingBytes && (s.resumed.Len() > 0 || !s.buffer.TryPrepare(w.droppedBytes)) {

@@ -103,8 +103,6 @@ type Status struct {
 	// clients, and UnmanagedHosts counts them all. A gateway reports little else.
 	UnmanagedClients []string      `field:"28" json:"unmanaged_clients"`
 	UnmanagedHosts   []HostClients `field:"29" json:"unmanaged_hosts"`
-	// IsEtcdBusy means that this server's stock etcd clients may have calls that wait for credit.
-	IsEtcdBusy bool `field:"62" json:"-"`
 	// ReachesOnlyTarget is set by a gateway whose bridge gets answers from the target and from no node of the source.
 	ReachesOnlyTarget bool `field:"63" json:"-"`
 
@@ -120,8 +118,6 @@ type Status struct {
 
 // StatusRequest is the request of Endpoint.GetStatus.
 type StatusRequest struct {
-	// IsEtcdBusy is set by a bridge if Status.IsEtcdBusy holds for its gateway or for any node of the polled cluster.
-	IsEtcdBusy bool `field:"1"`
 	// EtcdMembers lists the gateways and source nodes whose names a bridge knows.
 	EtcdMembers []EtcdMember `field:"2"`
 	// PeerSilence is set by a bridge, to the positive time since any node of the other cluster last sent it anything.

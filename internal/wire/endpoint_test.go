@@ -88,7 +88,7 @@ func TestEveryEndpointMethod(t *testing.T) {
 		checkMethod(t, format, "Confirm", empty, &replication.Confirmation{SeedID: 2}, (*client).Confirm)
 		checkMethod(t, format, "Forward", &replication.ForwardRequest{Epoch: 3, Request: newPut([]byte("v"))}, &kv.Response{Revision: 6}, (*client).Forward)
 		checkMethod(t, format, "Forward", &replication.ForwardRequest{Request: renewal}, &kv.Response{Revision: 7}, (*client).Forward)
-		checkMethod(t, format, "GetStatus", &replication.StatusRequest{IsEtcdBusy: true}, status, (*client).GetStatus)
+		checkMethod(t, format, "GetStatus", &replication.StatusRequest{PeerSilence: 1}, status, (*client).GetStatus)
 		checkMethod(t, format, "Execute", &replication.Command{Route: &replication.RouteUpdate{Group: "g"}}, status, (*client).Execute)
 		checkMethod(t, format, "ReadChanges", &replication.ReadChangesRequest{After: 8}, batch, (*client).ReadChanges)
 		checkMethod(t, format, "ApplyChanges", batch, acknowledgement, (*client).ApplyChanges)

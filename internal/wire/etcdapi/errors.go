@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/wire/drain"
+	"github.com/zorvanne/cutover/internal/wire/etcdconn"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -38,8 +38,8 @@ var etcdErrors = map[kv.Code]error{
 // which it does for any Unavailable status except "no leader".
 var errNotServing = status.Error(codes.Unavailable, "cutover: this server is cut off or behind; reconnect to another")
 
-// errDraining has the same effect as errNotServing.
-var errDraining = status.Error(codes.Unavailable, "cutover: this server is being drained; reconnect to another")
+// errStopping has the same effect as errNotServing.
+var errStopping = status.Error(codes.Unavailable, "cutover: this server is stopping; reconnect to another")
 
 var errUnknownMembers = status.Error(codes.FailedPrecondition, "cutover: this node cannot list members, because it was started without --etcd-endpoints")
 
@@ -71,7 +71,7 @@ func convertError(err error) error {
 // replaceUnavailable gives the npm package FailedPrecondition, with suffix after the message, in place of Unavailable.
 // After that code it repeats any call and closes its connection, and after three in a row it avoids the host for 5 s.
 func replaceUnavailable(ctx context.Context, err error, suffix string) error {
-	if status.Code(err) != codes.Unavailable || drain.IdentifyLibrary(ctx) != replication.LibraryNode {
+	if status.Code(err) != codes.Unavailable || etcdconn.IdentifyLibrary(ctx) != replication.LibraryNode {
 		return err
 	}
 	return status.Error(codes.FailedPrecondition, status.Convert(err).Message()+suffix)

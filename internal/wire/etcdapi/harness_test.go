@@ -160,3 +160,23 @@ func (w rawWatch) createWatch(request *pb.WatchCreateRequest) *pb.WatchResponse 
 func (w rawWatch) cancelWatch(id int64) {
 	testsupport.RequireNoError(w.t, w.stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: id}}}))
 }
+
+// connectNpm returns a connection with the user agent of the npm package.
+func connectNpm(t *testing.T, address string) *grpc.ClientConn {
+	return connectRaw(t, address, grpc.WithUserAgent("grpc-node-js/1.9.0"))
+}
+
+// openKeepaliveStream returns a stream that has renewed the lease id once.
+func openKeepaliveStream(t *testing.T, connection *grpc.ClientConn, id clientv3.LeaseID) pb.Lease_LeaseKeepAliveClient {
+	t.Helper()
+	stream, err := pb.NewLeaseClient(connection).LeaseKeepAlive(newContext(t))
+	testsupport.RequireNoError(t, err)
+	testsupport.RequireNoError(t, renewLease(stream, id))
+	return stream
+}
+
+func renewLease(stream pb.Lease_LeaseKeepAliveClient, id clientv3.LeaseID) error {
+	_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(id)}) // Recv reports the error.
+	_, err := stream.Recv()
+	return err
+}

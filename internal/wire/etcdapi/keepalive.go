@@ -12,8 +12,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/wire/drain"
+	"github.com/zorvanne/cutover/internal/wire/etcdconn"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -22,10 +21,6 @@ const (
 	maxQueuedKeepalives = 512
 	// maxRenewalsInFlight bounds the batches of one stream that wait for their commit.
 	maxRenewalsInFlight = 32
-	// clientv3 renews up to 0.5 s late, and takes another 0.5 s to reopen a stream. A TTL of up to maxShortTTLSeconds leaves
-	// little time for both, so the drain ends its stream only within renewalMoveWindow of an answer, before the next renewal is due.
-	maxShortTTLSeconds = 3
-	renewalMoveWindow  = healthCheckInterval + 50*time.Millisecond
 )
 
 // renewal is one batch of keepalives. Its response and err are valid once done is closed.
@@ -47,12 +42,12 @@ func (s *server) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 }
 
 func (s *server) serveKeepalives(stream pb.Lease_LeaseKeepAliveServer) error {
-	if s.isMissingRequiredLeader(stream.Context()) {
-		return rpctypes.ErrGRPCNoLeader
+	if err := s.checkRequiredLeader(stream.Context()); err != nil {
+		return err
 	}
-	drained := drain.GetStream(stream.Context())
-	outageTimeout := getStreamTimeout(drained.Library.CanMove())
-	if drained.GetOutage() >= outageTimeout {
+	call := etcdconn.GetCall(stream.Context())
+	var shortestTTLSeconds int64
+	if call.CheckOutage() >= getKeepaliveTimeout(call.Library, shortestTTLSeconds) {
 		return errNotServing
 	}
 	var group sync.WaitGroup
@@ -69,8 +64,7 @@ func (s *server) serveKeepalives(stream pb.Lease_LeaseKeepAliveServer) error {
 	var inFlight []*renewal
 	var leaderless conditionTimer
 	var endErr error
-	var shortAnsweredAt time.Time
-	moveSignal, closeSignal := drained.GetMoveSignal(), drained.GetCloseSignal()
+	stopSignal := call.GetStopSignal()
 	for queue != nil || len(inFlight) > 0 {
 		admitted, oldestDone := queue, chan struct{}(nil)
 		if len(inFlight) == maxRenewalsInFlight {
@@ -99,26 +93,21 @@ func (s *server) serveKeepalives(stream pb.Lease_LeaseKeepAliveServer) error {
 			if err := s.sendKeepaliveResponses(stream, inFlight[0]); err != nil {
 				return err
 			}
-			if drained.RecordAnswer(); slices.ContainsFunc(inFlight[0].response.Leases, hasShortTTL) {
-				shortAnsweredAt = time.Now()
+			call.RecordAnswer()
+			for _, lease := range inFlight[0].response.Leases {
+				if lease.TTLSeconds > 0 && (shortestTTLSeconds == 0 || lease.TTLSeconds < shortestTTLSeconds) {
+					shortestTTLSeconds = lease.TTLSeconds
+				}
 			}
 			inFlight = inFlight[1:]
-		case <-moveSignal:
-			// The client repeats the keepalives that get no answer on its next stream, which must not wait behind its calls.
-			if moveSignal = nil; !drained.IsAnyServerBusy() && !isRenewalImminent(time.Since(shortAnsweredAt)) {
-				if endErr == nil && drained.Library == replication.LibraryClientv3 {
-					drained.RecordSlowReturn()
-				}
-				queue, endErr = nil, errDraining
-			}
-		case <-closeSignal:
-			closeSignal, queue, endErr = nil, nil, errDraining
+		case <-stopSignal:
+			// The client repeats the keepalives that get no answer on its next stream.
+			stopSignal, queue, endErr = nil, nil, errStopping
 		case now := <-ticker.C:
-			moveSignal = drained.GetMoveSignal()
 			if leaderless.observeCondition(s.isMissingRequiredLeader(ctx), now) >= leaderlessTimeout {
 				return rpctypes.ErrGRPCNoLeader
 			}
-			if drained.GetOutage() >= outageTimeout {
+			if call.CheckOutage() >= getKeepaliveTimeout(call.Library, shortestTTLSeconds) {
 				return errNotServing
 			}
 		case <-ctx.Done():
@@ -126,15 +115,6 @@ func (s *server) serveKeepalives(stream pb.Lease_LeaseKeepAliveServer) error {
 		}
 	}
 	return endErr
-}
-
-func hasShortTTL(lease kv.Lease) bool {
-	return lease.TTLSeconds > 0 && lease.TTLSeconds <= maxShortTTLSeconds
-}
-
-// isRenewalImminent reports whether ending a stream could delay the renewal of a short lease that was answered answerAge ago.
-func isRenewalImminent(answerAge time.Duration) bool {
-	return answerAge > renewalMoveWindow && answerAge < maxShortTTLSeconds*time.Second
 }
 
 // receiveKeepalives closes queue when the client half-closes, and calls fail on any other error.

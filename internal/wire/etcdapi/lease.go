@@ -5,17 +5,11 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/wire/drain"
 	"github.com/zorvanne/cutover/kv"
 )
 
 func (s *server) LeaseGrant(ctx context.Context, request *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
-	ttlSeconds := request.GetTTL()
-	if drain.GetStream(ctx).Library == replication.LibraryClientv3 {
-		ttlSeconds = max(ttlSeconds, replication.MinClientv3TTLSeconds)
-	}
-	response, err := s.execute(ctx, &kv.Request{Grant: &kv.GrantRequest{ID: kv.LeaseID(request.GetID()), TTLSeconds: ttlSeconds}})
+	response, err := s.execute(ctx, &kv.Request{Grant: &kv.GrantRequest{ID: kv.LeaseID(request.GetID()), TTLSeconds: request.GetTTL()}})
 	if err != nil {
 		return nil, err
 	}

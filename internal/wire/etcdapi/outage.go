@@ -9,96 +9,79 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/wire/drain"
+	"github.com/zorvanne/cutover/internal/wire/etcdconn"
 	"github.com/zorvanne/cutover/internal/wire/grpcbudget"
 	"github.com/zorvanne/cutover/kv"
 )
 
+// See journal/stock-refusal.md.
 const (
 	// From an outage of minHoldingOutage on, a new call waits unsent, so that it can still be refused without effect.
 	minHoldingOutage = 500 * time.Millisecond
 	holdInterval     = 100 * time.Millisecond
-	// minProbeAge gives a client whose circuit breaker is closed the time to show that, by another call or stream.
-	minProbeAge = 500 * time.Millisecond
-	// sentProbeTimeout is the outage that ends a sent write which may be a probe. It outlasts an election and a recovery.
-	sentProbeTimeout = 3 * time.Second
-	// An npm lease without a server opens a stream on a random host every 100 ms, so each host gets one within streamRetryPeriod.
-	streamRetryPeriod = 3 * time.Second
+	// longOutageTimeout outlasts a promote, a rollback and an election. See getCallTimeout for the npm package.
+	longOutageTimeout = 2 * time.Second
+	// A lease with a TTL under minLongTTLSeconds has no time to wait for longOutageTimeout. clientv3 renews 0.5 s after a
+	// third of the TTL and takes 0.5 s to reopen a stream, and an outage begins up to 1.5 s after its fault.
+	minLongTTLSeconds = 8
+	// finalOutageTimeout ends what a client may not repeat or reopen. It outlasts any election or recovery,
+	// after which an error is better than a watch that is silently stale.
+	finalOutageTimeout = 30 * time.Second
 )
 
-// getStreamTimeout returns the outage that ends a watch or keepalive stream.
-func getStreamTimeout(canReopen bool) time.Duration {
-	if canReopen {
-		return notServingTimeout
+// getWatchTimeout returns the outage that ends a watch stream.
+func getWatchTimeout(canResume bool) time.Duration {
+	if canResume {
+		return longOutageTimeout
 	}
-	return finalNotServingTimeout
+	return finalOutageTimeout
 }
 
-// getCallTimeout returns the outage that ends call now. A sent write gets longer, because only this server can learn its outcome.
-//
-// Refusals open the npm package's circuit breaker. In an outage of the whole site they would do so for every host, and the client could
-// reopen no keepalive stream for up to drain.CircuitBreakerPeriod afterwards. Its calls are therefore held, unless that is harmful too.
-func getCallTimeout(call *drain.Stream, isSentWrite bool) time.Duration {
-	isNpm := call.Library == replication.LibraryNode
-	isProbe := isNpm && call.MayBeProbe(minProbeAge)
+// getKeepaliveTimeout returns the outage that ends a keepalive stream. shortestTTLSeconds is 0 until its first answer.
+func getKeepaliveTimeout(library replication.EtcdLibrary, shortestTTLSeconds int64) time.Duration {
 	switch {
-	case isProbe && isSentWrite:
-		return sentProbeTimeout
-	case isProbe:
-		return notServingTimeout
-	case isSentWrite:
-		return finalNotServingTimeout
-	case !isNpm:
-		return getStreamTimeout(call.Library.CanMove())
-	case (call.WasBusyWithin(call.GetOutage()) || call.MayShareProbes()) && !call.HasOpenedStreamWithin(streamRetryPeriod):
-		// Held calls accumulate or may block keepalives, and no stream of this client is looking for a server.
-		return drain.CircuitBreakerPeriod
+	case library != replication.LibraryClientv3 && library != replication.LibraryNode:
+		return finalOutageTimeout
+	case shortestTTLSeconds < minLongTTLSeconds:
+		return etcdconn.OutageTimeout
 	}
-	return finalNotServingTimeout
+	return longOutageTimeout
 }
 
-// checkWaitingCall reports whether the outage ends call. It also keeps the waiting calls from taking
-// all streams of their connection, because the client needs one to be sent to another server.
-func checkWaitingCall(ctx context.Context, call *drain.Stream, isSentWrite bool) (isOverdue bool) {
-	outage := call.GetOutage()
-	if outage < notServingTimeout {
-		return false
+// getCallTimeout returns the outage that ends a unary call. Only this server can learn the outcome of a sent write.
+//
+// Any call of the npm package may be the one trial of a half-open circuit breaker, behind which its keepalives wait.
+// Refusals in an outage of the whole site open the breaker of every host for 5 s, which the lease clock's grace covers.
+func getCallTimeout(library replication.EtcdLibrary, isSentWrite bool) time.Duration {
+	switch {
+	case library == replication.LibraryNode:
+		return longOutageTimeout
+	case library == replication.LibraryClientv3 && !isSentWrite:
+		return etcdconn.OutageTimeout
 	}
-	if call.Library.CanMove() {
-		grpcbudget.SuspendCredit(ctx, 2*healthCheckInterval)
-	}
-	return outage >= getCallTimeout(call, isSentWrite)
+	return finalOutageTimeout
 }
 
 // holdDuringOutage returns nil once the server's outage has ended, or else the call's refusal or timeout.
-func holdDuringOutage(ctx context.Context, call *drain.Stream) error {
+func holdDuringOutage(ctx context.Context, call *etcdconn.Call) error {
 	for call.GetOutage() >= minHoldingOutage {
+		if call.CheckOutage() >= getCallTimeout(call.Library, false) {
+			return call.Refuse(ctx)
+		}
 		if !wakeup.Sleep(ctx, holdInterval) {
 			return rpctypes.ErrGRPCTimeout
-		}
-		if checkWaitingCall(ctx, call, false) {
-			return call.RefuseCall(ctx)
 		}
 	}
 	return nil
 }
 
-// holdProbeWrite keeps a write that may be a probe unsent until the store has answered a read. An outage that the server
-// has not yet noticed then ends the call with a refusal, which the npm package repeats, and not with an unknown outcome.
-func (s *server) holdProbeWrite(ctx context.Context, call *drain.Stream) error {
-	if call.Library != replication.LibraryNode || !call.IsFirstCall() {
-		return nil
-	}
-	_, err := s.sendRequest(ctx, call, &kv.Request{GetRevision: &kv.RevisionRequest{}}, true)
-	return err
-}
-
-// sendRequest passes request to the store, and abandons it in an outage, as late as a sent write if hasWriteTimeout is true. Its errors are gRPC statuses.
-func (s *server) sendRequest(ctx context.Context, call *drain.Stream, request *kv.Request, hasWriteTimeout bool) (*kv.Response, error) {
+// sendRequest passes request to the store, and abandons it in an outage. Its errors are gRPC statuses.
+func (s *server) sendRequest(ctx context.Context, call *etcdconn.Call, request *kv.Request) (*kv.Response, error) {
 	requestContext, cancel := context.WithCancel(ctx)
 	defer cancel()
+	timeout := getCallTimeout(call.Library, request.IsWrite())
 	defer time.AfterFunc(healthCheckInterval, func() {
-		for !checkWaitingCall(ctx, call, hasWriteTimeout) {
+		for call.CheckOutage() < timeout {
 			if !wakeup.Sleep(requestContext, healthCheckInterval) {
 				return
 			}
@@ -111,9 +94,18 @@ func (s *server) sendRequest(ctx context.Context, call *drain.Stream, request *k
 		call.RecordAnswer()
 		return response, nil
 	case requestContext.Err() != nil && ctx.Err() == nil && !request.IsWrite():
-		return nil, call.RefuseCall(ctx)
+		return nil, call.Refuse(ctx)
 	case requestContext.Err() != nil && !errors.Is(err, kv.ErrOverloaded):
 		return nil, rpctypes.ErrGRPCTimeout
 	}
 	return nil, convertError(err)
+}
+
+// checkRequiredLeader returns etcd's error if the call has the require-leader metadata and there is no leader.
+func (s *server) checkRequiredLeader(ctx context.Context) error {
+	if !s.isMissingRequiredLeader(ctx) {
+		return nil
+	}
+	etcdconn.GetCall(ctx).CheckOutage()
+	return rpctypes.ErrGRPCNoLeader
 }

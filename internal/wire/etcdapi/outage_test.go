@@ -2,6 +2,10 @@ package etcdapi_test
 
 import (
 	"context"
+	"fmt"
+	"net"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,11 +13,14 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
 
-	"github.com/zorvanne/cutover/internal/wire/drain"
+	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/wire/etcdconn"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -41,10 +48,10 @@ func (s *isolatableService) Do(ctx context.Context, request *kv.Request) (*kv.Re
 func (s *isolatableService) isServing() bool { return !s.isIsolated.Load() }
 
 // serveWithOutages returns a client of a server that measures its outages, and that server's table.
-func serveWithOutages(t *testing.T, service kv.Service, isServing func() bool) (*fixture, *drain.Table) {
-	address, table := serveDrainable(t, service)
+func serveWithOutages(t *testing.T, service kv.Service, isServing func() bool) (*fixture, *etcdconn.Table) {
+	address, table := serveWithTable(t, service)
 	runUntilCleanup(t, func(ctx context.Context) error {
-		table.MeasureOutages(ctx, service, isServing)
+		table.Run(ctx, etcdconn.Health{Service: service, IsServing: isServing})
 		return nil
 	})
 	client, err := clientv3.New(clientv3.Config{Endpoints: []string{address}, Logger: zap.NewNop()})
@@ -58,16 +65,16 @@ func TestCallsLeaveAServerWithAnOutage(t *testing.T) {
 	service := &isolatableService{Service: startNode(t)}
 	f, table := serveWithOutages(t, service, service.isServing)
 	isolatedAddress := f.Endpoints()[0]
-	healthyAddress, _ := serveDrainable(t, service.Service)
+	healthyAddress, _ := serveWithTable(t, service.Service)
 	f.put("k", "")
 	f.SetEndpoints(isolatedAddress, healthyAddress)
 	service.isIsolated.Store(true)
-	for table.GetOutage() < drain.OutageTimeout {
+	for table.GetOutage() < etcdconn.OutageTimeout {
 		f.get("k")
 	}
 	// The writes continue until the client has connected to the isolated server again.
 	version := int64(1)
-	for ; table.GetOutage() < 4*drain.OutageTimeout; version++ {
+	for ; table.GetOutage() < 4*etcdconn.OutageTimeout; version++ {
 		f.put("k", "")
 	}
 	service.isIsolated.Store(false)
@@ -77,30 +84,84 @@ func TestCallsLeaveAServerWithAnOutage(t *testing.T) {
 
 func TestNpmKeepalivesAndCallsLeaveAServerWithAnOutage(t *testing.T) {
 	t.Parallel()
-	service := &isolatableService{Service: startNode(t)}
-	f, table := serveWithOutages(t, service, service.isServing)
-	connection := connectRaw(t, f.Endpoints()[0], grpc.WithUserAgent("grpc-node-js/1.9.0"))
-	stream, err := pb.NewLeaseClient(connection).LeaseKeepAlive(f.ctx)
-	testsupport.RequireNoError(t, err)
-	testsupport.RequireNoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(f.grant(60))}))
-	_, err = stream.Recv()
-	testsupport.RequireNoError(t, err)
-
+	service := &isolatableService{Service: startNode(t), startsAtWrite: true}
+	f, table := serveWithOutages(t, service, func() bool { return service.blockedWriteCount.Load() == 0 })
+	connection := connectNpm(t, f.Endpoints()[0])
+	client, put := pb.NewKVClient(connection), &pb.PutRequest{Key: []byte("k")}
+	stream := openKeepaliveStream(t, connection, f.grant(60))
+	requireEnd := func(name string, err error, expected codes.Code) {
+		if outage := table.GetOutage(); status.Code(err) != expected || outage < 2*time.Second || outage >= 10*time.Second {
+			t.Errorf("%s ended with %v after an outage of %s, expected %s after about 2s", name, err, outage, expected)
+		}
+	}
 	service.isIsolated.Store(true)
-	_, err = stream.Recv()
-	requireEqual(t, "status code of the stream", status.Code(err), codes.FailedPrecondition)
-	// The table counts checks, so each further measurement accelerates the outage.
-	for range 15 {
-		runUntilCleanup(t, func(ctx context.Context) error {
-			table.MeasureOutages(ctx, service, service.isServing)
-			return nil
-		})
+	var calls sync.WaitGroup
+	calls.Go(func() {
+		_, err := client.Put(f.ctx, put)
+		requireEnd("the sent put", err, codes.FailedPrecondition)
+	})
+	testsupport.WaitUntil(t, testTimeout, "an outage begins", func() bool { return table.GetOutage() > 0 })
+	calls.Go(func() {
+		_, err := client.Range(f.ctx, &pb.RangeRequest{Key: put.Key})
+		requireEnd("the read", err, codes.Unavailable)
+	})
+	testsupport.WaitUntil(t, testTimeout, "calls are held", func() bool { return table.GetOutage() >= 500*time.Millisecond })
+	calls.Go(func() {
+		_, err := client.Put(f.ctx, put)
+		requireEnd("the held put", err, codes.Unavailable)
+	})
+	_, err := stream.Recv()
+	requireEnd("the stream", err, codes.FailedPrecondition)
+	calls.Wait()
+	requireEqual(t, "count of sent writes", service.blockedWriteCount.Load(), 1)
+}
+
+// A node stops serving 0.4 s after it has lost its leader.
+func TestElectionOfTwoSecondsEndsNoStreamAndFailsNoCall(t *testing.T) {
+	t.Parallel()
+	const outage = 1600 * time.Millisecond
+	service := &pausableService{Service: startNode(t)}
+	var checkCount atomic.Int64
+	// The table checks every 50 ms, so the outage does not depend on the scheduler.
+	f, table := serveWithOutages(t, service, func() bool {
+		if checkCount.Load() == 0 {
+			return true
+		}
+		if checkCount.Add(-1) == 0 {
+			service.pause.Unlock()
+		}
+		return false
+	})
+	npm := connectNpm(t, f.Endpoints()[0])
+	id, watch := f.grant(10), f.openRawWatch(f.ctx)
+	watch.createWatch(&pb.WatchCreateRequest{Key: []byte("k")})
+	streams := []pb.Lease_LeaseKeepAliveClient{openKeepaliveStream(t, npm, id), openKeepaliveStream(t, f.ActiveConnection(), id)}
+
+	service.pause.Lock()
+	checkCount.Store(int64(outage / (50 * time.Millisecond)))
+	var calls errgroup.Group
+	for ; checkCount.Load() > 0; time.Sleep(100 * time.Millisecond) {
+		calls.Go(func() error { _, err := f.Put(f.ctx, "k", ""); return err })
+		calls.Go(func() error { _, err := pb.NewKVClient(npm).Put(f.ctx, &pb.PutRequest{Key: []byte("k")}); return err })
 	}
-	_, err = pb.NewKVClient(connection).Put(f.ctx, &pb.PutRequest{Key: []byte("k")})
-	requireEqual(t, "status code of the put", status.Code(err), codes.Unavailable)
-	if outage := table.GetOutage(); outage < 30*time.Second {
-		t.Errorf("the put was refused after an outage of %s, expected at least 30s", outage)
+	testsupport.RequireNoError(t, calls.Wait())
+	requireEqual(t, "outage", table.GetOutage(), 0)
+	requireEqual(t, "whether the watch has events", len(watch.receiveResponse().Events) > 0, true)
+	for _, stream := range streams {
+		testsupport.RequireNoError(t, renewLease(stream, id))
 	}
+}
+
+// pausableService delays requests while pause is locked.
+type pausableService struct {
+	kv.Service
+	pause sync.RWMutex
+}
+
+func (s *pausableService) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
+	s.pause.RLock()
+	defer s.pause.RUnlock()
+	return s.Service.Do(ctx, request)
 }
 
 // marginService reports by how much the deadline of a write precedes that of its gRPC call.
@@ -123,17 +184,14 @@ func TestHeldWriteKeepsItsDeadlineMargin(t *testing.T) {
 	margins := make(chan time.Duration, 1)
 	service := &isolatableService{Service: marginService{startNode(t), margins}}
 	f, table := serveWithOutages(t, service, service.isServing)
-	connection := connectRaw(t, f.Endpoints()[0], grpc.WithUserAgent("grpc-node-js/1.9.0"))
-	// The first call of a connection would be refused as a possible probe.
-	_, err := pb.NewKVClient(connection).Range(f.ctx, &pb.RangeRequest{Key: []byte("k")})
-	testsupport.RequireNoError(t, err)
+	connection := connectRaw(t, f.Endpoints()[0])
 	service.isIsolated.Store(true)
-	testsupport.WaitUntil(t, testTimeout, "calls are held", func() bool { return table.GetOutage() >= drain.OutageTimeout })
+	testsupport.WaitUntil(t, testTimeout, "calls are held", func() bool { return table.GetOutage() >= etcdconn.OutageTimeout })
 	ctx, cancel := context.WithTimeout(f.ctx, 9*time.Second)
 	defer cancel()
 	// Less than 5 s then remain, of which 2% is less than the maximum margin.
 	defer time.AfterFunc(4500*time.Millisecond, func() { service.isIsolated.Store(false) }).Stop()
-	_, err = pb.NewKVClient(connection).Put(ctx, &pb.PutRequest{Key: []byte("k")})
+	_, err := pb.NewKVClient(connection).Put(ctx, &pb.PutRequest{Key: []byte("k")})
 	testsupport.RequireNoError(t, err)
 	requireEqual(t, "margin", <-margins, 100*time.Millisecond)
 }
@@ -153,160 +211,71 @@ func TestIdleServerThatOnlyForwardsHasNoLastingOutage(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 }
 
-func TestBusyServerRefusesHeldNpmCallsEarly(t *testing.T) {
+// The dialer stands for a TCP load balancer that has removed the isolated server.
+func TestEveryKindOfCallLeavesAnIsolatedServerBehindALoadBalancer(t *testing.T) {
 	t.Parallel()
-	service := &isolatableService{Service: startNode(t)}
-	f, table := serveWithOutages(t, service, service.isServing)
-	service.isIsolated.Store(true)
-	testsupport.WaitUntil(t, testTimeout, "calls are held", func() bool { return table.GetOutage() >= drain.OutageTimeout })
-	const connectionCount, callsPerConnection = 20, 40
-	results := make(chan error, connectionCount*callsPerConnection)
-	for range connectionCount {
-		client := pb.NewKVClient(connectRaw(t, f.Endpoints()[0], grpc.WithUserAgent("grpc-node-js/1.9.0")))
-		for range callsPerConnection {
-			go func() {
-				_, err := client.Range(f.ctx, &pb.RangeRequest{Key: []byte("k")})
-				results <- err
-			}()
-		}
-	}
-	requireEqual(t, "status code of the first result", status.Code(<-results), codes.Unavailable)
-	if outage := table.GetOutage(); outage >= 30*time.Second {
-		t.Errorf("the first call was refused after an outage of %s, expected less than 30s", outage)
-	}
-}
-
-func requireEarlyEnd(t *testing.T, table *drain.Table, err error, expected codes.Code) {
-	t.Helper()
-	if outage := table.GetOutage(); status.Code(err) != expected || outage >= 25*time.Second {
-		t.Fatalf("error = %v after an outage of %s, expected code %s within 25s", err, outage, expected)
-	}
-}
-
-func TestSentWritesLeaveAStreamForKeepalives(t *testing.T) {
-	t.Parallel()
-	// This many calls exceed the server's capacity, so that it limits the connection's streams.
-	const writeCount = 1025
-	service := &isolatableService{Service: startNode(t)}
-	f, table := serveWithOutages(t, service, func() bool { return service.blockedWriteCount.Load() < writeCount })
-	connection := connectRaw(t, f.Endpoints()[0], grpc.WithUserAgent("grpc-node-js/1.9.0"))
-	// The first call of a connection would stay unsent.
-	_, err := pb.NewKVClient(connection).Range(f.ctx, &pb.RangeRequest{Key: []byte("k")})
-	testsupport.RequireNoError(t, err)
-	service.isIsolated.Store(true)
-	for range writeCount {
-		go func() { _, _ = pb.NewKVClient(connection).Put(f.ctx, &pb.PutRequest{Key: []byte("k")}) }()
-	}
-	testsupport.WaitUntil(t, testTimeout, "streams are refused", func() bool { return table.GetOutage() >= drain.OutageTimeout })
-	stream, err := pb.NewLeaseClient(connection).LeaseKeepAlive(f.ctx)
-	testsupport.RequireNoError(t, err)
-	_, err = stream.Recv()
-	requireEarlyEnd(t, table, err, codes.FailedPrecondition)
-}
-
-func TestNpmProbeIsNotHeld(t *testing.T) {
-	t.Parallel()
-	for name, test := range map[string]struct {
-		hasFailed, isSent bool
-		expected          codes.Code
-	}{
-		"on a new connection":    {expected: codes.Unavailable},
-		"after a timeout":        {hasFailed: true, expected: codes.Unavailable},
-		"sent before the outage": {isSent: true, expected: codes.FailedPrecondition},
+	for name, call := range map[string]func(*fixture) error{
+		"keepalive": func(f *fixture) error { _, err := f.KeepAliveOnce(f.ctx, 1); return err },
+		"watch":     func(f *fixture) error { response := <-f.Watch(f.ctx, "k", clientv3.WithRev(1)); return response.Err() },
+		"put":       func(f *fixture) error { _, err := f.Put(f.ctx, "k", ""); return err },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			service := &isolatableService{Service: startNode(t), startsAtWrite: test.hasFailed || test.isSent}
-			f, table := serveWithOutages(t, service, func() bool { return (test.hasFailed || test.isSent) && service.blockedWriteCount.Load() == 0 })
-			client := pb.NewKVClient(connectRaw(t, f.Endpoints()[0], grpc.WithUserAgent("grpc-node-js/1.9.0")))
+			service := &isolatableService{Service: startNode(t)}
+			isolated, table := serveWithOutages(t, service, service.isServing)
+			healthy := serveService(t, service.Service, newMember())
+			_, err := pb.NewLeaseClient(healthy.ActiveConnection()).LeaseGrant(healthy.ctx, &pb.LeaseGrantRequest{ID: 1, TTL: 600})
+			testsupport.RequireNoError(t, err)
+			client := connectWithOptions(t, "127.0.0.1:1", grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+				if service.isServing() {
+					return network.DialTCP(ctx, isolated.Endpoints()[0])
+				}
+				return network.DialTCP(ctx, strings.TrimPrefix(healthy.Endpoints()[0], "http://"))
+			}))
+			f := &fixture{Client: client, t: t, ctx: newContext(t)}
+			f.put("k", "")
 			service.isIsolated.Store(true)
-			if test.hasFailed {
-				ctx, cancel := context.WithCancel(f.ctx)
-				go func() { _, _ = client.Put(ctx, &pb.PutRequest{Key: []byte("k")}) }()
-				testsupport.WaitUntil(t, testTimeout, "the put arrives", func() bool { return service.blockedWriteCount.Load() == 1 })
-				cancel()
-			}
-			if !test.isSent {
-				testsupport.WaitUntil(t, testTimeout, "calls are held", func() bool { return table.GetOutage() >= drain.OutageTimeout })
-			}
-			_, err := client.Put(f.ctx, &pb.PutRequest{Key: []byte("k")})
-			requireEarlyEnd(t, table, err, test.expected)
+			testsupport.WaitUntil(t, testTimeout, "calls are refused", func() bool { return table.GetOutage() >= etcdconn.OutageTimeout })
+			testsupport.RequireNoError(t, call(f))
+			testsupport.RequireNoError(t, f.ctx.Err())
 		})
 	}
 }
 
-// arrivalService records that a request has arrived.
-type arrivalService struct {
-	kv.Service
-	hasArrived atomic.Bool
-}
-
-func (s *arrivalService) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
-	s.hasArrived.Store(true)
-	return s.Service.Do(ctx, request)
-}
-
-func TestFirstNpmWriteIsNotSentIntoAnUnnoticedOutage(t *testing.T) {
-	t.Parallel()
-	isolated := &isolatableService{Service: startNode(t)}
-	isolated.isIsolated.Store(true)
-	service := &arrivalService{Service: isolated}
-	f, table := serveWithOutages(t, service, func() bool { return !service.hasArrived.Load() })
-	client := pb.NewKVClient(connectRaw(t, f.Endpoints()[0], grpc.WithUserAgent("grpc-node-js/1.9.0")))
-	_, err := client.Put(f.ctx, &pb.PutRequest{Key: []byte("k")})
-	requireEarlyEnd(t, table, err, codes.Unavailable)
-	requireEqual(t, "count of sent writes", isolated.blockedWriteCount.Load(), 0)
-	requireEqual(t, "whether the put waited for an outage of 3 s", table.GetOutage() >= 3*time.Second, true)
-}
-
-// Streams keep arriving in an outage of the whole site, in which refusals would open the circuit breaker of every host.
-func TestBusyServerHoldsTheCallsOfAClientThatRetriesStreams(t *testing.T) {
+func TestConnectionOfAnotherLibraryClosesInAnOutage(t *testing.T) {
 	t.Parallel()
 	service := &isolatableService{Service: startNode(t)}
-	f, table := serveWithOutages(t, service, service.isServing)
-	connection := connectRaw(t, f.Endpoints()[0], grpc.WithUserAgent("grpc-node-js/1.9.0"))
+	f, _ := serveWithOutages(t, service, service.isServing)
+	connection := connectRaw(t, f.Endpoints()[0])
+	id := f.grant(60)
+	stream := openKeepaliveStream(t, connection, id)
 	service.isIsolated.Store(true)
-	testsupport.WaitUntil(t, testTimeout, "streams are refused", func() bool { return table.GetOutage() >= drain.OutageTimeout })
-	openStream := func() {
-		stream, err := pb.NewLeaseClient(connection).LeaseKeepAlive(f.ctx)
-		testsupport.RequireNoError(t, err)
-		_, err = stream.Recv()
-		requireEqual(t, "status code of the stream", status.Code(err), codes.FailedPrecondition)
-	}
-	openStream()
-	results := make(chan error, 600)
-	for range cap(results) {
-		go func() {
-			_, err := pb.NewKVClient(connection).Range(f.ctx, &pb.RangeRequest{Key: []byte("k")})
-			results <- err
-		}()
-	}
-	testsupport.WaitUntil(t, testTimeout, "the outage outlasts the early refusal", func() bool {
-		openStream()
-		return table.GetOutage() >= drain.CircuitBreakerPeriod+time.Second
-	})
+	requireEqual(t, "whether the client was told to reconnect", connection.WaitForStateChange(f.ctx, connectivity.Ready), true)
 	service.isIsolated.Store(false)
-	for range cap(results) {
-		testsupport.RequireNoError(t, <-results)
-	}
+	testsupport.RequireNoError(t, renewLease(stream, id))
 }
 
-// The clients of one Node.js process share a connection, and each has its own circuit breaker.
-func TestConcurrentNpmProbesAreNotHeld(t *testing.T) {
+func TestKeepAliveOnceDoesNotSpinOnRefusals(t *testing.T) {
 	t.Parallel()
-	service := &isolatableService{Service: startNode(t)}
-	f, table := serveWithOutages(t, service, service.isServing)
-	client := pb.NewKVClient(connectRaw(t, f.Endpoints()[0], grpc.WithUserAgent("grpc-node-js/1.9.0")))
-	service.isIsolated.Store(true)
-	testsupport.WaitUntil(t, testTimeout, "calls are held", func() bool { return table.GetOutage() >= drain.OutageTimeout })
-	results := make(chan error, 2)
-	for range cap(results) {
-		go func() {
-			_, err := client.Range(f.ctx, &pb.RangeRequest{Key: []byte("k")})
-			results <- err
-		}()
-	}
-	for range cap(results) {
-		requireEarlyEnd(t, table, <-results, codes.Unavailable)
+	for _, hasOutage := range []bool{true, false} {
+		t.Run(fmt.Sprint("outage=", hasOutage), func(t *testing.T) {
+			t.Parallel()
+			service := &failingService{getError: func(context.Context) error { return kv.NewError(kv.CodeUnavailable, "refused") }}
+			f, table := serveWithOutages(t, service, func() bool { return !hasOutage })
+			var streamCount atomic.Int64
+			countStream := func(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string,
+				open grpc.Streamer, options ...grpc.CallOption,
+			) (grpc.ClientStream, error) {
+				streamCount.Add(1)
+				return open(ctx, description, connection, method, options...)
+			}
+			client := connectWithOptions(t, f.Endpoints()[0], grpc.WithChainStreamInterceptor(countStream))
+			testsupport.WaitUntil(t, testTimeout, "streams are refused", func() bool { return !hasOutage || table.GetOutage() >= etcdconn.OutageTimeout })
+			ctx, cancel := context.WithTimeout(f.ctx, 2*time.Second)
+			defer cancel()
+			if _, err := client.KeepAliveOnce(ctx, 1); err == nil || streamCount.Load() > 25 {
+				t.Errorf("KeepAliveOnce returned %v after %d streams in 2s, expected a timeout after at most 25", err, streamCount.Load())
+			}
+		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -13,6 +14,9 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/zorvanne/cutover/internal/flow/admission"
 	"github.com/zorvanne/cutover/kv"
@@ -84,95 +88,72 @@ func (s *holdingService) Do(ctx context.Context, request *kv.Request) (*kv.Respo
 	}
 }
 
-func TestGreedyClientKeepsItsBacklogAndItsKeepalivesFlow(t *testing.T) {
+func TestGreedyClientIsShedAndOpensKeepaliveStreams(t *testing.T) {
 	t.Parallel()
-	const batchSize, maxHeldCount = 100, 1500
+	// The server admits a burst for 3 s, and then only while it has under 4,096 calls.
+	const backlogCount, burstDuration = 2100, 3 * time.Second
 	service := &holdingService{release: make(chan struct{})}
 	greedy := serveService(t, service, newMember())
-	keepalives, err := pb.NewLeaseClient(greedy.ActiveConnection()).LeaseKeepAlive(greedy.ctx)
-	testsupport.RequireNoError(t, err)
-	renewLease := func() {
-		testsupport.RequireNoError(t, keepalives.Send(&pb.LeaseKeepAliveRequest{ID: 1}))
-		_, err := keepalives.Recv()
-		testsupport.RequireNoError(t, err)
-	}
+	npm := connectNpm(t, greedy.Endpoints()[0])
+	put := &pb.PutRequest{Key: []byte("k")}
 	var calls errgroup.Group
-	for callCount := batchSize; callCount <= 2*maxHeldCount; callCount += batchSize {
-		for range batchSize {
-			calls.Go(func() error { _, err := greedy.Put(greedy.ctx, "k", "v"); return err })
+	// On a slow machine the last calls of the backlog are already shed.
+	var shedCount atomic.Int64
+	for range backlogCount {
+		for _, connection := range []*grpc.ClientConn{greedy.ActiveConnection(), npm} {
+			calls.Go(func() error {
+				if _, err := pb.NewKVClient(connection).Put(greedy.ctx, put); err != nil {
+					shedCount.Add(1)
+				}
+				return nil
+			})
 		}
-		testsupport.WaitUntil(t, testTimeout, "the calls have arrived", func() bool { return service.heldCount.Load() >= int64(min(callCount, 1025)) })
-		renewLease()
 	}
-	if heldCount := service.heldCount.Load(); heldCount > maxHeldCount {
-		t.Errorf("the server holds %d calls, expected at most %d", heldCount, maxHeldCount)
+	waitForHeldCount := func(count int64) {
+		testsupport.WaitUntil(t, testTimeout, "the calls have arrived", func() bool { return service.heldCount.Load()+shedCount.Load() == count })
 	}
+	waitForHeldCount(2 * backlogCount)
+	time.Sleep(burstDuration)
 
-	// Another client's streams do not count against its credit.
+	_, err := greedy.Put(greedy.ctx, "k", "v")
+	requireError(t, err, rpctypes.ErrTooManyRequests)
+	_, err = pb.NewKVClient(npm).Put(greedy.ctx, put)
+	requireEqual(t, "status code for npm", status.Code(err), codes.FailedPrecondition)
+	openKeepaliveStream(t, greedy.ActiveConnection(), 1)
+	openKeepaliveStream(t, npm, 1)
 	light := connectClient(t, greedy.Endpoints()[0])
-	shortContext, cancel := context.WithTimeout(light.ctx, 100*time.Millisecond)
-	defer cancel()
-	_, _ = light.Put(shortContext, "k", "v")
-	for range 20 {
-		stream, err := pb.NewLeaseClient(light.ActiveConnection()).LeaseKeepAlive(light.ctx)
-		testsupport.RequireNoError(t, err)
-		testsupport.RequireNoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: 1}))
-	}
+	calls.Go(func() error { _, err := light.Put(light.ctx, "k", "v"); return err })
+	waitForHeldCount(2*backlogCount + 1)
+
 	close(service.release)
 	testsupport.RequireNoError(t, calls.Wait())
+	greedy.put("k", "v")
 }
 
-func TestDrainEndsAKeepaliveStreamOnlyOnceTheServerIsNotBusy(t *testing.T) {
+func TestFirstKeepaliveDoesNotWaitBehindItsClientsBacklog(t *testing.T) {
 	t.Parallel()
-	const callCount = 600
+	const callCount, ttl = 3000, 5 * time.Second
 	service := &holdingService{release: make(chan struct{})}
-	address, table := serveDrainable(t, service)
-	client := connectClient(t, address)
-	keepalives, err := pb.NewLeaseClient(client.ActiveConnection()).LeaseKeepAlive(client.ctx)
-	testsupport.RequireNoError(t, err)
-	renewLease := func() error {
-		_ = keepalives.Send(&pb.LeaseKeepAliveRequest{ID: 1}) // Recv reports the error.
-		_, err := keepalives.Recv()
-		return err
-	}
-	var calls errgroup.Group
+	f := serveService(t, service, newMember())
+	// An answer on this stream would follow a new stream limit.
+	openStream := openKeepaliveStream(t, f.ActiveConnection(), 1)
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	defer close(service.release)
 	for range callCount {
-		calls.Go(func() error { _, err := client.Put(client.ctx, "k", "v"); return err })
+		calls.Go(func() { _, _ = f.Put(f.ctx, "k", "v") })
 	}
-	testsupport.WaitUntil(t, testTimeout, "the calls have arrived", func() bool { return service.heldCount.Load() == callCount })
-	testsupport.RequireNoError(t, renewLease())
-
-	table.SetState(fullDrain)
-	for start := time.Now(); time.Since(start) < 500*time.Millisecond; {
-		testsupport.RequireNoError(t, renewLease())
-	}
-	close(service.release)
-	testsupport.RequireNoError(t, calls.Wait())
-	testsupport.WaitUntil(t, testTimeout, "the stream ends", func() bool { return renewLease() != nil })
-}
-
-// shortLeaseService renews every lease for 3 s.
-type shortLeaseService struct{ kv.Service }
-
-func (shortLeaseService) Do(_ context.Context, request *kv.Request) (*kv.Response, error) {
-	return &kv.Response{Leases: []kv.Lease{{ID: request.Renew.IDs[0], TTLSeconds: 3}}}, nil
-}
-
-func TestDrainEndsTheStreamOfAShortLeaseOnlyAfterARenewal(t *testing.T) {
-	t.Parallel()
-	address, table := serveDrainable(t, shortLeaseService{})
-	client := connectClient(t, address)
-	keepalives, err := pb.NewLeaseClient(client.ActiveConnection()).LeaseKeepAlive(client.ctx)
+	testsupport.WaitUntil(t, testTimeout, "the calls have arrived", func() bool { return service.heldCount.Load() > 1024 })
+	testsupport.RequireNoError(t, renewLease(openStream, 1))
+	ctx, cancel := context.WithTimeout(f.ctx, ttl)
+	defer cancel()
+	_, err := f.KeepAliveOnce(ctx, 2)
 	testsupport.RequireNoError(t, err)
-	renewLease := func() error {
-		_ = keepalives.Send(&pb.LeaseKeepAliveRequest{ID: 1}) // Recv reports the error.
-		_, err := keepalives.Recv()
-		return err
-	}
-	testsupport.RequireNoError(t, renewLease())
-	time.Sleep(400 * time.Millisecond)
-	table.SetState(fullDrain)
-	time.Sleep(400 * time.Millisecond)
-	testsupport.RequireNoError(t, renewLease())
-	testsupport.WaitUntil(t, testTimeout, "the stream ends", func() bool { return renewLease() != nil })
+}
+
+func TestNpmCallThatTheQueueShedsCountsAsNoHostFailure(t *testing.T) {
+	t.Parallel()
+	address, _ := serveWithTable(t, &failingService{getError: func(context.Context) error { return kv.ErrOverloaded }})
+	_, err := pb.NewKVClient(connectNpm(t, address)).Range(newContext(t), &pb.RangeRequest{Key: []byte("k")})
+	requireEqual(t, "status code", status.Code(err), codes.FailedPrecondition)
 }

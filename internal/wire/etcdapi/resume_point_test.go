@@ -40,7 +40,7 @@ func TestResumePointIsNeverTheRevisionOfAnEvent(t *testing.T) {
 			table.handleRequest(newCreateRequest(start), eventRevision, false)
 			testsupport.RequireNoError(t, table.handleUpdate(&kv.Update{Watches: events, CaughtUp: []kv.WatchID{1}, Progress: progress}))
 			table.responses = nil
-			if table.addResumePoints(true); len(table.responses) != expectedCount {
+			if table.addResumePoints(); len(table.responses) != expectedCount {
 				t.Errorf("start %d, progress %d: the resume points are %v, expected %d", start, progress, table.responses, expectedCount)
 			}
 		}
@@ -82,7 +82,7 @@ func TestNewWatchDoesNotWithholdTheResumePointOfAnother(t *testing.T) {
 	table.handleRequest(newCreateRequest(2), 9, false)
 	testsupport.RequireNoError(t, table.handleUpdate(&kv.Update{CaughtUp: []kv.WatchID{2}}))
 	table.responses = nil
-	if table.addResumePoints(true); len(table.responses) != 1 || table.responses[0].WatchId != 0 || table.responses[0].Header.Revision != 9 {
+	if table.addResumePoints(); len(table.responses) != 1 || table.responses[0].WatchId != 0 || table.responses[0].Header.Revision != 9 {
 		t.Fatalf("the resume points are %v, expected revision 9 for watch 0 only", table.responses)
 	}
 }

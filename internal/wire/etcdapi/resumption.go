@@ -7,17 +7,12 @@ import (
 )
 
 const (
-	// minLargeResumptionCount is the number of watches from which a resumption is worth shortening and protecting.
+	// minLargeResumptionCount is the number of watches from which a resumption is worth shortening.
 	minLargeResumptionCount = 32
 	// maxResumptionGap is the longest time between two creates of one resumption.
 	maxResumptionGap = time.Second
 	// maxResumptionDelay is how long after a stream's first create a resumption may begin. Compacted history is kept as long.
 	maxResumptionDelay = 10 * time.Second
-	// A drained stream stays for serviceFactor times as long as its resumption took, so that a
-	// client without another endpoint spends most of its time with all its watches attached.
-	serviceFactor = 5
-	// maxMovedWatchCount is the most watches that a client resumes well within the 10 s for which compacted history is kept.
-	maxMovedWatchCount = 20_000
 )
 
 // resumption recognizes a client that continues the watches of an earlier stream. It does so one
@@ -60,8 +55,3 @@ func (r *resumption) recordCreate(start, head kv.Revision, now time.Time) (isCov
 }
 
 func (r *resumption) isLarge() bool { return r.watchCount >= minLargeResumptionCount }
-
-// isProtected reports whether the drain must leave the stream open at now.
-func (r *resumption) isProtected(now time.Time) bool {
-	return r.isLarge() && now.Sub(r.continuedAt) < max(maxResumptionGap, serviceFactor*r.continuedAt.Sub(r.startedAt))
-}

@@ -18,7 +18,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 
-	"github.com/zorvanne/cutover/internal/wire/drain"
+	"github.com/zorvanne/cutover/internal/wire/etcdconn"
 	"github.com/zorvanne/cutover/internal/wire/grpcbudget"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -137,8 +137,8 @@ func (s *server) isMissingRequiredLeader(ctx context.Context) bool {
 // execute runs request for a unary call. Its errors are gRPC statuses. A serializable read is linearizable
 // too: it carries no minimum revision, and its client may have seen a later one on any other node or gateway.
 func (s *server) execute(ctx context.Context, request *kv.Request) (*kv.Response, error) {
-	if s.isMissingRequiredLeader(ctx) {
-		return nil, rpctypes.ErrGRPCNoLeader
+	if err := s.checkRequiredLeader(ctx); err != nil {
+		return nil, err
 	}
 	if err := request.Validate(); err != nil {
 		return nil, convertError(err)
@@ -151,16 +151,11 @@ func (s *server) execute(ctx context.Context, request *kv.Request) (*kv.Response
 		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-min(time.Until(deadline)/deadlineMarginDivisor, maxDeadlineMargin)))
 		defer cancel()
 	}
-	call := drain.GetStream(ctx)
+	call := etcdconn.GetCall(ctx)
 	if err := holdDuringOutage(ctx, call); err != nil {
 		return nil, err
 	}
-	if !isRepeatable {
-		if err := s.holdProbeWrite(ctx, call); err != nil {
-			return nil, err
-		}
-	}
-	response, err := s.sendRequest(ctx, call, request, request.IsWrite())
+	response, err := s.sendRequest(ctx, call, request)
 	if isRepeatable {
 		return response, err
 	}

@@ -7,7 +7,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -16,37 +15,24 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/wire/drain"
+	"github.com/zorvanne/cutover/internal/wire/etcdconn"
 	"github.com/zorvanne/cutover/internal/wire/grpcbudget"
 	"github.com/zorvanne/cutover/kv"
 )
 
 const (
-	// notServingTimeout is how long a stream stays on a server that cannot serve it.
-	notServingTimeout = drain.OutageTimeout
-	// finalNotServingTimeout replaces it for a client that may not reopen the stream. It outlasts
-	// any election or recovery, after which an error is better than a watch that is silently stale.
-	finalNotServingTimeout = 30 * time.Second
 	// progressRetryInterval is how often an unanswered progress request asks the session again.
 	progressRetryInterval = 10 * time.Millisecond
 	// shedRetryDelay separates two reads of the revision while the admission queue sheds them.
 	shedRetryDelay = 250 * time.Millisecond
-	// A drained stream ends when its watches have caught up and the client, which resumes them one
-	// at a time, has created none for drainQuietPeriod. It waits for that at most drainTimeout,
-	// which starts after any resumption.
-	drainQuietPeriod = 100 * time.Millisecond
-	drainTimeout     = 2 * time.Second
-	// returnedQuietPeriod replaces drainQuietPeriod once a stream has come back. It exceeds a distant client's round trip.
-	returnedQuietPeriod = 500 * time.Millisecond
 )
 
 // resolvedRequest is a watch request and the store's revision after it arrived.
 type resolvedRequest struct {
 	request *pb.WatchRequest
 	head    kv.Revision
-	// resumption includes the request, and isResumed is the result of its recordCreate.
-	resumption resumption
-	isResumed  bool
+	// isResumed is the result of resumption.recordCreate.
+	isResumed bool
 }
 
 // watchStream drives a watchTable. Only the handler's goroutine sends, to either side.
@@ -55,11 +41,8 @@ type watchStream struct {
 	stream  pb.Watch_WatchServer
 	session kv.Session
 	table   *watchTable
-	drain   *drain.Stream
-	// pendingCreateCount counts the creates that have arrived and are not answered.
-	pendingCreateCount atomic.Int64
+	call    *etcdconn.Call
 
-	resumption             resumption
 	serving                bool
 	notServing, leaderless conditionTimer
 	lastReport, lastNotify time.Time
@@ -67,8 +50,8 @@ type watchStream struct {
 
 // Watch serves one stream from one session.
 func (s *server) Watch(stream pb.Watch_WatchServer) error {
-	if s.isMissingRequiredLeader(stream.Context()) {
-		return rpctypes.ErrGRPCNoLeader
+	if err := s.checkRequiredLeader(stream.Context()); err != nil {
+		return err
 	}
 	hello := kv.Hello{Client: kv.ClientID(rand.Uint64()), Unmanaged: true}
 	if client, found := peer.FromContext(stream.Context()); found {
@@ -85,8 +68,8 @@ func (s *server) Watch(stream pb.Watch_WatchServer) error {
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
 
-	w := &watchStream{server: s, stream: stream, session: session, table: newWatchTable(s.newHeader, drain.IdentifyLibrary(ctx)), lastNotify: time.Now()}
-	w.drain = drain.GetStream(ctx)
+	w := &watchStream{server: s, stream: stream, session: session, call: etcdconn.GetCall(ctx), lastNotify: time.Now()}
+	w.table = newWatchTable(s.newHeader, w.call.Library)
 	w.table.limiter, _ = session.(WatchLimiter)
 	requests, updates := newRequestQueue(), make(chan *kv.Update)
 	group.Go(func() { cancel(w.receiveUpdates(ctx, updates)) })
@@ -116,6 +99,7 @@ func (w *watchStream) receiveUpdates(ctx context.Context, updates chan<- *kv.Upd
 // receiveRequests resolves creates one at a time, which keeps their answers in order without delaying events.
 func (w *watchStream) receiveRequests(ctx context.Context, fail context.CancelCauseFunc, requests *requestQueue) error {
 	var resolved resolvedRequest
+	var resumed resumption
 	progressRequested := make(chan struct{}, 1)
 	startProgressResolver := sync.OnceFunc(func() {
 		go func() { fail(w.resolveProgressRequests(ctx, progressRequested, requests)) }()
@@ -134,19 +118,16 @@ func (w *watchStream) receiveRequests(ctx context.Context, fail context.CancelCa
 		}
 		resolved.request = request
 		create, now := request.GetCreateRequest(), time.Now()
-		if create != nil {
-			w.pendingCreateCount.Add(1)
-		}
 		start := kv.Revision(create.GetStartRevision())
 		// The client waits for each answer, so a quorum read for each of thousands of watches would outlast their history.
-		reusesHead := resolved.resumption.isLarge() && resolved.resumption.continues(start, now)
+		reusesHead := resumed.isLarge() && resumed.continues(start, now)
 		if create != nil && !reusesHead {
 			// The read is linearizable because a client may resume after the answer's revision.
 			if resolved.head, err = w.readRevision(ctx); err != nil {
 				return convertError(err)
 			}
 		}
-		resolved.isResumed = create != nil && resolved.resumption.recordCreate(start, resolved.head, now)
+		resolved.isResumed = create != nil && resumed.recordCreate(start, resolved.head, now)
 		if !requests.pushRequest(ctx, resolved) {
 			return nil
 		}
@@ -187,38 +168,13 @@ func (w *watchStream) readRevision(ctx context.Context) (kv.Revision, error) {
 func (w *watchStream) runLoop(ctx context.Context, requests *requestQueue, updates <-chan *kv.Update) error {
 	ticker := time.NewTicker(min(healthCheckInterval, w.server.member.ProgressNotifyInterval))
 	defer ticker.Stop()
-	var progressRetry, drainCheck <-chan time.Time
-	var createdAt, drainDeadline time.Time
-	moveSignal, closeSignal := w.drain.GetMoveSignal(), w.drain.GetCloseSignal()
-	isMoveDue := false
-	startDrain := func() { drainCheck, drainDeadline = time.After(0), time.Now().Add(drainTimeout) }
-	checkMove := func() {
-		if isMoveDue && w.canResume() && len(w.table.byEtcdID) <= maxMovedWatchCount && !w.resumption.isProtected(time.Now()) {
-			isMoveDue = false
-			startDrain()
-		}
-	}
+	var progressRetry <-chan time.Time
 	for {
 		var err error
 		select {
 		case <-requests.ready:
 			resolved := requests.popRequest(len(w.table.byEtcdID))
 			w.table.handleRequest(resolved.request, resolved.head, resolved.isResumed)
-			if resolved.request.GetCreateRequest() == nil {
-				break
-			}
-			createdAt = time.Now()
-			w.pendingCreateCount.Add(-1)
-			if closeSignal != nil && resolved.resumption.watchCount > w.resumption.watchCount {
-				drainDeadline = createdAt.Add(drainTimeout)
-			}
-			becameLarge := resolved.resumption.isLarge() && !w.resumption.isLarge()
-			if w.resumption = resolved.resumption; becameLarge && w.drain.TryRedirect() {
-				return w.endStream(errDraining)
-			}
-			if becameLarge && closeSignal != nil && drainCheck != nil {
-				drainCheck, isMoveDue = nil, true
-			}
 		case update := <-updates:
 			if update == nil {
 				continue
@@ -229,28 +185,14 @@ func (w *watchStream) runLoop(ctx context.Context, requests *requestQueue, updat
 				w.queueReport(time.Now())
 			}
 			err = w.table.handleUpdate(update)
-			if err == nil && drainCheck != nil && w.isQuietSince(createdAt) && w.table.isCurrent() {
-				w.drain.RecordSlowReturn()
-				return w.endStream(errDraining)
-			}
 			if w.table.progressTarget != 0 && progressRetry == nil {
 				progressRetry = time.After(progressRetryInterval)
 			}
 		case <-progressRetry:
 			progressRetry, w.table.message.RequestProgress = nil, w.table.progressTarget != 0
-		case <-moveSignal:
-			moveSignal, isMoveDue = nil, true
-			checkMove()
-		case <-closeSignal:
-			closeSignal, isMoveDue = nil, false
-			startDrain()
-		case now := <-drainCheck:
-			if now.After(drainDeadline) {
-				return w.endStream(errDraining)
-			}
-			drainCheck, w.table.message.RequestProgress = time.After(drainQuietPeriod/2), true
+		case <-w.call.GetStopSignal():
+			return w.endStream(errStopping)
 		case now := <-ticker.C:
-			checkMove()
 			err = w.handleTick(ctx, now)
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -264,24 +206,15 @@ func (w *watchStream) runLoop(ctx context.Context, requests *requestQueue, updat
 	}
 }
 
-// isQuietSince reports whether the client has finished creating watches. createdAt is the time of the last answer.
-func (w *watchStream) isQuietSince(createdAt time.Time) bool {
-	period := drainQuietPeriod
-	if w.drain.HasReturned {
-		period = returnedQuietPeriod
-	}
-	return w.pendingCreateCount.Load() == 0 && time.Since(createdAt) >= period
-}
-
 // canResume reports whether the client is known to resume its watches on a new stream. The
 // npm package etcd3 differs from other users of its gRPC library by always asking for progress_notify.
 func (w *watchStream) canResume() bool {
-	return w.drain.Library == replication.LibraryClientv3 || w.drain.Library == replication.LibraryNode && w.table.hasOnlyNotifiedWatches()
+	return w.call.Library == replication.LibraryClientv3 || w.call.Library == replication.LibraryNode && w.table.hasOnlyNotifiedWatches()
 }
 
-// endStream tells the client where each watch must resume, and returns cause.
+// endStream tells each watch that asked for progress where to resume, and returns cause.
 func (w *watchStream) endStream(cause error) error {
-	w.table.addResumePoints(w.drain.Library == replication.LibraryClientv3)
+	w.table.addResumePoints()
 	if w.canResume() {
 		cause = replaceUnavailable(w.stream.Context(), cause, "")
 	}
@@ -298,8 +231,9 @@ func (w *watchStream) handleTick(ctx context.Context, now time.Time) error {
 		return rpctypes.ErrGRPCNoLeader
 	}
 	// A require-leader stream waits for the election instead: reopening it now could end all its watches.
-	outage := max(w.notServing.observeCondition(!w.serving, now), w.drain.GetOutage())
-	if !missingLeader && outage > 0 && outage >= getStreamTimeout(w.canResume()) {
+	outage := max(w.notServing.observeCondition(!w.serving, now), w.call.CheckOutage())
+	if !missingLeader && outage > 0 && outage >= getWatchTimeout(w.canResume()) {
+		w.call.RequestReconnection()
 		return w.endStream(errNotServing)
 	}
 	if now.Sub(w.lastReport) >= kv.ReportInterval/2 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -85,4 +86,12 @@ func TestProgressRequestsShareReadsAndDelayNoCreate(t *testing.T) {
 	}
 	response := <-first
 	requireEqual(t, "progress", response.IsProgressNotify(), true)
+}
+
+// slowRevisionService reads the revision as a standby does on a slow link.
+type slowRevisionService struct{ kv.Service }
+
+func (s slowRevisionService) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
+	time.Sleep(800 * time.Millisecond)
+	return s.Service.Do(ctx, request)
 }

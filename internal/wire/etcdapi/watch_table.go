@@ -66,7 +66,8 @@ type watchTable struct {
 	bySessionID   map[kv.WatchID]*watch
 	nextEtcdID    int64
 	lastSessionID kv.WatchID
-	// uncertainWatches holds the watches whose last event is at an uncertain revision, after which the client cannot resume.
+	// uncertainWatches holds the progress_notify watches whose last event is at an uncertain revision.
+	// A watch that resumes after such an event ends as compacted.
 	uncertainWatches map[*watch]struct{}
 	// laggingCount is the number of watches that are not yet caughtUp.
 	laggingCount int
@@ -214,7 +215,7 @@ func (t *watchTable) handleUpdate(update *kv.Update) error {
 	for _, batch := range update.Watches {
 		if w, found := t.bySessionID[batch.ID]; found && len(batch.Events) > 0 {
 			t.addEvents(w, batch.Events)
-			if delete(t.uncertainWatches, w); batch.GapEnd > w.resumeAfter && (w.progressNotify || t.library == replication.LibraryClientv3) {
+			if delete(t.uncertainWatches, w); batch.GapEnd > w.resumeAfter && w.progressNotify {
 				t.uncertainWatches[w] = struct{}{}
 			}
 		}
@@ -233,8 +234,9 @@ func (t *watchTable) handleUpdate(update *kv.Update) error {
 		case kv.CodeCompacted:
 			response.CompactRevision, t.compaction = int64(end.Error.CompactRevision), max(t.compaction, end.Error.CompactRevision)
 		case kv.CodeLimitExceeded:
-			// Another client took the last room after the limiter's answer. That must not end this client's other watches.
-			response.CancelReason = "cutover: " + end.Error.Message
+			// A node has no room for a watch that the client holds. After any other cancellation clientv3 closes the channel
+			// without an error. A client that watches again from the compaction revision misses and repeats nothing.
+			response.CompactRevision, response.CancelReason = int64(w.resumeAfter+1), "cutover: "+end.Error.Message
 		default:
 			// clientv3 hides the reason of a cancellation from the application, so the stream ends instead.
 			return convertError(&end.Error)
@@ -296,7 +298,7 @@ func countFragmentEvents(events []*mvccpb.Event, maxBytes int) int {
 
 // answerProgressRequest answers once progress holds for every watch. Like etcd, it
 // drops the request if there is no watch, or if one starts at a future revision. Unlike etcd,
-// it answers for a watch that starts at the next revision, as every drained watch does.
+// it answers for a watch that starts at the next revision, as every resumed watch does.
 func (t *watchTable) answerProgressRequest(progress kv.Revision) {
 	if t.progressTarget == 0 {
 		return
@@ -346,16 +348,6 @@ func (t *watchTable) notifyIdleWatches(progress kv.Revision) {
 // hasProgress reports whether progress holds for w. It says nothing about a watch that caught up later.
 func (t *watchTable) hasProgress(w *watch) bool { return w.caughtUp && w.caughtUpAt <= t.progressAt }
 
-// isCurrent reports whether progress holds for every watch that does not start at a future revision.
-func (t *watchTable) isCurrent() bool {
-	for _, w := range t.bySessionID {
-		if w.resumeAfter <= t.head && !t.hasProgress(w) {
-			return false
-		}
-	}
-	return true
-}
-
 func (t *watchTable) hasOnlyNotifiedWatches() bool {
 	for _, w := range t.bySessionID {
 		if !w.progressNotify {
@@ -365,16 +357,16 @@ func (t *watchTable) hasOnlyNotifiedWatches() bool {
 	return true
 }
 
-// addResumePoints sends a progress response to each watch that asked for them, or to all if includesAll is true.
+// addResumePoints sends a progress response to each watch that asked for them.
 // Without one, clientv3 resumes an idle watch at its last event, which may have been compacted, and a
 // watch without events at the revision of its creation, which repeats that revision's events.
 // It omits a resume point that the client has: clientv3 before 3.5.8 resumes at a progress revision, not after it.
-func (t *watchTable) addResumePoints(includesAll bool) {
+func (t *watchTable) addResumePoints() {
 	for _, w := range t.bySessionID {
 		if t.hasProgress(w) {
 			w.resumeAfter = max(w.resumeAfter, t.progress)
 		}
-		if (includesAll || w.progressNotify) && w.resumeAfter > w.knownResumeAfter && w.resumeAfter <= t.head {
+		if w.progressNotify && w.resumeAfter > w.knownResumeAfter && w.resumeAfter <= t.head {
 			t.responses = append(t.responses, &pb.WatchResponse{Header: t.newHeader(w.resumeAfter), WatchId: w.etcdID})
 		}
 	}

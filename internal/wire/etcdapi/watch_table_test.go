@@ -33,7 +33,7 @@ func TestEventHeaderIsAResumePoint(t *testing.T) {
 	}
 }
 
-func TestDrainedWatchGetsProgressWithoutAWrite(t *testing.T) {
+func TestResumedWatchGetsProgressWithoutAWrite(t *testing.T) {
 	table := newTestTable()
 	table.handleRequest(newCreateRequest(8), 7, false)
 	table.handleRequest(progressRequest, 7, false)

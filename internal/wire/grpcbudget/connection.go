@@ -29,9 +29,7 @@ type Connection struct {
 	net.Conn
 	account  *budget.Account
 	inFlight *semaphore.Weighted
-	calls    callCounts
-	server   *ServerLoad
-	writer   settingsWriter
+	writer   frameWriter
 	// The reader owns these. headerBlock is the charge for an incomplete one.
 	scanner      frameScanner
 	lastStreamID uint32
@@ -42,10 +40,10 @@ type Connection struct {
 	streams map[uint32]*Stream
 }
 
-// NewConnection returns conn with its account. The caller closes both. The connections of one listener share server.
-func NewConnection(conn net.Conn, account *budget.Account, server *ServerLoad) *Connection {
+// NewConnection returns conn with its account. The caller closes both.
+func NewConnection(conn net.Conn, account *budget.Account) *Connection {
 	c := &Connection{
-		Conn: conn, account: account, inFlight: semaphore.NewWeighted(maxInFlightBytes), server: server, writer: settingsWriter{output: conn},
+		Conn: conn, account: account, inFlight: semaphore.NewWeighted(maxInFlightBytes), writer: frameWriter{output: conn},
 		scanner: newFrameScanner(), streams: map[uint32]*Stream{},
 	}
 	c.writer.closeStream = c.closeStream
@@ -83,10 +81,6 @@ func (c *Connection) Write(data []byte) (int, error) {
 // recordInput charges for part before grpc-go sees it.
 func (c *Connection) recordInput(part framePart) {
 	switch part.Type {
-	case http2.FrameSettings:
-		if part.Flags.Has(http2.FlagSettingsAck) && part.isLast {
-			c.writer.recordAcknowledgement()
-		}
 	case http2.FrameHeaders, http2.FrameContinuation:
 		if part.StreamID > c.lastStreamID {
 			c.openStream(part.StreamID)

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/zorvanne/cutover/internal/flow/budget"
+	"github.com/zorvanne/cutover/internal/wire/etcdconn"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -70,9 +71,10 @@ func wrapUnaryHandler(handler grpc.MethodHandler) grpc.MethodHandler {
 			return handler(service, ctx, decode, interceptor)
 		}
 		stream := BeginStream(ctx)
-		defer func() { stream.End(err) }()
-		c.beginCall()
-		defer c.endCall()
+		defer func() {
+			err = etcdconn.ConvertOverloadError(ctx, err)
+			stream.End(err)
+		}()
 		if !c.account.TryReserve(budget.Requests, callOverheadBytes) {
 			return nil, rpctypes.ErrGRPCRequestTooManyRequests
 		}
@@ -119,8 +121,6 @@ func wrapStreamHandler(handler grpc.StreamHandler, isRenewal bool) grpc.StreamHa
 			return errNoRoomForStream
 		}
 		defer c.account.Release(budget.Requests, streamOverheadBytes)
-		c.addStreams(1)
-		defer c.addStreams(-1)
 		return handler(service, charged)
 	}
 }

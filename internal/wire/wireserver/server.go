@@ -14,7 +14,7 @@ import (
 	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/flow/budget"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/wire/drain"
+	"github.com/zorvanne/cutover/internal/wire/etcdconn"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -28,7 +28,7 @@ type Backend struct {
 	// RegisterGRPC adds services to the gRPC server. Only v1 calls it.
 	RegisterGRPC func(*grpc.Server)
 	// EtcdClients holds the connections of those services' clients.
-	EtcdClients *drain.Table
+	EtcdClients *etcdconn.Table
 	// Status replaces Endpoint for GetStatus.
 	Status mux.StatusFunc
 	// GetRequiredVersion returns the lowest version of a build that may carry the cluster's changes and requests.

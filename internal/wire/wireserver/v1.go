@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/zorvanne/cutover/internal/wire/accept"
-	"github.com/zorvanne/cutover/internal/wire/drain"
+	"github.com/zorvanne/cutover/internal/wire/etcdconn"
 	"github.com/zorvanne/cutover/internal/wire/grpcbudget"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 	"github.com/zorvanne/cutover/internal/wire/wirev1"
@@ -29,12 +29,12 @@ const (
 
 // serveV1 serves gRPC on listener until ctx ends, and passes the Connect streams to server.
 // register, if set, adds other services. table, if set, holds the connections of stock gRPC clients.
-func serveV1(ctx context.Context, listener net.Listener, server *mux.Server, register func(*grpc.Server), table *drain.Table) error {
+func serveV1(ctx context.Context, listener net.Listener, server *mux.Server, register func(*grpc.Server), table *etcdconn.Table) error {
 	if table == nil {
-		table = &drain.Table{}
+		table = &etcdconn.Table{}
 	}
 	grpcServer := table.NewServer(func(options ...grpc.ServerOption) *grpc.Server { return newGRPCServer(server, register, options) })
-	return accept.Router{NewTransport: wirev1.NewServerTransport, Multiplexer: server, GRPC: grpcServer, GRPCLoad: &table.Load}.Serve(ctx, listener)
+	return accept.Router{NewTransport: wirev1.NewServerTransport, Multiplexer: server, GRPC: grpcServer}.Serve(ctx, listener)
 }
 
 func newGRPCServer(server *mux.Server, register func(*grpc.Server), options []grpc.ServerOption) *grpc.Server {

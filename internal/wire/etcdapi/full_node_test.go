@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
 	"github.com/zorvanne/cutover/client"
@@ -24,8 +26,8 @@ import (
 // fullNode refuses watches as watch.Hub does in TestFullNodeRefusesOnlyNewWatches. Reaching the real limit takes gigabytes.
 type fullNode struct {
 	kv.Service
-	isFull, isReserveFull       atomic.Bool
-	acceptedCount, refusedCount atomic.Int64
+	isFull, isReserveFull atomic.Bool
+	acceptedCount         atomic.Int64
 
 	mutex       sync.Mutex
 	connections []net.Conn
@@ -56,7 +58,6 @@ func (s *fullSession) Send(message *kv.SessionMessage) error {
 	for index, request := range modified.Attach {
 		if s.node.isReserveFull.Load() || s.node.isFull.Load() && !request.Resume && !s.isGateway {
 			modified.Attach[index].StartRevision = 0
-			s.node.refusedCount.Add(1)
 		} else {
 			s.node.acceptedCount.Add(1)
 		}
@@ -125,7 +126,7 @@ func TestKnownIssueFutureWatchGetsNoReserve(t *testing.T) {
 	_, err = current.Next(ctx)
 	testsupport.RequireNoError(t, err)
 	_, err = future.Next(ctx)
-	skipExpectedFailure(t, err != nil && kv.ConvertError(err).Code == kv.CodeLimitExceeded, "an accepted watch from a future revision ends with CodeLimitExceeded")
+	testsupport.ExpectFailure(t, "bug-full-node-ends-established-watches", err != nil && kv.ConvertError(err).Code == kv.CodeLimitExceeded, "an accepted watch from a future revision ends with CodeLimitExceeded")
 }
 
 func TestKnownIssueReconnectedStockWatchGetsNoReserve(t *testing.T) {
@@ -141,10 +142,10 @@ func TestKnownIssueReconnectedStockWatchGetsNoReserve(t *testing.T) {
 	f.put("key", "after")
 	response, isOpen := <-watch
 	testsupport.RequireNoError(t, f.ctx.Err())
-	skipExpectedFailure(t, response.Canceled || !isOpen, "an established stock watch ends at its reconnection")
+	testsupport.ExpectFailure(t, "bug-full-node-ends-established-watches", response.Canceled || !isOpen, "an established stock watch ends at its reconnection")
 }
 
-func TestKnownIssueGatewayWatchIsStaleWhileTheReserveIsFull(t *testing.T) {
+func TestGatewayWatchEndsAsCompactedWhenTheReserveIsFull(t *testing.T) {
 	t.Parallel()
 	node := &fullNode{Service: startNode(t)}
 	service, err := gateway.Connect(newContext(t), node.serveLibraryProtocol(t), node.dialNode, nil)
@@ -158,13 +159,10 @@ func TestKnownIssueGatewayWatchIsStaleWhileTheReserveIsFull(t *testing.T) {
 	node.isReserveFull.Store(true)
 	node.closeConnections()
 	revision := f.put("key", "after").Header.Revision
-	refusedCount := node.refusedCount.Load()
-	testsupport.WaitUntil(t, testTimeout, "the gateway retries or responds", func() bool { return node.refusedCount.Load() > refusedCount+1 || len(watch) > 0 })
-	isStale := len(watch) == 0
-	if node.isReserveFull.Store(false); isStale {
-		events := (<-watch).Events
-		requireEqual(t, "event count", len(events), 1)
-		requireEqual(t, "revision", events[0].Kv.ModRevision, revision)
-	}
-	skipExpectedFailure(t, isStale, "a gateway's watch gets neither its event nor an error until the node has room")
+	response := <-watch
+	requireError(t, response.Err(), rpctypes.ErrCompacted)
+	node.isReserveFull.Store(false)
+	events := (<-f.Watch(f.ctx, "key", clientv3.WithRev(response.CompactRevision))).Events
+	requireEqual(t, "event count from the compaction revision", len(events), 1)
+	requireEqual(t, "revision", events[0].Kv.ModRevision, revision)
 }

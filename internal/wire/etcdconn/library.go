@@ -1,4 +1,4 @@
-package drain
+package etcdconn
 
 import (
 	"context"
@@ -12,6 +12,8 @@ import (
 
 const (
 	maxLibraryBytes = 64
+	// libraryUnknown is that of a call without a user agent, and of a connection without a call.
+	libraryUnknown replication.EtcdLibrary = "unknown"
 	// nodeUserAgent starts the user agent of @grpc/grpc-js, to which the npm package etcd3 adds nothing.
 	nodeUserAgent = "grpc-node-js/"
 )
@@ -26,8 +28,8 @@ func IdentifyLibrary(ctx context.Context) replication.EtcdLibrary {
 	switch {
 	case strings.HasPrefix(name, nodeUserAgent):
 		return replication.LibraryNode
-	case library == "" || library.CanMove():
-		return "unknown"
+	case library == "" || library == replication.LibraryClientv3:
+		return libraryUnknown
 	}
 	return library
 }

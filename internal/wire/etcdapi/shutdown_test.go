@@ -1,0 +1,163 @@
+package etcdapi_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/wire/etcdapi"
+	"github.com/zorvanne/cutover/internal/wire/etcdconn"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
+	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
+)
+
+// serveWithTable returns the address of a listener for service, and its table.
+func serveWithTable(t *testing.T, service kv.Service) (string, *etcdconn.Table) {
+	listener, table := listenOnLoopback(t), &etcdconn.Table{}
+	backend := wireserver.Backend{EtcdClients: table, RegisterGRPC: func(server *grpc.Server) { etcdapi.Register(server, service, newMember()) }}
+	runUntilCleanup(t, func(ctx context.Context) error { return wireserver.Serve(ctx, codec.V1, listener, backend) })
+	return listener.Addr().String(), table
+}
+
+// observedService counts the reads of the revision, and calls onAttach before it attaches a watch.
+type observedService struct {
+	kv.Service
+	revisionReadCount atomic.Int64
+	// onAttach gets the number of watches of the session, this one included.
+	onAttach func(watchCount int)
+}
+
+type observedSession struct {
+	kv.Session
+	service    *observedService
+	watchCount int
+}
+
+func (s *observedService) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
+	if request.GetRevision != nil {
+		s.revisionReadCount.Add(1)
+	}
+	return s.Service.Do(ctx, request)
+}
+
+func (s *observedService) Open(hello kv.Hello) (kv.Session, error) {
+	session, err := s.Service.Open(hello)
+	return &observedSession{Session: session, service: s}, err
+}
+
+func (s *observedSession) Send(message *kv.SessionMessage) error {
+	for range message.Attach {
+		s.watchCount++
+		s.service.onAttach(s.watchCount)
+	}
+	return s.Session.Send(message)
+}
+
+// The client's server stops, and its slow resumption on another meets a compaction.
+func TestManyWatchesResumeDespiteACompaction(t *testing.T) {
+	t.Parallel()
+	const watchCount, compactionIndex, attachDelay = 300, 100, 10 * time.Millisecond
+	node := startNode(t)
+	writer := serveService(t, node, newMember())
+	var isResuming atomic.Bool
+	compactionDue, compacted, resumed := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	requestCompaction, reportResumption := sync.OnceFunc(func() { close(compactionDue) }), sync.OnceFunc(func() { close(resumed) })
+	attached := make(chan struct{})
+	reportAttachment := sync.OnceFunc(func() { close(attached) })
+	service := &observedService{Service: node, onAttach: func(count int) {
+		if !isResuming.Load() {
+			if count == watchCount {
+				reportAttachment()
+			}
+			return
+		}
+		switch time.Sleep(attachDelay); count {
+		case compactionIndex:
+			requestCompaction()
+			<-compacted
+		case watchCount:
+			reportResumption()
+		}
+	}}
+	address, table := serveWithTable(t, service)
+	watcher, err := clientv3.New(clientv3.Config{Endpoints: []string{address}})
+	testsupport.RequireNoError(t, err)
+	t.Cleanup(func() { watcher.Close() })
+	var watches []clientv3.WatchChan
+	for index := range watchCount {
+		watches = append(watches, watcher.Watch(writer.ctx, "key", clientv3.WithRange(fmt.Sprint("key", index))))
+	}
+	// The server confirms a watch before it attaches it.
+	<-attached
+	readCount := service.revisionReadCount.Load()
+	isResuming.Store(true)
+	otherAddress, _ := serveWithTable(t, service)
+	watcher.SetEndpoints(address, otherAddress)
+	table.CloseConnections(t.Context())
+
+	<-compactionDue
+	expected := fmt.Sprint("PUT key=v@", writer.put("key", "v").Header.Revision)
+	_, err = writer.Compact(writer.ctx, writer.put("other", "").Header.Revision)
+	close(compacted)
+	testsupport.RequireNoError(t, err)
+	for _, watch := range watches {
+		requireEqual(t, "events", receiveEvents(t, watch, 1), expected)
+	}
+	<-resumed
+	if readCount = service.revisionReadCount.Load() - readCount; readCount >= compactionIndex/2 {
+		t.Errorf("the resumption read the revision %d times, expected fewer than %d", readCount, compactionIndex/2)
+	}
+}
+
+func TestEndOfAStreamSendsProgressOnlyToWatchesThatAskedForIt(t *testing.T) {
+	t.Parallel()
+	for _, cause := range []string{"shutdown", "outage"} {
+		t.Run(cause, func(t *testing.T) {
+			t.Parallel()
+			service := &isolatableService{Service: startNode(t)}
+			f, table := serveWithOutages(t, service, service.isServing)
+			watch := f.openRawWatch(f.ctx)
+			watch.createWatch(&pb.WatchCreateRequest{Key: []byte("idle")})
+			notifiedID := watch.createWatch(&pb.WatchCreateRequest{Key: []byte("idle"), ProgressNotify: true}).WatchId
+			requireEqual(t, "watch of the first progress response", watch.receiveResponse().WatchId, notifiedID)
+			if cause == "shutdown" {
+				table.CloseConnections(f.ctx)
+			} else {
+				service.isIsolated.Store(true)
+			}
+			requireEqual(t, "watch of the last progress response", watch.receiveResponse().WatchId, notifiedID)
+			response, err := watch.stream.Recv()
+			if status.Code(err) != codes.Unavailable {
+				t.Fatalf("the server sent %v and %v, expected only Unavailable", response, err)
+			}
+		})
+	}
+}
+
+// Three streams that end with Unavailable would open the circuit breaker of the npm package for this host.
+func TestShutdownOfNpmKeepalivesCountsAsNoHostFailure(t *testing.T) {
+	t.Parallel()
+	address, table := serveWithTable(t, shortLeaseService{})
+	stream := openKeepaliveStream(t, connectNpm(t, address), 1)
+	table.CloseConnections(t.Context())
+	_, err := stream.Recv()
+	requireEqual(t, "status code", status.Code(err), codes.FailedPrecondition)
+}
+
+// shortLeaseService renews every lease for 5 s.
+type shortLeaseService struct{ kv.Service }
+
+func (shortLeaseService) Do(_ context.Context, request *kv.Request) (*kv.Response, error) {
+	return &kv.Response{Leases: []kv.Lease{{ID: request.Renew.IDs[0], TTLSeconds: 5}}}, nil
+}

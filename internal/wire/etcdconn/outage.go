@@ -1,0 +1,93 @@
+package etcdconn
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// A node or a gateway has an outage while it is not serving and completes no request. One that is not
+// serving may still forward requests, or be in an overload that no other endpoint would spare its clients.
+const (
+	checkInterval = 50 * time.Millisecond
+	// A server that is not serving reads the revision each probeInterval, so that an outage does not depend on calls.
+	probeInterval = 250 * time.Millisecond
+	probeTimeout  = 3 * time.Second
+	// OutageTimeout is the outage from which a server sends new calls elsewhere.
+	OutageTimeout = time.Second
+	// maxHandshakeDelay is how long a server that cannot serve keeps clientv3 from using a new connection. The
+	// connection is not refused, because gRPC would back off for up to 2 minutes, a client with no other endpoint must
+	// learn the reason within etcdctl's dial timeout of 2 s, and `cutover init` may come through a gRPC proxy.
+	maxHandshakeDelay = 1500 * time.Millisecond
+)
+
+// Health tells a Table whether its server can serve. Its functions must not block.
+type Health struct {
+	// Service gets the server's own reads.
+	Service   kv.Service
+	IsServing func() bool
+	// GetUnusableReason, if set, returns why the server is certain to serve no call, or "".
+	GetUnusableReason func() string
+}
+
+// Run follows health until ctx ends.
+func (t *Table) Run(ctx context.Context, health Health) {
+	var prober sync.WaitGroup
+	defer prober.Wait()
+	prober.Go(func() { wakeup.RunEvery(ctx, probeInterval, func() { t.probeService(ctx, health.Service) }) })
+	t.updateUnusableReason(health)
+	wakeup.RunEvery(ctx, checkInterval, func() {
+		t.updateUnusableReason(health)
+		if health.IsServing() {
+			t.endOutage()
+		} else {
+			t.outageCheckCount.Add(1)
+		}
+	})
+}
+
+func (t *Table) updateUnusableReason(health Health) {
+	if health.GetUnusableReason == nil {
+		return
+	}
+	if reason := health.GetUnusableReason(); reason != "" {
+		t.unusableReason.Store(&reason)
+	} else {
+		t.unusableReason.Store(nil)
+	}
+}
+
+func (t *Table) probeService(ctx context.Context, service kv.Service) {
+	if t.GetOutage() == 0 || t.isUnusable() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	if _, err := service.Do(ctx, &kv.Request{GetRevision: &kv.RevisionRequest{}}); err == nil {
+		t.endOutage()
+	}
+}
+
+func (t *Table) endOutage() {
+	if t.outageCheckCount.Load() != 0 {
+		t.outageCheckCount.Store(0)
+	}
+}
+
+// GetOutage returns the duration of the server's outage, or 0. It counts checks, which excludes a pause of this process.
+func (t *Table) GetOutage() time.Duration {
+	return time.Duration(t.outageCheckCount.Load()) * checkInterval
+}
+
+func (t *Table) isUnusable() bool { return t.unusableReason.Load() != nil }
+
+// delayHandshake returns once the server can serve, or after maxHandshakeDelay.
+func (t *Table) delayHandshake(ctx context.Context) {
+	deadline := time.Now().Add(maxHandshakeDelay)
+	for (t.isUnusable() || t.GetOutage() >= OutageTimeout) && time.Now().Before(deadline) && ctx.Err() == nil {
+		wakeup.Sleep(ctx, checkInterval)
+	}
+}

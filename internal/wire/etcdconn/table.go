@@ -1,0 +1,182 @@
+// Package etcdconn serves the gRPC connections of stock etcd clients. It lists them for the status, sheds their calls
+// in an overload, and closes them when the server cannot serve or stops, so that their clients use another server.
+package etcdconn
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/replication"
+)
+
+const (
+	// A server that stops closes one connection each closeInterval on average, and all within maxCloseSpread.
+	closeInterval  = 2 * time.Millisecond
+	maxCloseSpread = 4 * time.Second
+	// goAwayDelay lets a GOAWAY reach the client before the end of a stream, which it then reopens elsewhere.
+	goAwayDelay = 100 * time.Millisecond
+	// shutdownTimeout bounds the wait for clients to finish their calls and leave.
+	shutdownTimeout = 6 * time.Second
+	// circuitBreakerPeriod is for how long the npm package avoids a host after three failures.
+	circuitBreakerPeriod = 5 * time.Second
+	// maxListedAddressCount bounds Status.UnmanagedClients.
+	maxListedAddressCount = 100
+	// summaryLifetime lets all pollers of the status share one pass over the connections.
+	summaryLifetime = 100 * time.Millisecond
+)
+
+// Table holds the connections of one listener. The zero value is ready to use.
+type Table struct {
+	// IsGateway makes a server that stops with an npm client serve for circuitBreakerPeriod first,
+	// because in a rolling restart that client may still avoid the gateway that has just returned.
+	IsGateway bool
+
+	load callLoad
+	// unusableReason is nil unless the server can serve no call.
+	unusableReason atomic.Pointer[string]
+	// outageCheckCount counts the checks since the server last served or completed a request.
+	outageCheckCount atomic.Int64
+
+	mutex        sync.Mutex
+	isStopping   bool
+	connections  map[*connection]struct{}
+	summarizedAt time.Time
+	hosts        []replication.HostClients
+	addresses    []string
+}
+
+type connection struct {
+	address, host string
+	// library is that of the first call. A proxy may carry several on one connection, so it selects no answer.
+	library atomic.Pointer[replication.EtcdLibrary]
+	// requestClose sends GOAWAY, and closes the connection when its calls have ended. It does not block.
+	requestClose     func()
+	isCloseScheduled atomic.Bool
+	// stopSignal is closed when the streams must end, because the server stops.
+	stopSignal chan struct{}
+	// callCount is guarded by the mutex of callLoad.
+	callCount int
+}
+
+func (c *connection) getLibrary() replication.EtcdLibrary {
+	if library := c.library.Load(); library != nil {
+		return *library
+	}
+	return libraryUnknown
+}
+
+// addConnection reports whether the server accepts c.
+func (t *Table) addConnection(c *connection) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.isStopping {
+		return false
+	}
+	if t.connections == nil {
+		t.connections = map[*connection]struct{}{}
+	}
+	t.connections[c] = struct{}{}
+	return true
+}
+
+// removeConnection does nothing if c has been removed.
+func (t *Table) removeConnection(c *connection) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.connections, c)
+}
+
+// FillStatus sets the fields of status that describe etcd clients.
+func (t *Table) FillStatus(status *replication.Status) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if now := time.Now(); now.Sub(t.summarizedAt) >= summaryLifetime {
+		t.summarizedAt = now
+		t.hosts, t.addresses = t.summarizeConnections()
+	}
+	status.UnmanagedHosts, status.UnmanagedClients = t.hosts, t.addresses
+}
+
+func (t *Table) summarizeConnections() (hosts []replication.HostClients, addresses []string) {
+	type hostKey struct {
+		host    string
+		library replication.EtcdLibrary
+	}
+	counts := map[hostKey]int64{}
+	for c := range t.connections {
+		counts[hostKey{c.host, c.getLibrary()}]++
+		if len(addresses) < maxListedAddressCount {
+			addresses = append(addresses, c.address)
+		}
+	}
+	for key, count := range counts {
+		hosts = append(hosts, replication.HostClients{Host: key.host, Library: key.library, ConnectionCount: count})
+	}
+	slices.SortFunc(hosts, func(a, b replication.HostClients) int {
+		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Library, b.Library))
+	})
+	slices.Sort(addresses)
+	return hosts, addresses
+}
+
+// NewServeContext returns the context of a server that lets its clients finish their calls and leave when ctx ends.
+func (t *Table) NewServeContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	serveContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, func() {
+		defer cancel()
+		t.CloseConnections(serveContext)
+	})
+	return serveContext, func() {
+		stop()
+		cancel()
+	}
+}
+
+// CloseConnections refuses new connections and closes the others gracefully. It returns when none is left, when ctx
+// ends, or after shutdownTimeout. It must be called at most once.
+func (t *Table) CloseConnections(ctx context.Context) {
+	if t.IsGateway && t.hasNpmClient() {
+		wakeup.Sleep(ctx, circuitBreakerPeriod)
+	}
+	t.scheduleCloses()
+	ctx, cancel := context.WithTimeout(ctx, shutdownTimeout)
+	defer cancel()
+	for ctx.Err() == nil && t.countConnections() > 0 {
+		wakeup.Sleep(ctx, checkInterval)
+	}
+}
+
+func (t *Table) scheduleCloses() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.isStopping = true
+	spread := min(time.Duration(len(t.connections))*closeInterval, maxCloseSpread)
+	for c := range t.connections {
+		delay := rand.N(spread)
+		time.AfterFunc(delay, c.requestClose)
+		time.AfterFunc(delay+goAwayDelay, func() { close(c.stopSignal) })
+	}
+}
+
+func (t *Table) hasNpmClient() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for c := range t.connections {
+		if c.getLibrary() == replication.LibraryNode {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *Table) countConnections() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.connections)
+}
