@@ -13,7 +13,7 @@ groups:
     operations:
       - {type: lock, keyspace: locks, rate_per_s: 500, duration_s: 3600}
     leases:
-      - {keyspace: services, lease_count: 1000, ttl_s: 3}
+      - {keyspace: services, lease_count: 1000, ttl_s: 5}
 steps:
   - action: wait
     duration_s: 1

@@ -13,7 +13,7 @@ groups:
       - {type: delete, keyspace: state, rate_per_s: 200, batch_size: 5}
       - {type: lock, keyspace: locks, rate_per_s: 200, duration_s: 0.02}
     leases:
-      - {keyspace: members, lease_count: 3000, ttl_s: 3}
+      - {keyspace: members, lease_count: 3000, ttl_s: 5}
   readers:
     client_count: 8
     operations:

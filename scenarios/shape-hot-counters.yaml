@@ -18,7 +18,7 @@ groups:
       - {keyspace: counters, scope: key, watch_count: 100}
       - {keyspace: members, scope: keyspace, watch_count: 100}
     leases:
-      - {keyspace: members, lease_count: 600, ttl_s: 4}
+      - {keyspace: members, lease_count: 600, ttl_s: 5}
   far: {<<: *default_group, client_count: 200}
 steps:
   - action: wait

@@ -1,4 +1,4 @@
-# Values up to 1 MiB, large batches and large ranges, beside a group of small requests and 2 s leases that they must not delay.
+# Values up to 1 MiB, large batches and large ranges, beside a group of small requests and 5 s leases that they must not delay.
 compaction_interval_s: 5
 keyspaces:
   blobs: {key_count: 400, prefix_count: 20, value_bytes: {16384: 60, 262144: 30, 1048576: 10}, zipf_exponent: 0.5}
@@ -21,7 +21,7 @@ groups:
       - {keyspace: blobs, scope: keyspace, watch_count: 2, max_events_per_s: 1}
       - {keyspace: rows, scope: prefix, watch_count: 20}
     leases:
-      - {keyspace: members, lease_count: 20, ttl_s: 2}
+      - {keyspace: members, lease_count: 20, ttl_s: 5}
   interactive:
     client_count: 500
     operations:
@@ -30,7 +30,7 @@ groups:
     watches:
       - {keyspace: small, scope: key, watch_count: 1000}
     leases:
-      - {keyspace: members, lease_count: 500, ttl_s: 2}
+      - {keyspace: members, lease_count: 500, ttl_s: 5}
 steps:
   - {action: wait, duration_s: 2}
   - {action: seed, timeout_s: 30}

@@ -1,4 +1,4 @@
-# Twelve groups of 1 to 4,000 clients, 2 s TTLs, short client lifetimes, and a killed group whose 12,000 leases expire together.
+# Twelve groups of 1 to 4,000 clients, 5 s TTLs, short client lifetimes, and a killed group whose 12,000 leases expire together.
 compaction_interval_s: 2
 keyspaces:
   state: {key_count: 20000, prefix_count: 100, value_bytes: {256: 1}, zipf_exponent: 0.7}
@@ -11,7 +11,7 @@ groups:
       - {type: put, keyspace: state, rate_per_s: 50}
       - {type: lock, keyspace: locks, rate_per_s: 10, duration_s: 0.2}
     leases:
-      - {keyspace: services, lease_count: 1, ttl_s: 2}
+      - {keyspace: services, lease_count: 1, ttl_s: 5}
   fleet:
     client_count: 4000
     client_lifetime_s: 20
@@ -23,11 +23,11 @@ groups:
     watches:
       - {keyspace: services, scope: prefix, watch_count: 2000}
     leases:
-      - {keyspace: services, lease_count: 4000, ttl_s: 2}
+      - {keyspace: services, lease_count: 4000, ttl_s: 5}
   jobs:
     client_count: 1000
     leases:
-      - {keyspace: services, lease_count: 12000, ttl_s: 2}
+      - {keyspace: services, lease_count: 12000, ttl_s: 5}
   idle: {client_count: 50}
   team_1: {<<: *small_group, client_count: 2}
   team_2: {<<: *small_group, client_count: 3}

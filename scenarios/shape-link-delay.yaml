@@ -13,7 +13,7 @@ groups:
     watches:
       - {keyspace: state, scope: key, watch_count: 2000}
     leases:
-      - {keyspace: members, lease_count: 500, ttl_s: 2}
+      - {keyspace: members, lease_count: 500, ttl_s: 5}
   group_2: *default_group
 steps:
   - action: wait

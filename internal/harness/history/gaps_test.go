@@ -109,3 +109,27 @@ func TestJumpNeedsACause(t *testing.T) {
 		{"servers that the harness did not start", nil, jumpAfter(func(s *script) { s.manifest.HasUnknownFaults = true })},
 	})
 }
+
+func TestJumpRestartsTheTTLOfADeadLease(t *testing.T) {
+	jumpEnd := kv.Revision(testOrigin.UnixMicro())
+	expireAfter := func(beforeJump, afterJump microseconds) func(*script) {
+		return func(s *script) {
+			s.manifest.Limits.MaxLeaseExpiryDelayMS = new(1000.0)
+			s.addFaultWindow("source", 0, 0)
+			put := grantLeaseKey(s)
+			s.writers[0].CrashClient(s.alice.id)
+			s.now += beforeJump
+			s.bob.getKey(keyA, 2)
+			s.bob.getKey(keyA, jumpEnd)
+			s.now += afterJump
+			s.bob.getKey(keyA, jumpEnd)
+			s.observeEvents(put, s.applyDelete(leaseKey, jumpEnd+1))
+		}
+	}
+	const onTime, late = scriptTTL + 990*millisecond, scriptTTL + 1010*millisecond
+	runScriptCases(t, []scriptCase{
+		{"within the limit on both sides", nil, expireAfter(onTime, onTime)},
+		{"late before the jump", []Rule{RuleLeaseExpiry}, expireAfter(late, 0)},
+		{"late after the jump", []Rule{RuleLeaseExpiry}, expireAfter(0, late)},
+	})
+}

@@ -218,11 +218,19 @@ func (s *site) verifyExpiryDelay(l *lease) float64 {
 	if l.missingSent < hadKeysUntil {
 		renewed = max(renewed, l.missingSent)
 	}
-	delay := max(0, hadKeysUntil-s.clockError-renewed-l.ttl).getMilliseconds()
+	// A jump restarts every TTL. What the lease was overdue before it still counts.
+	var overdue microseconds
+	for index, span := range s.spans[1:] {
+		if span.first <= revision {
+			overdue = max(overdue, s.getFacts(s.spans[index].last).currentUntil-s.clockError-renewed-l.ttl)
+			renewed = max(renewed, s.getFacts(span.first).firstSeen.time)
+		}
+	}
+	delay := max(overdue, hadKeysUntil-s.clockError-renewed-l.ttl).getMilliseconds()
 	if limit := s.Limits.MaxLeaseExpiryDelayMS; limit != nil && delay > *limit {
 		s.addViolation(RuleLeaseExpiry, subject{client: l.owner, revision: revision, time: hadKeysUntil},
-			"%v was last renewed at %s and still had keys at %s, %.1f ms past its TTL; the limit is %g ms",
-			l, s.formatTime(renewed), s.formatTime(hadKeysUntil), delay, *limit)
+			"%v had keys %.1f ms past its TTL; the limit is %g ms. Its TTL last restarted at %s, and it still had keys at %s",
+			l, delay, *limit, s.formatTime(renewed), s.formatTime(hadKeysUntil))
 	}
 	return delay
 }

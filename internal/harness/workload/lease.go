@@ -13,7 +13,7 @@ import (
 	"github.com/zorvanne/cutover/client/concurrency"
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/harness/history"
-	"github.com/zorvanne/cutover/internal/replication"
+	storelease "github.com/zorvanne/cutover/internal/state/lease"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -40,12 +40,8 @@ type heldLease struct {
 
 // establishLease grants a lease and writes its key. The library renews it.
 func (a *actor) establishLease(spec leaseSpec, random *rand.Rand) error {
-	// The store counts TTLs in whole seconds.
-	ttl := time.Duration(math.Ceil(spec.ttl.Seconds())) * time.Second
-	if _, isStock := a.driver.(*etcdDriver); isStock {
-		// The history must have the TTL that the server grants.
-		ttl = max(ttl, replication.MinClientv3TTLSeconds*time.Second)
-	}
+	// The history must have the TTL that the store grants.
+	ttl := time.Duration(max(math.Ceil(spec.ttl.Seconds()), storelease.MinTTLSeconds)) * time.Second
 	var lease *grantedLease
 	err := a.retry(func() error {
 		_, err := a.recordCall(&history.Invocation{Type: history.Grant, TTL: ttl}, func(_ history.OperationID, reply *history.Reply) (err error) {
