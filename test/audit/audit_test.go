@@ -27,8 +27,9 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("audit-seed", 1, "seed of the first run")
-	runCount  = flag.Uint64("audit-runs", 2, "number of runs, with consecutive seeds")
+	firstSeed  = flag.Uint64("audit-seed", 1, "seed of the first run")
+	runCount   = flag.Uint64("audit-runs", 2, "number of runs, with consecutive seeds")
+	binaryPath = flag.String("audit-binary", "", "absolute path of the cutover binary to test, instead of a build of this tree")
 
 	groups       = []string{"group_1", "group_2"}
 	stepSeed     = core.Step{Action: core.ActionSeed}
@@ -64,6 +65,9 @@ type auditRun struct {
 }
 
 func buildBinary(t *testing.T) string {
+	if *binaryPath != "" {
+		return *binaryPath
+	}
 	binary := filepath.Join(t.TempDir(), "cutover")
 	if output, err := exec.Command("go", "build", "-o", binary, "../../cmd/cutover").CombinedOutput(); err != nil {
 		t.Fatalf("go build: %v\n%s", err, output)
@@ -80,7 +84,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			r.startTopology()
 			bridgeRestarts := []func(context.Context) error{r.replaceBridge(0), r.replaceBridge(1)}
 			r.requireSuccess(r.monitor.WaitUntilReady(t.Context()))
-			r.connectActors()
+			r.connectActors(longTTL)
 			r.recordMigration(bridgeRestarts)
 			t.Log(summarizeRecord(&r.recorder.record))
 			r.reportViolations(checkRecord(&r.recorder.record))

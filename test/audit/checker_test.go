@@ -48,11 +48,13 @@ func checkRecord(r *record) []violation {
 	c.mergeWatches()
 	c.findGaps()
 	c.replayRevisions()
+	c.checkFinalState()
 	c.resolveStockConflicts()
 	c.checkOperations()
 	c.checkOrder()
 	c.checkWatches()
-	c.checkLocks()
+	c.checkHolds()
+	c.checkArrivalOrder()
 	c.checkObservers()
 	c.checkLeases()
 	c.checkSteps()
@@ -105,6 +107,11 @@ func (c *checker) replayRevisions() {
 		}
 	}
 	c.keys = slices.Sorted(maps.Keys(c.versions))
+}
+
+func (c *checker) checkFinalState() {
+	remaining := c.listEntries(lockPrefix, c.FinalRevision)
+	c.require(len(remaining) == 0, "no ownerless key", "%+v remain after all contenders have returned", remaining)
 	expected := c.listEntries(rootPrefix, c.FinalRevision)
 	c.require(slices.Equal(c.FinalEntries, expected), "P1 final state", "the target holds %+v, expected %+v", c.FinalEntries, expected)
 }

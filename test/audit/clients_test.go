@@ -72,7 +72,7 @@ func (r *auditRun) connectStock(a *actor, config clientv3.Config) (disconnect fu
 	config.DialOptions = []grpc.DialOption{grpc.WithContextDialer(a.gate.dialAddress)}
 	stock, err := clientv3.New(config)
 	r.requireSuccess(err)
-	a.driver, a.localReadKind = stockDriver{stock, r.actors[0].driver}, kindSerializableRead
+	a.driver, a.localReadKind = stockDriver{stock}, kindSerializableRead
 	return func() { _ = stock.Close() }
 }
 
@@ -83,7 +83,8 @@ func (r *auditRun) listStockEndpoints() []string {
 	return r.getSite().ListGateways()
 }
 
-func (r *auditRun) connectActors() {
+// connectActors gives each client a lease of keptTTL, which it keeps renewing.
+func (r *auditRun) connectActors(keptTTL time.Duration) {
 	ctx, cancel := context.WithTimeout(r.t.Context(), progressTimeout)
 	defer cancel()
 	site := r.getSite()
@@ -112,7 +113,7 @@ func (r *auditRun) connectActors() {
 		r.recorder.record.FirstRevision = int64(revision) + 1
 	}
 	for _, a := range r.actors {
-		r.requireSuccess(a.createLongLease(ctx))
+		r.requireSuccess(a.createLongLease(ctx, keptTTL))
 	}
 }
 

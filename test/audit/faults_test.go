@@ -183,6 +183,8 @@ func (r *auditRun) replaceBridge(index int) (restart func(context.Context) error
 type connectionGate struct {
 	dialer       net.Dialer
 	stalledUntil atomic.Pointer[time.Time]
+	// losesReplies lets requests pass. A connection that receives anything meanwhile is silent, and breaks afterwards.
+	losesReplies atomic.Bool
 }
 
 type gatedConnection struct {
@@ -206,7 +208,11 @@ func (g *connectionGate) waitUntilOpen() {
 
 func (c gatedConnection) Read(buffer []byte) (int, error) {
 	defer c.gate.waitUntilOpen()
-	return c.Conn.Read(buffer)
+	count, err := c.Conn.Read(buffer)
+	for ; c.gate.losesReplies.Load(); time.Sleep(10 * time.Millisecond) {
+		count, err = 0, syscall.ECONNRESET
+	}
+	return count, err
 }
 
 func (c gatedConnection) Write(data []byte) (int, error) {

@@ -104,7 +104,7 @@ func TestCheckerJudgesRecordsWithGap(t *testing.T) {
 			r.Watches[index].Batches = append(r.Watches[index].Batches, batch)
 		}
 		planted.plant(r)
-		checkPlantedRecord(t, r, planted.name, planted.rule)
+		requireRule(t, checkRecord(r), planted.name, planted.rule)
 	}
 }
 
@@ -145,14 +145,13 @@ func TestCheckerJudgesCompactionBeforeJump(t *testing.T) {
 			r.Watches[index].Batches = append(r.Watches[index].Batches, eventBatch{200, []entry{first}})
 		}
 		planted.plant(r)
-		checkPlantedRecord(t, r, planted.name, planted.rule)
+		requireRule(t, checkRecord(r), planted.name, planted.rule)
 	}
 }
 
-// checkPlantedRecord requires a violation of rule in r, or none at all if rule is empty.
-func checkPlantedRecord(t *testing.T, r *record, name, rule string) {
+// requireRule requires a violation of rule, or none at all if rule is empty.
+func requireRule(t *testing.T, violations []violation, name, rule string) {
 	t.Helper()
-	violations := checkRecord(r)
 	if found := slices.ContainsFunc(violations, func(found violation) bool { return found.rule == rule }); !found && (rule != "" || len(violations) > 0) {
 		t.Errorf("%s: violations are %v, expected rule %q", name, violations, rule)
 	}

@@ -39,6 +39,8 @@ type contender interface {
 	getKey() string
 	// getDeadline returns the time until which the client guarantees exclusion, or a zero time.
 	getDeadline() time.Time
+	// isHeld reports whether the client still believes in its acquisition.
+	isHeld() bool
 	releaseKey(ctx context.Context)
 	abandonLease()
 }
@@ -237,6 +239,8 @@ func (c libraryContender) getDeadline() time.Time {
 	}
 	return time.Time{}
 }
+
+func (c libraryContender) isHeld() bool { return !c.getDeadline().IsZero() }
 
 // releaseKey ignores errors, because a release continues in the background.
 func (c libraryContender) releaseKey(ctx context.Context) {

@@ -16,9 +16,10 @@ const (
 	progressTimeout = 60 * time.Second
 	// stockTimeout ends a call of clientv3, which does not leave a silent endpoint by itself.
 	stockTimeout = 4 * time.Second
-	shortTTL     = 2 * time.Second
-	longTTL      = 15 * time.Second
-	hotKeyCount  = 3
+	// shortTTL is the store's minimum, to which it raises raisedTTL.
+	shortTTL, raisedTTL = 5 * time.Second, 2 * time.Second
+	longTTL             = 15 * time.Second
+	hotKeyCount         = 3
 	// A paged read lasts long enough for a move, an epoch change or a fault to fall between its pages.
 	pageSize, pageInterval = 2, 100 * time.Millisecond
 )
@@ -207,7 +208,7 @@ func (a *actor) runStockGrants(ctx context.Context, stock stockDriver, seed uint
 	for index := uint64(1); ctx.Err() == nil; index++ {
 		group.Go(func() {
 			a.recordShortLease(ctx, rand.New(rand.NewPCG(seed, index)), fmt.Sprint("own-", index), func(ctx context.Context) (int64, time.Duration, error) {
-				return stock.sendGrant(ctx, shortTTL)
+				return stock.sendGrant(ctx, raisedTTL)
 			})
 		})
 		sleepFor(ctx, drawDuration(random, 500*time.Millisecond))
@@ -216,7 +217,7 @@ func (a *actor) runStockGrants(ctx context.Context, stock stockDriver, seed uint
 
 // recordShortLease renews a lease a few times, some of them after the TTL that grantLease returns, and abandons or revokes it.
 func (a *actor) recordShortLease(ctx context.Context, random *rand.Rand, keySuffix string, grantLease func(context.Context) (int64, time.Duration, error)) {
-	ctx, cancel := context.WithTimeout(ctx, 2*stockTimeout)
+	ctx, cancel := context.WithTimeout(ctx, 4*shortTTL)
 	defer cancel()
 	grantSentAt := a.recorder.getTime()
 	id, ttl, err := grantLease(ctx)
@@ -238,12 +239,12 @@ func (a *actor) recordShortLease(ctx context.Context, random *rand.Rand, keySuff
 }
 
 // createLongLease attaches a key to a lease that must outlive the run.
-func (a *actor) createLongLease(ctx context.Context) error {
-	id, err := a.driver.keepLease(ctx, longTTL)
+func (a *actor) createLongLease(ctx context.Context, ttl time.Duration) error {
+	id, err := a.driver.keepLease(ctx, ttl)
 	if err != nil {
 		return err
 	}
-	put := a.recordOperation(operation{Kind: kindPut, Key: rootPrefix + "kept/" + a.name, Value: a.createValue(0), Lease: id, MustSucceed: true}, progressTimeout)
+	put := a.recordOperation(operation{Kind: kindPut, Key: keptPrefix + a.name, Value: a.createValue(0), Lease: id, MustSucceed: true}, progressTimeout)
 	a.recorder.updateRecord(func(r *record) { r.Leases = append(r.Leases, leaseRecord{Client: a.name, Key: put.Key}) })
 	return nil
 }

@@ -43,7 +43,7 @@ func (c *checker) hasAcquiredBeforeLoss(o *operation) bool {
 	})
 }
 
-func (c *checker) checkLocks() {
+func (c *checker) checkHolds() {
 	previousHolds := map[string]lockHold{}
 	for _, hold := range slices.SortedFunc(slices.Values(c.Holds), func(a, b lockHold) int { return cmp.Compare(a.Start, b.Start) }) {
 		previous := previousHolds[hold.Name]
@@ -51,14 +51,15 @@ func (c *checker) checkLocks() {
 		c.require(hold.Token > previous.Token, "P4 token order", "%+v follows %+v", hold, previous)
 		previousHolds[hold.Name] = hold
 	}
+}
+
+func (c *checker) checkArrivalOrder() {
 	for _, o := range c.Operations {
 		if o.GuardKey != "" && o.HadEffect {
 			holder := c.getHolder(path.Dir(o.GuardKey), o.Revision)
 			c.require(holder.Key == o.GuardKey || c.hasAcquiredBeforeLoss(&o), "P4 arrival order", "%+v, but the oldest contender is %+v", o, holder)
 		}
 	}
-	remaining := c.listEntries(lockPrefix, c.FinalRevision)
-	c.require(len(remaining) == 0, "no ownerless key", "%+v remain after all contenders have returned", remaining)
 }
 
 func (c *checker) checkObservers() {

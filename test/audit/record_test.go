@@ -14,6 +14,7 @@ const (
 	rootPrefix     = "/audit/"
 	dataPrefix     = rootPrefix + "data/"
 	leasePrefix    = rootPrefix + "lease/"
+	keptPrefix     = rootPrefix + "kept/"
 	counterKey     = dataPrefix + "counter"
 	transactionKey = dataPrefix + "transaction"
 	// resourcePrefix has one key for each lock, which its holders write.
@@ -169,6 +170,20 @@ type faultRecord struct {
 	IsCovered bool
 }
 
+// lossRecord is an operator's command that declares the loss of the latest writes, and starts a branch of the history.
+type lossRecord struct {
+	Name string
+	// The branch must continue from one revision between MinKeptRevision and MaxKeptRevision.
+	MinKeptRevision, MaxKeptRevision int64
+	// CopiedAt is the end of the copy of a data directory, or 0. Its uncommitted writes may take effect on the branch.
+	CopiedAt time.Duration
+	// FailedAt precedes the failure of the previous primary, and ServedAt follows the first reply from the branch.
+	FailedAt, ServedAt time.Duration
+	// BaseRevision is the first readable revision of the branch, and BaseEntries the state at it.
+	BaseRevision int64
+	BaseEntries  []entry
+}
+
 type record struct {
 	// FirstRevision is the first revision of a key under rootPrefix. It is set before the load starts.
 	FirstRevision int64
@@ -186,6 +201,7 @@ type record struct {
 	Refusals    []refusalRecord
 	// Steps lists the steps whose outcome reached their caller.
 	Steps, AuditLog []stepResult
+	Losses          []lossRecord
 	// LostDeletions lists the deletions that a restore has lost.
 	LostDeletions []entry
 	// BackupAt is when the backup of a restore began, or 0. What was seen before is common to all branches.

@@ -390,7 +390,7 @@ func TestRestartsAndRestores(t *testing.T) {
 			if c.isSecond {
 				r.prepareSecondMigration()
 			}
-			r.connectActors()
+			r.connectActors(longTTL)
 			r.recordRestart(c)
 			t.Log(summarizeRecord(&r.recorder.record))
 			r.reportViolations(checkRestartRecord(r.recorder.record, c))
@@ -553,10 +553,7 @@ func TestCheckerJudgesRecordsWithLostRevisions(t *testing.T) {
 			r.Watches[index].Batches = append(r.Watches[index].Batches, laterBatch)
 		}
 		r.Watches = append(r.Watches, watchRecord{Client: "late", Prefix: rootPrefix, StartRevision: nextRevision, Batches: planted.batches, IsCompacted: planted.batches != nil})
-		violations := checkRestartRecord(*r, restartCase{isLossy: planted.isLossy})
-		if found := slices.ContainsFunc(violations, func(found violation) bool { return found.rule == planted.rule }); !found && (planted.rule != "" || len(violations) > 0) {
-			t.Errorf("%s: violations are %v, expected rule %q", planted.name, violations, planted.rule)
-		}
+		requireRule(t, checkRestartRecord(*r, restartCase{isLossy: planted.isLossy}), planted.name, planted.rule)
 	}
 }
 
@@ -596,10 +593,7 @@ func TestCheckerBoundsTheExemptionsOfALoss(t *testing.T) {
 		{"etcd watch is compacted by a gap without loss", "P3 explicit end", false, createRecord(waiterRevision, nil, idle)},
 		{"abandoned watch misses an event before the backup", "P3 exactly once", true, createRecord(waiterRevision, lost, watchRecord{Prefix: idlePrefix, StartRevision: 2, Cursor: jumpEnd - 1})},
 	} {
-		violations := checkRestartRecord(planted.record, restartCase{isLossy: true, isRevived: planted.isRevived})
-		if found := slices.ContainsFunc(violations, func(found violation) bool { return found.rule == planted.rule }); !found && (planted.rule != "" || len(violations) > 0) {
-			t.Errorf("%s: violations are %v, expected rule %q", planted.name, violations, planted.rule)
-		}
+		requireRule(t, checkRestartRecord(planted.record, restartCase{isLossy: true, isRevived: planted.isRevived}), planted.name, planted.rule)
 	}
 }
 

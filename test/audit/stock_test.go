@@ -13,16 +13,10 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
-
-	"github.com/zorvanne/cutover/internal/replication"
 )
 
 // stockDriver is etcd's own client. Any error of a write leaves its outcome unknown.
-type stockDriver struct {
-	*clientv3.Client
-	// library grants the leases that are shorter than clientv3's minimum, so that a client stall can outlast them.
-	library driver
-}
+type stockDriver struct{ *clientv3.Client }
 
 func convertStockEntry(keyValue *mvccpb.KeyValue) entry {
 	if keyValue == nil {
@@ -145,9 +139,6 @@ func (d stockDriver) runWatch(ctx context.Context, watch *watchRecord, onStart f
 }
 
 func (d stockDriver) grantLease(ctx context.Context, ttl time.Duration) (int64, error) {
-	if ttl < replication.MinClientv3TTLSeconds*time.Second {
-		return d.library.grantLease(ctx, ttl)
-	}
 	id, _, err := d.sendGrant(ctx, ttl)
 	return id, err
 }
@@ -250,6 +241,15 @@ func (c stockContender) getKey() string { return c.key }
 
 // getDeadline returns a zero time: etcd's recipes guarantee exclusion only to a guarded write.
 func (stockContender) getDeadline() time.Time { return time.Time{} }
+
+func (c stockContender) isHeld() bool {
+	select {
+	case <-c.session.Done():
+		return false
+	default:
+		return true
+	}
+}
 
 // releaseKey ignores errors, because the lease expires after one.
 func (c stockContender) releaseKey(ctx context.Context) {
