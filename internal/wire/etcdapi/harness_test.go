@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -163,7 +164,7 @@ func (w rawWatch) cancelWatch(id int64) {
 
 // connectNpm returns a connection with the user agent of the npm package.
 func connectNpm(t *testing.T, address string) *grpc.ClientConn {
-	return connectRaw(t, address, grpc.WithUserAgent("grpc-node-js/1.9.0"))
+	return connectRaw(t, strings.TrimPrefix(address, "http://"), grpc.WithUserAgent("grpc-node-js/1.9.0"))
 }
 
 // openKeepaliveStream returns a stream that has renewed the lease id once.

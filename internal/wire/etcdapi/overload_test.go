@@ -14,7 +14,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -97,20 +96,12 @@ func TestGreedyClientIsShedAndOpensKeepaliveStreams(t *testing.T) {
 	npm := connectNpm(t, greedy.Endpoints()[0])
 	put := &pb.PutRequest{Key: []byte("k")}
 	var calls errgroup.Group
-	// On a slow machine the last calls of the backlog are already shed.
-	var shedCount atomic.Int64
 	for range backlogCount {
-		for _, connection := range []*grpc.ClientConn{greedy.ActiveConnection(), npm} {
-			calls.Go(func() error {
-				if _, err := pb.NewKVClient(connection).Put(greedy.ctx, put); err != nil {
-					shedCount.Add(1)
-				}
-				return nil
-			})
-		}
+		calls.Go(func() error { _, err := greedy.Put(greedy.ctx, "k", "v"); return err })
+		calls.Go(func() error { _, err := pb.NewKVClient(npm).Put(greedy.ctx, put); return err })
 	}
 	waitForHeldCount := func(count int64) {
-		testsupport.WaitUntil(t, testTimeout, "the calls have arrived", func() bool { return service.heldCount.Load()+shedCount.Load() == count })
+		testsupport.WaitUntil(t, testTimeout, "the calls have arrived", func() bool { return service.heldCount.Load() == count })
 	}
 	waitForHeldCount(2 * backlogCount)
 	time.Sleep(burstDuration)
