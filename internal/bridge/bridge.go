@@ -13,15 +13,14 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/cluster"
+	"github.com/zorvanne/cutover/internal/flow/headroom"
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
 // idleInterval is how often a task with nothing to do looks at the clusters' status.
 const idleInterval = 25 * time.Millisecond
 
-// pageInterval is the time that a page of 1 MiB gets at the full rate of a seed or a backlog. That is about
-// 88,000 changes of the planned sizes a second, which a standby's node can apply; see journal/mirror-throughput.md.
-const pageInterval = 14 * time.Millisecond
+const pageInterval = headroom.PageInterval
 
 // The fault points of a bridge; see package fault.
 const (

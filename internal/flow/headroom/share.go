@@ -26,6 +26,10 @@ const (
 	siteMoveDuration = 10 * time.Second
 )
 
+// PageInterval is the time that a page of 1 MiB gets at the full rate of a seed, a backlog or a backup. That is about
+// 88,000 changes of the planned sizes a second, which a standby's node can apply; see journal/mirror-throughput.md.
+const PageInterval = 14 * time.Millisecond
+
 // catchUpFactor is how much faster than the primary writes a backlog is copied, at least.
 const catchUpFactor = 2
 
