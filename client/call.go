@@ -44,6 +44,8 @@ type call struct {
 	request kv.Request
 	isSent  bool
 	isWrite bool
+	// isRelayed means that another client has numbered and stamped request.
+	isRelayed bool
 	// window indexes Client.windows, except in a renewal. stall is the last one in which the call got a turn, or nil.
 	window int
 	stall  *renewalStall
@@ -72,6 +74,11 @@ func (c *Client) Do(ctx context.Context, request *kv.Request) (*kv.Response, err
 func (c *Client) executeCall(ctx context.Context, request *kv.Request, timeUntilLapse time.Duration) (*kv.Response, error) {
 	k := &call{client: c, request: *request, isWrite: request.IsWrite(), timeUntilLapse: timeUntilLapse}
 	k.request.Group, k.request.ID, k.request.OldestPending, k.request.Timeout = c.config.Group, kv.RequestID{}, 0, 0
+	return k.execute(ctx)
+}
+
+func (k *call) execute(ctx context.Context) (*kv.Response, error) {
+	c, request := k.client, &k.request
 	if err := k.request.Validate(); err != nil {
 		return nil, err
 	}
@@ -86,7 +93,7 @@ func (c *Client) executeCall(ctx context.Context, request *kv.Request, timeUntil
 		defer c.releaseCredit(window)
 		defer k.releaseTurn()
 	}
-	if k.isWrite {
+	if k.isWrite && !k.isRelayed {
 		k.request.ID, k.request.OldestPending = c.writer.beginWrite()
 		defer c.writer.endWrite(k.request.ID.Sequence)
 	}
@@ -130,6 +137,9 @@ func (k *call) retryUntilDone(ctx context.Context) (*kv.Response, error) {
 		avoided = 0
 		switch failure := kv.ConvertError(err); failure.Code {
 		case kv.CodeFenced:
+			if k.isRelayed {
+				return nil, err
+			}
 			c.router.HandleAssignment(failure.Assignment)
 			c.stepRouter(time.Now())
 			if c.router.GetAssignment().Epoch == k.request.GroupEpoch {
@@ -184,7 +194,7 @@ func (k *call) getRerouted(s *session) chan struct{} {
 // meanwhile. isCancelled is true if ctx or the router ended the attempt.
 func (k *call) sendAttempt(ctx context.Context, s *session, now time.Time) (_ *kv.Response, isCancelled bool, _ error) {
 	c := k.client
-	if !k.isSent {
+	if !k.isSent && !k.isRelayed {
 		if k.isSent = true; k.isWrite || !k.request.Monotonic || k.request.Floor < c.floor {
 			k.request.Floor = c.floor
 		}
@@ -192,7 +202,9 @@ func (k *call) sendAttempt(ctx context.Context, s *session, now time.Time) (_ *k
 			k.request.FloorSequence = c.floorSequence
 		}
 	}
-	k.request.GroupEpoch = c.router.GetAssignment().Epoch
+	if !k.isRelayed {
+		k.request.GroupEpoch = c.router.GetAssignment().Epoch
+	}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		k.request.Timeout = max(deadline.Sub(now), 1)
 	}

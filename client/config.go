@@ -38,6 +38,8 @@ type Config struct {
 	TraceRenewal func(lease kv.LeaseID) func(Renewal)
 	// Logger gets an error when the client refuses a cluster that holds another keyspace. The default is slog.Default().
 	Logger *slog.Logger
+	// IsForwarder is set only by a node that forwards its clients to the gateways.
+	IsForwarder bool
 }
 
 func (c *Config) validate() error {

@@ -169,7 +169,7 @@ func (c *Client) executeAction(action route.Action) {
 
 // runSession owns a session's connection from the dial to the close.
 func (c *Client) runSession(ctx context.Context, s *session) {
-	hello := kv.Hello{Client: c.id, Group: c.config.Group, IdleInterval: route.IdleInterval}
+	hello := kv.Hello{Client: c.id, Group: c.config.Group, Unmanaged: c.config.IsForwarder, IdleInterval: route.IdleInterval}
 	opened, err := c.open(ctx, s.cluster, s.address, hello, func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()

@@ -28,6 +28,8 @@ type Command struct {
 	Discard *Position `field:"9"`
 	// Compare sets Control.Comparison.
 	Compare *CompareCommand `field:"11"`
+	// Topology replaces Control.Topology if its version is higher. It has no effect below feature version 4.
+	Topology *Topology `field:"40"`
 	// MinRevision may accompany Resume or Transition. It is the lowest revision that the jump must reach, whatever the node's clock.
 	MinRevision kv.Revision `field:"12"`
 	// Ballot may accompany any command. By itself it only yields a status that follows every earlier command.

@@ -39,6 +39,10 @@ func (m *Machine) applyControl(logged *Command) *kv.Error {
 		m.fence(command.Fence)
 	case command.Discard != nil:
 		return m.discard(*command.Discard)
+	case command.Topology != nil && m.control.GetFeatureVersion() >= version.Version4:
+		if command.Topology.Version > m.control.Topology.Version {
+			m.control.Topology = *command.Topology
+		}
 	case command.Ballot == 0:
 		return kv.NewError(kv.CodeInvalidRequest, "replication command has no known field set")
 	}

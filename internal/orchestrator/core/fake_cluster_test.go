@@ -91,6 +91,10 @@ func (c *fakeCluster) applyChange(change replication.Change) {
 func (c *fakeCluster) executeCommand(command *replication.Command) error {
 	isPrimary, current := c.control.IsPrimary(c.Name), c.control.Configuration
 	switch transition, update, seed := command.Transition, command.Route, command.OpenLink; {
+	case command.Topology != nil:
+		if command.Topology.Version > c.control.Topology.Version {
+			c.control.Topology = *command.Topology
+		}
 	case command.Fence != nil:
 		if c.control.HoldsCopy() && command.Fence.Configuration == current {
 			c.control.Phase, c.control.Link.State, c.control.LaterEpoch = replication.PhaseFenced, replication.LinkBroken, command.Fence.LaterEpoch
