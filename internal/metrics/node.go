@@ -47,6 +47,7 @@ func (n Node) writeMetrics(output sampleWriter) {
 	w.writeGauge("node_peer_contact_age_seconds", "Time since the other cluster last answered through a bridge.", n.PeerContactAge.Seconds())
 	w.writeGauge("node_write_latency_seconds", "Longest wait of a write on this node in the last second.", n.WriteLatency.Seconds())
 	w.writeGauge("node_queue_delay_seconds", "Recent wait for admission of a group that is within its fair share.", n.QueueDelay.Seconds())
+	w.writeGauge("node_last_backup_timestamp_seconds", "Unix time of the last backup that this process wrote, or 0.", float64(n.LastBackupUnixMicroseconds)/1e6)
 	w.writeCounter("node_expired_leases_total", "Leases that expired.", n.ExpiredLeaseCount)
 	w.writeCounter("node_failed_requests_total", "Requests that ended as unavailable.", n.FailedRequestCount)
 	var etcdConnectionCount int64

@@ -60,4 +60,6 @@ type SeedCommand struct {
 	Link Link `field:"2"`
 	// History is the primary's. BeginSeed is refused if it would erase a released change that History lacks.
 	History History `field:"3"`
+	// IsRestore makes BeginSeed await the image of a restore, which only an empty cluster does. Only Link.SeedID is then set.
+	IsRestore bool `field:"35"`
 }

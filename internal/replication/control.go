@@ -114,6 +114,8 @@ type Control struct {
 	// LockDelayEnd, unless 0, is the reading of the lease clock until which a transaction may not put a key with a lease.
 	// A history has been lost, and the holder of a lock in it may not have noticed yet.
 	LockDelayEnd LeaseTime `field:"48" json:"lock_delay_end_ns,omitempty"`
+	// Restore describes the latest restore or import, or is zero.
+	Restore RestoreRecord `field:"35" json:"restore,omitzero"`
 }
 
 // RestartID identifies one restart of a cluster's quorum. It is not 0.

@@ -114,6 +114,10 @@ type Status struct {
 	BuildVersion version.Number `field:"54" json:"build_version"`
 	// Instance is 0 until the node has joined its cluster.
 	Instance InstanceID `field:"45" json:"instance,omitempty"`
+	// UnixMicroseconds is the node's clock.
+	UnixMicroseconds int64 `field:"35" json:"-"`
+	// LastBackupUnixMicroseconds is the time of the last backup that this process has written, or 0.
+	LastBackupUnixMicroseconds int64 `field:"36" json:"last_backup_unix_microseconds,omitempty"`
 }
 
 // StatusRequest is the request of Endpoint.GetStatus.

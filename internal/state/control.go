@@ -26,6 +26,8 @@ func (m *Machine) applyControl(logged *Command) *kv.Error {
 		return m.applyRouteUpdate(*command.Route)
 	case command.OpenLink != nil:
 		return m.openLink(command.OpenLink)
+	case command.BeginSeed != nil && command.BeginSeed.IsRestore:
+		return m.beginRestore(command.BeginSeed.Link.SeedID)
 	case command.BeginSeed != nil:
 		return m.beginSeed(command.BeginSeed, logged.isUnversioned)
 	case command.CompleteSeed != nil:

@@ -83,6 +83,7 @@ type Node struct {
 	intake        mirrorIntake
 	readers       readerArbiter
 	seed          seedStage
+	backups       backupTable
 	sessions      sessionTable
 	health        healthState
 	headroom      atomic.Pointer[headroom.Reading]

@@ -169,7 +169,7 @@ func (n *Node) claimSeedStage(request *replication.StageSeedRequest) error {
 	}
 	if stage.getProgress().SeedID != request.SeedID {
 		stage.discard()
-		_, stagedID, err := n.loadStagedRoot()
+		_, stagedID, err := loadStagedRoot(n.config.Disk)
 		if err != nil {
 			return err
 		}
@@ -222,7 +222,7 @@ func (n *Node) takeStagedSeed(seedID replication.SeedID) (*state.Machine, error)
 	if staged := n.seed.machine.Swap(nil); staged != nil && staged.seedID == seedID {
 		return staged.machine, nil
 	}
-	root, stagedID, err := n.loadStagedRoot()
+	root, stagedID, err := loadStagedRoot(n.config.Disk)
 	if err == nil && stagedID == seedID {
 		var machine *state.Machine
 		if machine, err = checkpoint.Load(n.config.Disk, n.config.Cluster, root); err == nil {
@@ -234,12 +234,12 @@ func (n *Node) takeStagedSeed(seedID replication.SeedID) (*state.Machine, error)
 }
 
 // loadStagedRoot returns seed id 0 if no seed is staged.
-func (n *Node) loadStagedRoot() (disk.Root, replication.SeedID, error) {
-	root, found, err := n.config.Disk.LoadRoot(stagedRootName)
+func loadStagedRoot(diskStore *disk.Store) (disk.Root, replication.SeedID, error) {
+	root, found, err := diskStore.LoadRoot(stagedRootName)
 	if err != nil || !found {
 		return disk.Root{}, 0, err
 	}
-	header, err := checkpoint.ReadHeader(n.config.Disk, root)
+	header, err := checkpoint.ReadHeader(diskStore, root)
 	if err != nil {
 		return disk.Root{}, 0, err
 	}
@@ -249,7 +249,7 @@ func (n *Node) loadStagedRoot() (disk.Root, replication.SeedID, error) {
 // loadUsefulStagedRoot returns the staged root for a checkpoint to build on.
 // It deletes that root once the saved checkpoint has superseded it.
 func (n *Node) loadUsefulStagedRoot(saved disk.Root) (disk.Root, error) {
-	root, stagedID, err := n.loadStagedRoot()
+	root, stagedID, err := loadStagedRoot(n.config.Disk)
 	if err != nil || stagedID == 0 || len(saved.Data) == 0 {
 		return root, err
 	}

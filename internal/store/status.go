@@ -20,6 +20,7 @@ func (n *Node) GetStatus(_ context.Context, request *replication.StatusRequest) 
 		ExpiredLeaseCount: v.ExpiredLeaseCount, FailedRequestCount: n.failedRequestCount.Load(),
 		Staged: n.seed.getProgress(), MirroringBridge: n.readers.getActiveBridge(time.Now()),
 		ConnectedPeers: n.raft.ListConnectedPeers(), LogWriteAge: n.raft.GetLogWriteAge(), Headroom: *n.headroom.Load(),
+		UnixMicroseconds: time.Now().UnixMicro(), LastBackupUnixMicroseconds: n.backups.completedAt.Load(),
 	}
 	n.health.fillStatus(v, status)
 	n.relays.fillStatus(request, status)

@@ -1,0 +1,59 @@
+package consensus
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/consensus/disk"
+)
+
+// StoredLog is what a data directory holds of a state machine.
+type StoredLog struct {
+	// Cluster is Config.Cluster, or "" if the directory does not record it.
+	Cluster string
+	// Checkpoint is zero if there is none.
+	Checkpoint disk.Root
+	// Committed holds the commands after Checkpoint that the directory proves to be committed, and Unproven the rest of the log.
+	Committed, Unproven [][]byte
+}
+
+// OpenDiskCopy copies a stopped node's data directory to copyPath and opens the copy, because opening repairs and cleans a directory.
+// It also returns the time of the original's last modification.
+func OpenDiskCopy(path, copyPath string) (*disk.Store, time.Time, error) {
+	format, modifiedAt, err := disk.CopyDirectory(path, copyPath)
+	if err != nil {
+		return nil, time.Time{}, fmt.Errorf("data directory %s: %w", path, err)
+	}
+	store, err := disk.Open(copyPath, backends[format])
+	return store, modifiedAt, err
+}
+
+// ReadStoredLog reads store without a cluster. initialCommand is Config.InitialCommand.
+func ReadStoredLog(store *disk.Store, initialCommand []byte) (*StoredLog, error) {
+	stored, err := loadStoredState(store)
+	if err != nil {
+		return nil, err
+	}
+	log := &StoredLog{Cluster: stored.group.Cluster, Checkpoint: stored.checkpoint.root}
+	if !stored.lacksInitialCommand {
+		initialCommand = []byte(stored.identity.InitialCommand)
+	}
+	if stored.checkpoint.id.Index == 0 && len(initialCommand) > 0 {
+		log.Committed = append(log.Committed, initialCommand)
+	}
+	for _, entry := range stored.entries {
+		if entry.GetIndex() <= stored.checkpoint.id.Index || len(entry.GetData()) == 0 {
+			continue
+		}
+		var batch commandBatch
+		if err := store.Format().Unmarshal(entry.GetData(), &batch); err != nil {
+			return nil, fmt.Errorf("decode the entry at index %d: %w", entry.GetIndex(), err)
+		}
+		if entry.GetIndex() <= stored.commitIndex {
+			log.Committed = append(log.Committed, batch.Commands...)
+		} else {
+			log.Unproven = append(log.Unproven, batch.Commands...)
+		}
+	}
+	return log, nil
+}

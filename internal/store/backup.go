@@ -1,0 +1,212 @@
+package store
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"io"
+	"iter"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/flow/headroom"
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/state"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// A backup pins the node's history, and takes 16 bytes of memory for each key. It uses no disk.
+const (
+	maxBackupCount = 2
+	// backupIdleTimeout ends a backup whose caller has gone, and maxBackupDuration one whose caller is too slow.
+	backupIdleTimeout = 15 * time.Second
+	maxBackupDuration = time.Hour
+	// backupCaptureTimeout bounds the wait for a quorum and for the release of the captured position.
+	backupCaptureTimeout = 10 * time.Second
+)
+
+// backupTable holds the backups that a node is writing.
+type backupTable struct {
+	mutex   sync.Mutex
+	streams map[uint64]*backupStream
+	// completedAt is the Unix time in microseconds of the state in the last backup that was read to its end, or 0.
+	completedAt atomic.Int64
+}
+
+// backupStream writes a backup only as fast as its blocks are read.
+type backupStream struct {
+	ctx       context.Context
+	cancel    context.CancelFunc
+	idleTimer *time.Timer
+
+	// mutex guards the rest, and is held while a block is written.
+	mutex     sync.Mutex
+	offset    int64
+	readBlock func() ([]byte, error, bool)
+}
+
+// ReadBackup implements replication.BackupSource.
+func (n *Node) ReadBackup(ctx context.Context, request *replication.ReadBackupRequest) (*replication.BackupBlock, error) {
+	stream, err := n.backups.findStream(request, n.config.Name, n.writeBackup)
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, stream.cancel)()
+	data, err := stream.read(request)
+	if len(data) == 0 {
+		n.backups.remove(request.ID, stream)
+	}
+	return &replication.BackupBlock{Data: data}, err
+}
+
+// findStream begins a stream of write's output if request is the first of its backup.
+func (t *backupTable) findStream(request *replication.ReadBackupRequest, node string, write func(context.Context, io.Writer) error) (*backupStream, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch stream := t.streams[request.ID]; {
+	case stream != nil:
+		return stream, nil
+	case request.Offset != 0 || request.IsCancelled:
+		return nil, kv.NewError(kv.CodeRefused, "node %s has ended the backup: it has restarted, or the backup was not read for %v, or took over %v",
+			node, backupIdleTimeout, maxBackupDuration)
+	case len(t.streams) >= maxBackupCount:
+		return nil, kv.NewError(kv.CodeLimitExceeded, "node %s is already writing its limit of %d backups", node, maxBackupCount)
+	}
+	stream := &backupStream{}
+	stream.ctx, stream.cancel = context.WithTimeout(context.Background(), maxBackupDuration)
+	stream.idleTimer = time.AfterFunc(backupIdleTimeout, stream.cancel)
+	var stop func()
+	stream.readBlock, stop = iter.Pull2(func(yield func([]byte, error) bool) {
+		if err := write(stream.ctx, blockWriter(yield)); err != nil && stream.ctx.Err() == nil {
+			yield(nil, err)
+		}
+	})
+	context.AfterFunc(stream.ctx, func() {
+		stream.mutex.Lock()
+		stop()
+		stream.mutex.Unlock()
+		t.remove(request.ID, stream)
+	})
+	if t.streams == nil {
+		t.streams = map[uint64]*backupStream{}
+	}
+	t.streams[request.ID] = stream
+	return stream, nil
+}
+
+func (t *backupTable) remove(id uint64, stream *backupStream) {
+	stream.cancel()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.streams[id] == stream {
+		delete(t.streams, id)
+	}
+}
+
+// read returns no data after the last block.
+func (s *backupStream) read(request *replication.ReadBackupRequest) ([]byte, error) {
+	if request.IsCancelled {
+		return nil, nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if request.Offset != s.offset {
+		return nil, kv.NewError(kv.CodeInvalidRequest, "the backup is at offset %d, not %d", s.offset, request.Offset)
+	}
+	s.idleTimer.Stop()
+	data, err, _ := s.readBlock()
+	if s.ctx.Err() != nil {
+		return nil, kv.NewError(kv.CodeRefused, "the backup was cancelled, or took over %v", maxBackupDuration)
+	}
+	s.idleTimer.Reset(backupIdleTimeout)
+	s.offset += int64(len(data))
+	return data, err
+}
+
+// blockWriter yields a copy of each write.
+type blockWriter func([]byte, error) bool
+
+func (yield blockWriter) Write(data []byte) (int, error) {
+	if !yield(bytes.Clone(data), nil) {
+		return 0, io.ErrClosedPipe
+	}
+	return len(data), nil
+}
+
+// writeBackup writes blocks of about replication.PageBytes to output, at the pace of a seed.
+func (n *Node) writeBackup(ctx context.Context, output io.Writer) error {
+	image, capturedAt, err := n.captureReleased(ctx)
+	if err != nil {
+		return err
+	}
+	defer image.Release()
+	pace := &backupPace{ctx: ctx, output: output, getShare: n.getCopyShare, sliceStart: time.Now()}
+	buffered := bufio.NewWriterSize(pace, replication.PageBytes)
+	metadata := replication.BackupMetadata{Cluster: n.config.Cluster, UnixMicroseconds: capturedAt.UnixMicro()}
+	if err := image.WriteBackup(buffered, metadata, pace.pause); err != nil {
+		return err
+	}
+	if err := buffered.Flush(); err != nil {
+		return err
+	}
+	n.backups.completedAt.Store(metadata.UnixMicroseconds)
+	n.config.Logger.Info("wrote a backup", "revision", image.Header.Position.Revision, "duration", time.Since(capturedAt))
+	return nil
+}
+
+// captureReleased returns an image at a released position that includes every write acknowledged before the call.
+func (n *Node) captureReleased(ctx context.Context) (_ *state.Image, capturedAt time.Time, err error) {
+	ctx, cancel := context.WithTimeout(ctx, backupCaptureTimeout)
+	defer cancel()
+	newError := func(cause any) error {
+		return kv.NewError(kv.CodeUnavailable, "node %s cannot confirm that its copy is current: %v", n.config.Name, cause)
+	}
+	// A standby may forward this read, so its own position is awaited too.
+	response, err := n.Do(ctx, &kv.Request{GetRevision: &kv.RevisionRequest{}})
+	if err == nil {
+		_, err = n.waitForRevision(ctx, response.Revision)
+	}
+	if err != nil {
+		return nil, time.Time{}, newError(err)
+	}
+	n.mutex.Lock()
+	image, capturedAt := n.machine.Capture(), time.Now()
+	n.mutex.Unlock()
+	position := image.Header.Position
+	if !image.Header.Control.IsUsable() || position.Revision < response.Revision {
+		err = errRoleChanged
+	} else {
+		err = n.waitUntilReleased(ctx, state.Result{Sequence: position.Sequence, Origin: image.Local.Origin})
+	}
+	if err != nil {
+		image.Release()
+		return nil, time.Time{}, newError(err)
+	}
+	return image, capturedAt, nil
+}
+
+// backupPace limits a backup's bytes as those of a seed, and its work as that of a Scan.
+type backupPace struct {
+	ctx      context.Context
+	output   io.Writer
+	getShare func() headroom.Share
+	// sliceStart is the end of the last wait, and nextWriteAt the earliest start of the next Write.
+	sliceStart, nextWriteAt time.Time
+}
+
+func (p *backupPace) pause() error {
+	if time.Since(p.sliceStart) >= scanSliceDuration {
+		wakeup.Sleep(p.ctx, p.getShare().StretchInterval(2*scanSliceDuration)-scanSliceDuration)
+		p.sliceStart = time.Now()
+	}
+	return p.ctx.Err()
+}
+
+func (p *backupPace) Write(data []byte) (int, error) {
+	wakeup.Sleep(p.ctx, time.Until(p.nextWriteAt))
+	p.nextWriteAt = time.Now().Add(p.getShare().StretchInterval(headroom.PageInterval * time.Duration(len(data)) / replication.PageBytes))
+	defer func() { p.sliceStart = time.Now() }()
+	return p.output.Write(data)
+}
