@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 
-	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/internal/wire/mux"
@@ -38,15 +37,15 @@ func (c *Credentials) WrapDialer(dial func(context.Context, string) (net.Conn, e
 }
 
 // newDialer returns the dialer of cluster. With credentials it accepts only nodes of their site.
-func (c *Config) newDialer(cluster Cluster, onConnect func(net.Conn)) network.DialFunc {
+func (c *Config) newDialer(cluster Cluster, onConnect func(net.Conn)) socket.DialFunc {
 	connect := c.Dial
 	if connect == nil {
-		connect = network.DialTCP
+		connect = socket.DialTCP
 	}
 	dial := limitDialer(func(ctx context.Context, address string) (net.Conn, error) {
 		conn, err := connect(ctx, address)
 		if err == nil {
-			socket.UseLinearTimeouts(conn) // Config.Dial may not be network.DialTCP.
+			socket.UseLinearTimeouts(conn) // Config.Dial may not be socket.DialTCP.
 			// Linux would acknowledge each of the first segments in a packet of its own, although an answer follows at once.
 			socket.DelayAcks(conn)
 			socket.LimitUnsentBytes(conn, mux.MaxUnsentBytes)

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/network/socket"
 )
 
 // refusalMemory is well below the shortest backoff, so it delays no client's return to a restarted node by much.
@@ -30,7 +30,7 @@ type refusalTable struct {
 }
 
 // limitDialer returns a dialer that repeats a recent refusal instead of dialing.
-func limitDialer(dial network.DialFunc) network.DialFunc {
+func limitDialer(dial socket.DialFunc) socket.DialFunc {
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		if err := recentRefusals.findRefusal(address, time.Now()); err != nil {
 			return nil, err

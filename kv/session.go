@@ -51,10 +51,15 @@ type Hello struct {
 	Group  string   `field:"2"`
 	// Unmanaged marks a stock etcd client, which has no group and follows no assignment.
 	Unmanaged bool `field:"3"`
-	// Address is the client's network address. The server sets it.
+	// Address is the client's network address. The server sets it, unless a gateway has.
 	Address string `field:"4"`
-	// IdleInterval replaces IdleHeartbeatInterval. It should be a multiple of that. Release v0.1.0 leaves it 0.
+	// IdleInterval replaces IdleHeartbeatInterval. It should be a multiple of that.
 	IdleInterval time.Duration `field:"5"`
+	// Identity is that of the client's certificate, such as client/SITE/NAME, or empty without TLS.
+	// The server sets it. Only a gateway may send one, for a client of its own site.
+	Identity string `field:"44"`
+	// IsMultiplexed is true if the session shares a gateway's connection, and so needs no heartbeats. The server sets it.
+	IsMultiplexed bool `field:"46"`
 }
 
 // GetIdleInterval returns the heartbeat interval while the session is not active.
@@ -87,7 +92,7 @@ type Notice struct {
 	// Disconnected is true if Serving is false because the node, which has a leader, has been out of contact with the
 	// other cluster, or behind it, for longer than an election takes. The client then need not wait for one, or try the node's peers.
 	Disconnected bool `field:"5"`
-	// Keyspace is zero if the cluster is empty, or the node is catching up after a restart, or it is a fenced primary of release v0.1.0.
+	// Keyspace is zero if the cluster is empty, or the node is catching up after a restart.
 	// A client uses only nodes that show the keyspace that it started with.
 	Keyspace KeyspaceID `field:"6"`
 	// Empty is true if the node has caught up with its cluster, and that awaits `cutover init` or a seed.

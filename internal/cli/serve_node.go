@@ -119,7 +119,8 @@ func serveNode(ctx context.Context, options nodeOptions) error {
 	}
 	defer peerListener.Close()
 	listener, err := policy.Listen(network.ClassClient, options.listen, security.ProtocolGRPC,
-		siteClients, siteBridges, certs.Orchestrator, certs.AnyOperator, certs.AnyMonitor)
+		siteClients, siteBridges, security.Identity{Role: security.RoleGateway, Site: own.Site},
+		certs.Orchestrator, certs.AnyOperator, certs.AnyMonitor)
 	if err != nil {
 		return err
 	}

@@ -12,7 +12,7 @@ import (
 
 // Both have a duplicate descriptor, which would keep their sockets open.
 func TestCloseEndsAConnectionInUseAndItsListener(t *testing.T) {
-	listener, err := Listen(ClassPeer, "127.0.0.1:0")
+	listener, err := ClassPeer.Listen("127.0.0.1:0")
 	testsupport.RequireNoError(t, err)
 	dialled, err := net.Dial("tcp", listener.Addr().String())
 	testsupport.RequireNoError(t, err)
@@ -25,7 +25,7 @@ func TestCloseEndsAConnectionInUseAndItsListener(t *testing.T) {
 	if _, err := dialled.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 		t.Errorf("the peer of a closed connection read %v, expected EOF", err)
 	}
-	listener, err = Listen(ClassPeer, listener.Addr().String())
+	listener, err = ClassPeer.Listen(listener.Addr().String())
 	testsupport.RequireNoError(t, err)
 	testsupport.RequireNoError(t, listener.Close())
 }

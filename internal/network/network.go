@@ -11,35 +11,34 @@ import (
 )
 
 // Class is a class of traffic.
-type Class = fault.Class
+type Class fault.Class
 
 // The classes; see package fault.
 const (
-	ClassClient  = fault.ClassClient
-	ClassPeer    = fault.ClassPeer
-	ClassLink    = fault.ClassLink
-	ClassControl = fault.ClassControl
+	ClassClient  = Class(fault.ClassClient)
+	ClassPeer    = Class(fault.ClassPeer)
+	ClassLink    = Class(fault.ClassLink)
+	ClassControl = Class(fault.ClassControl)
 )
 
+func (c Class) getGate() *fault.Gate { return fault.GetGate(fault.Class(c)) }
+
 // DialFunc connects to a host:port address.
-type DialFunc = func(ctx context.Context, address string) (net.Conn, error)
+type DialFunc = socket.DialFunc
 
 // NewDialer returns a TCP dialer whose connections belong to class.
-func NewDialer(class Class) DialFunc { return fault.GetGate(class).WrapDialer(DialTCP) }
+func NewDialer(class Class) DialFunc { return class.getGate().WrapDialer(DialTCP) }
 
 // DialTCP is a DialFunc to which no fault applies.
 func DialTCP(ctx context.Context, address string) (net.Conn, error) {
-	var dialer net.Dialer
-	conn, err := dialer.DialContext(ctx, "tcp", address)
-	socket.UseLinearTimeouts(conn)
-	return socket.WrapRaw(conn), err
+	return socket.DialTCP(ctx, address)
 }
 
-// Listen returns a TCP listener on address whose connections belong to class, and are limited in number; see MarkInUse.
-func Listen(class Class, address string) (net.Listener, error) {
-	listener, err := listenWithLimit(address, getMaxConnectionCount(class))
+// Listen returns a TCP listener on address whose connections belong to c, and are limited in number; see MarkInUse.
+func (c Class) Listen(address string) (net.Listener, error) {
+	listener, err := listenWithLimit(address, getMaxConnectionCount(c))
 	if err != nil {
 		return nil, err
 	}
-	return fault.GetGate(class).WrapListener(listener), nil
+	return c.getGate().WrapListener(listener), nil
 }

@@ -5,18 +5,16 @@ import (
 	"errors"
 	"testing"
 	"time"
-
-	"github.com/zorvanne/cutover/internal/network/fault"
 )
 
 func TestPartitionAppliesOnlyToItsClass(t *testing.T) {
-	listener, err := Listen(ClassClient, "127.0.0.1:0")
+	listener, err := ClassClient.Listen("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	fault.GetGate(ClassLink).SetBlocked(true)
-	defer fault.GetGate(ClassLink).SetBlocked(false)
+	ClassLink.getGate().SetBlocked(true)
+	defer ClassLink.getGate().SetBlocked(false)
 
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()

@@ -33,7 +33,7 @@ func (n *Node) runLoadMeasurements(ctx context.Context) {
 	})
 }
 
-// GetFlow implements mux.FlowSource.
+// GetFlow implements muxserver.FlowSource.
 func (s *session) GetFlow(previous kv.Flow, requestCount int64) kv.Flow {
 	return admission.GetFlow(s.hello.Client, previous, requestCount, s.node.admission.GetLoad(s.hello.Group), *s.node.load.Load())
 }

@@ -20,10 +20,10 @@ type session struct {
 	stream *watch.Stream
 	// ready wakes Receive to poll the stream and the notice.
 	ready wakeup.Signal
-	// isUpdateDue is true if the client awaits an update, and isTimerDue if progressTimer has fired.
+	// isUpdateDue is true if the client awaits an update, and isTimerDue if HandleTick was called.
 	isUpdateDue, isTimerDue atomic.Bool
 	closeOnce               sync.Once
-	// progressTimer is reset by each update.
+	// progressTimer is reset by each update. It is nil in a multiplexed session, whose connection calls HandleTick.
 	progressTimer *time.Timer
 	// updatedAt is the time of the last update. It belongs to the receiver.
 	updatedAt time.Time
@@ -55,10 +55,9 @@ func (n *Node) Open(hello kv.Hello) (kv.Session, error) {
 	s := &session{node: n, hello: hello, heardAt: time.Now()}
 	s.ready.Initialize()
 	s.isUpdateDue.Store(true)
-	s.progressTimer = time.AfterFunc(kv.IdleHeartbeatInterval, func() {
-		s.isTimerDue.Store(true)
-		s.wake()
-	})
+	if !hello.IsMultiplexed {
+		s.progressTimer = time.AfterFunc(kv.IdleHeartbeatInterval, s.HandleTick)
+	}
 	s.stream = n.hub.NewStream(s.wake)
 	if hello.Group == kv.GatewayGroup {
 		// A gateway applies the limit to each of its clients.
@@ -71,7 +70,7 @@ func (n *Node) Open(hello kv.Hello) (kv.Session, error) {
 // SetAccount implements budget.Session.
 func (s *session) SetAccount(account *budget.Account) { s.stream.SetAccount(account) }
 
-// SetPool implements mux.PooledSession.
+// SetPool implements muxserver.PooledSession.
 func (s *session) SetPool(pool *wakeup.Pool) { s.ready.SetPool(pool) }
 
 // CheckWatchLimits implements etcdapi.WatchLimiter.
@@ -79,12 +78,24 @@ func (s *session) CheckWatchLimits(keys kv.KeyRange) *kv.Error {
 	return s.stream.CheckWatchLimits(keys)
 }
 
-// RecordRequest implements mux.RequestRecorder.
+// RecordRequest implements muxserver.RequestRecorder.
 func (s *session) RecordRequest() { s.hasRequest.Store(true) }
 
 // hasRecentRequest reports whether a request has arrived within recentRequestAge. The caller holds s.mutex.
 func (s *session) hasRecentRequest() bool {
 	return s.hasRequest.Load() || time.Since(s.requestedAt) < recentRequestAge
+}
+
+// HandleTick implements muxserver.TickedSession.
+func (s *session) HandleTick() {
+	s.isTimerDue.Store(true)
+	s.wake()
+}
+
+func (s *session) scheduleTick(delay time.Duration) {
+	if s.progressTimer != nil {
+		s.progressTimer.Reset(delay)
+	}
 }
 
 func (s *session) wake() { s.ready.Send() }
@@ -160,9 +171,9 @@ func (s *session) poll() (*kv.Update, error) {
 		if !isTimerDue {
 			return nil, nil
 		}
-		if !active && time.Since(s.updatedAt) < s.hello.GetIdleInterval() {
+		if !active && (s.hello.IsMultiplexed || time.Since(s.updatedAt) < s.hello.GetIdleInterval()) {
 			// The timer keeps its interval, because it also finds a changed notice.
-			s.progressTimer.Reset(kv.IdleHeartbeatInterval)
+			s.scheduleTick(kv.IdleHeartbeatInterval)
 			return nil, nil
 		}
 		update.IsPeriodic = active
@@ -182,9 +193,9 @@ func (s *session) poll() (*kv.Update, error) {
 		update.Sequence = kv.ChangeSequence(released.Sequence)
 	}
 	if active {
-		s.progressTimer.Reset(kv.ProgressInterval)
+		s.scheduleTick(kv.ProgressInterval)
 	} else {
-		s.progressTimer.Reset(kv.IdleHeartbeatInterval)
+		s.scheduleTick(kv.IdleHeartbeatInterval)
 	}
 	return &update, nil
 }
@@ -198,7 +209,9 @@ func (s *session) Close() {
 		s.mutex.Unlock()
 		s.node.sessions.remove(s)
 		s.stream.Close()
-		s.progressTimer.Stop()
+		if s.progressTimer != nil {
+			s.progressTimer.Stop()
+		}
 		s.wake()
 	})
 }

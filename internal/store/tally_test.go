@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/wire/mux"
+	"github.com/zorvanne/cutover/internal/wire/mux/muxserver"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -13,7 +13,7 @@ func TestRequestReplacesAPeriodicReportButNotTheAnswerToANotice(t *testing.T) {
 	s := &session{active: true, heardAt: now}
 	var table sessionTable
 	table.add(s)
-	var recorder mux.RequestRecorder = s
+	var recorder muxserver.RequestRecorder = s
 	requireActiveCount := func(elapsed time.Duration, expected int64) {
 		t.Helper()
 		now = now.Add(elapsed)

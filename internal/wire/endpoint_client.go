@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
-	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 	"github.com/zorvanne/cutover/kv"
@@ -18,8 +18,8 @@ type EndpointClient struct{ connections reconnector }
 
 var _ replication.Endpoint = (*EndpointClient)(nil)
 
-// NewEndpointClient returns a client of address. A nil dial means network.DialTCP.
-func NewEndpointClient(format codec.Format, address string, dial network.DialFunc) *EndpointClient {
+// NewEndpointClient returns a client of address. A nil dial means socket.DialTCP.
+func NewEndpointClient(format codec.Format, address string, dial socket.DialFunc) *EndpointClient {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &EndpointClient{connections: reconnector{format: format, address: address, dial: dial, ctx: ctx, cancel: cancel}}
 }

@@ -54,6 +54,7 @@ func TestEachRoleReachesOnlyItsMethods(t *testing.T) {
 	}
 	permitted := map[string]string{
 		"client/east/app": "session",
+		"gateway/east/g1": "session",
 		"node/east/old":   "Confirm Forward",
 		"orchestrator":    "Execute GetStatus Scan",
 		"operator/alice":  "GetStatus Init",

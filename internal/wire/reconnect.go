@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
-	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -33,7 +33,7 @@ type attempt struct {
 type reconnector struct {
 	format  codec.Format
 	address string
-	dial    network.DialFunc
+	dial    socket.DialFunc
 
 	ctx        context.Context
 	cancel     context.CancelFunc

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/internal/wire/mux"
@@ -105,9 +106,7 @@ func TestViolationClosesOnlyItsConnection(t *testing.T) {
 			}
 			return frames
 		}
-		open := newFrame(mux.FrameOpen, 0, 0, 0, format.Append(nil, &struct {
-			Hello *kv.Hello `field:"1"`
-		}{&kv.Hello{}}))
+		open := newFrame(mux.FrameOpen, 0, 0, 0, format.Append(nil, &mux.Opening{Hello: &kv.Hello{}, Version: version.Current}))
 		garbage := bytes.Repeat([]byte{0xff}, 20)
 		cases := map[string]struct {
 			frames   []mux.Frame

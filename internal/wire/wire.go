@@ -3,11 +3,11 @@
 package wire
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
-	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 	"github.com/zorvanne/cutover/internal/wire/wirev1"
@@ -21,8 +21,8 @@ type Connection struct{ client *mux.Client }
 var _ kv.Session = (*Connection)(nil)
 
 // DialSession opens a session on the node at address. ctx bounds only this call.
-// A nil dial means network.DialTCP.
-func DialSession(ctx context.Context, format codec.Format, address string, hello kv.Hello, dial network.DialFunc) (*Connection, error) {
+// A nil dial means socket.DialTCP.
+func DialSession(ctx context.Context, format codec.Format, address string, hello kv.Hello, dial socket.DialFunc) (*Connection, error) {
 	client, err := dialClient(ctx, format, address, &hello, dial)
 	if err != nil {
 		return nil, err
@@ -88,29 +88,26 @@ func callMethod[Response any](ctx context.Context, cancelled <-chan struct{}, cl
 }
 
 // dialClient returns ctx's error or a *kv.Error if it fails.
-func dialClient(ctx context.Context, format codec.Format, address string, hello *kv.Hello, dial network.DialFunc) (*mux.Client, error) {
+func dialClient(ctx context.Context, format codec.Format, address string, hello *kv.Hello, dial socket.DialFunc) (*mux.Client, error) {
 	transport, err := dialTransport(ctx, format, address, hello != nil, dial)
-	switch {
-	case err == nil:
-		return mux.Open(ctx, format, transport, address, hello)
-	case ctx.Err() != nil:
-		return nil, ctx.Err()
+	if err != nil {
+		return nil, err
 	}
-	return nil, kv.NewError(kv.ConvertError(err).Code, "cannot connect to %s: %v", address, err)
+	return mux.Open(ctx, format, transport, address, hello)
 }
 
-func dialTransport(ctx context.Context, format codec.Format, address string, isSession bool, dial network.DialFunc) (mux.Transport, error) {
+func dialTransport(ctx context.Context, format codec.Format, address string, isSingleSession bool, dial socket.DialFunc) (mux.Transport, error) {
 	if format != codec.V1 && format != codec.V2 {
 		return nil, kv.NewError(kv.CodeIncompatible, "unknown protocol version %d", uint8(format))
 	}
 	if dial == nil {
-		dial = network.DialTCP
+		dial = socket.DialTCP
 	}
 	conn, err := dial(ctx, address)
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(ctx.Err(), error(kv.NewError(kv.ConvertError(err).Code, "cannot connect to %s: %v", address, err)))
 	}
-	if isSession {
+	if isSingleSession {
 		socket.MarkClient(conn)
 		socket.DisableKeepAlive(conn)
 	} else {

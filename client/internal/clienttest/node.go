@@ -225,7 +225,7 @@ func (s *session) pollUpdate() (*kv.Update, time.Duration) {
 	return &update, 0
 }
 
-// GetFlow implements mux.FlowSource.
+// GetFlow implements muxserver.FlowSource.
 func (s *session) GetFlow(kv.Flow, int64) kv.Flow {
 	s.node.site.mutex.Lock()
 	defer s.node.site.mutex.Unlock()

@@ -39,3 +39,8 @@ func (q *Queue[T]) PopFront() T {
 	}
 	return item
 }
+
+// DeleteFunc removes the items for which shouldDelete, which is called once for each, returns true.
+func (q *Queue[T]) DeleteFunc(shouldDelete func(T) bool) {
+	q.items = q.items[:q.head+len(slices.DeleteFunc(q.items[q.head:], shouldDelete))]
+}

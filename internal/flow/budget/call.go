@@ -5,16 +5,17 @@ import (
 	"errors"
 	"sync/atomic"
 
+	"github.com/zorvanne/cutover/internal/flow/upstream"
 	"github.com/zorvanne/cutover/kv"
 )
 
 // SmallReplyBytes is the size up to which a reply needs no reservation.
-const SmallReplyBytes = 32 << 10
+const SmallReplyBytes = upstream.SmallReplyBytes
 
 // readLimits are the values of kv.Request.MaxReplyBytes with which a read is tried. The second holds the largest value.
 var readLimits = [...]int64{SmallReplyBytes, 2 << 20, 16 << 20, 128 << 20, kv.MaxReadReplyBytes}
 
-// Call is what one request holds of an account. Only RecordUpstreamReply may run concurrently with its methods.
+// Call is what one request holds of an account. Only upstream.RecordReply may run concurrently with its methods.
 type Call struct {
 	account                  *Account
 	requestBytes, replyBytes int64
@@ -93,7 +94,7 @@ func (c *Call) doRead(ctx context.Context, request *kv.Request, do DoFunc) (*kv.
 
 // doWrite cannot know the reply's size before the write takes effect, so it waits between that and the encoding.
 func (c *Call) doWrite(ctx context.Context, request *kv.Request, do DoFunc) (*kv.Response, error) {
-	response, err := do(context.WithValue(ctx, callKey{}, c), request)
+	response, err := do(upstream.NewContext(ctx, &c.upstreamBytes), request)
 	if err != nil || response == nil {
 		return nil, err
 	}
@@ -151,16 +152,4 @@ func (c *Call) Finish(size int) Unsent {
 	c.requestBytes, c.replyBytes = 0, 0
 	c.account.BeginTransfer()
 	return unsent
-}
-
-type callKey struct{}
-
-// RecordUpstreamReply tells the call that ctx belongs to, if any, that another server has sent it a reply of size bytes.
-func RecordUpstreamReply(ctx context.Context, size int) {
-	if size <= SmallReplyBytes {
-		return
-	}
-	if c, found := ctx.Value(callKey{}).(*Call); found {
-		c.upstreamBytes.Store(int64(size))
-	}
 }

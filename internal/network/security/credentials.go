@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/network/socket"
 )
 
 // The files of an identity directory.
@@ -156,7 +156,7 @@ func (c *Credentials) newConfig(usage x509.ExtKeyUsage, accepted []Identity) *tl
 }
 
 // WrapDialer returns a dialer that speaks TLS over dial, to servers that match one of expected.
-func (c *Credentials) WrapDialer(dial network.DialFunc, expected ...Identity) network.DialFunc {
+func (c *Credentials) WrapDialer(dial socket.DialFunc, expected ...Identity) socket.DialFunc {
 	if c == nil {
 		return dial
 	}

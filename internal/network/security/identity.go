@@ -19,6 +19,7 @@ const (
 	RoleClient       Role = "client"
 	RoleNode         Role = "node"
 	RoleBridge       Role = "bridge"
+	RoleGateway      Role = "gateway"
 	RoleOrchestrator Role = "orchestrator"
 	RoleOperator     Role = "operator"
 	RoleMonitor      Role = "monitor"
@@ -30,7 +31,7 @@ const uriScheme = "cutover"
 // Identity is the owner of a certificate. As a pattern, an empty Site or Name matches any.
 type Identity struct {
 	Role Role
-	// Site is set for clients, nodes and bridges.
+	// Site is set for clients, nodes, bridges and gateways.
 	Site string
 	// Name is the cluster's name for a node, and empty for the orchestrator.
 	Name string
@@ -39,7 +40,7 @@ type Identity struct {
 // listFields returns the fields that identities of the role have, and false for an unknown role.
 func (i *Identity) listFields() ([]*string, bool) {
 	switch i.Role {
-	case RoleClient, RoleNode, RoleBridge:
+	case RoleClient, RoleNode, RoleBridge, RoleGateway:
 		return []*string{&i.Site, &i.Name}, true
 	case RoleOperator, RoleMonitor:
 		return []*string{&i.Name}, true

@@ -12,8 +12,6 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-
-	"github.com/zorvanne/cutover/internal/network"
 )
 
 // Protocol is the application protocol that a listener negotiates with standard clients.
@@ -71,12 +69,17 @@ func ListURLs(served net.Listener, addresses ...string) []string {
 	return urls
 }
 
-// Listen is network.Listen for peers that match one of accepted.
-func (p Policy) Listen(class network.Class, address string, protocol Protocol, accepted ...Identity) (net.Listener, error) {
+// TrafficClass opens TCP listeners, as network.Class does. The client library links this package, and must not link that one.
+type TrafficClass interface {
+	Listen(address string) (net.Listener, error)
+}
+
+// Listen is class.Listen for peers that match one of accepted.
+func (p Policy) Listen(class TrafficClass, address string, protocol Protocol, accepted ...Identity) (net.Listener, error) {
 	if err := p.CheckAddress(address); err != nil {
 		return nil, err
 	}
-	raw, err := network.Listen(class, address)
+	raw, err := class.Listen(address)
 	if err != nil {
 		return nil, err
 	}

@@ -68,7 +68,7 @@ type parkingPair struct {
 // startParkingPair returns once the read loop has parked.
 func startParkingPair(t *testing.T, useTLS bool) *parkingPair {
 	p := &parkingPair{t: t, result: make(chan error, 1)}
-	listener, err := network.Listen(network.ClassClient, "127.0.0.1:0")
+	listener, err := network.ClassClient.Listen("127.0.0.1:0")
 	testsupport.RequireNoError(t, err)
 	defer listener.Close()
 	root := t.TempDir()

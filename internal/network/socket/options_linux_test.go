@@ -13,7 +13,7 @@ import (
 // connectPair returns both ends of a connection, as a server process opens them.
 func connectPair(t *testing.T) (dialed, accepted net.Conn) {
 	t.Helper()
-	listener, err := network.Listen(network.ClassPeer, "127.0.0.1:0")
+	listener, err := network.ClassPeer.Listen("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}

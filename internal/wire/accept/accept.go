@@ -16,6 +16,7 @@ import (
 	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/internal/wire/grpcbudget"
 	"github.com/zorvanne/cutover/internal/wire/mux"
+	"github.com/zorvanne/cutover/internal/wire/mux/muxserver"
 )
 
 // retryInterval is the wait after Accept has failed for lack of descriptors or memory.
@@ -26,7 +27,7 @@ type Router struct {
 	// NewTransport returns the transport of a connection for Multiplexer,
 	// or nil, without consuming anything, for one that goes to GRPC.
 	NewTransport func(conn net.Conn, reader *socket.Reader) (mux.Transport, error)
-	Multiplexer  *mux.Server
+	Multiplexer  *muxserver.Server
 	GRPC         GRPCServer
 }
 
@@ -82,7 +83,7 @@ func (r Router) routeConnection(ctx context.Context, conn net.Conn, handoff chan
 		_ = closeConnection()
 		return
 	}
-	peer := mux.Peer{Address: conn.RemoteAddr().String(), Identity: identity, Conn: conn}
+	peer := muxserver.Peer{Address: conn.RemoteAddr().String(), Identity: identity, Conn: conn}
 	reader := socket.NewReader(conn)
 	_ = conn.SetReadDeadline(time.Now().Add(mux.HandshakeTimeout))
 	transport, err := r.NewTransport(conn, reader)
@@ -118,7 +119,7 @@ func (r Router) routeConnection(ctx context.Context, conn net.Conn, handoff chan
 // grpcConnection returns the bytes that the router has read before the rest.
 type grpcConnection struct {
 	*grpcbudget.Connection
-	peer     mux.Peer
+	peer     muxserver.Peer
 	replayed []byte
 	close    func() error
 }
@@ -141,7 +142,7 @@ func (c *grpcConnection) RemoteAddr() net.Addr {
 // PeerAddress is the type of peer.Peer.Addr in the handlers of Router.GRPC. It lets one close its connection.
 type PeerAddress struct {
 	net.Addr
-	Peer mux.Peer
+	Peer muxserver.Peer
 	Conn net.Conn
 
 	metered *grpcbudget.Connection

@@ -7,9 +7,6 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// acknowledgementInterval is below every timeout of a client, and above the duration of an upload on a local network.
-const acknowledgementInterval = 100 * time.Millisecond
-
 // sessionFragmentBytes is the size of the fragments and batches that a session's client sends. A v1 node sees no frame before
 // the end of its batch, and a probe that waits behind an upload needs an acknowledgement every 300 ms.
 const sessionFragmentBytes = 8 << 10
@@ -55,7 +52,7 @@ func (r *arrivalRecorder) endTransfer() {
 	r.transferDuration.Store(0)
 }
 
-func (c *Client) recordFrame(frame Frame) {
+func (c *connection) recordFrame(frame Frame) {
 	c.silentTicks.Store(0)
 	now := time.Now()
 	c.arrivals.anyPart.setTime(now)
@@ -72,28 +69,13 @@ func (c *Client) recordFrame(frame Frame) {
 	}
 }
 
-// acknowledgeFragment tells a client that its slow upload makes progress, which the buffers on the path hide from it.
-// The client would otherwise take the request for stalled, and start it again on another node.
-func (c *serverConnection) acknowledgeFragment(frame Frame) {
-	isFirst := len(c.incoming.partial) == 0
-	if frame.Type != FrameRequest || isFirst && frame.Remaining == 0 {
-		return
-	}
-	if now := time.Now(); isFirst {
-		c.acknowledgedAt = now
-	} else if now.Sub(c.acknowledgedAt) >= acknowledgementInterval {
-		c.acknowledgedAt = now
-		c.sendPong(frame.ID)
-	}
-}
-
 // PartialReadSource is a Transport that can report the bytes of a frame before it is complete.
 type PartialReadSource interface {
 	// ObservePartialReads must precede ReadFrame, which calls observe.
 	ObservePartialReads(observe func())
 }
 
-func (c *Client) recordPartialRead() {
+func (c *connection) recordPartialRead() {
 	c.silentTicks.Store(0)
 	now := time.Now()
 	c.arrivals.anyPart.setTime(now)

@@ -1,16 +1,12 @@
 package mux
 
-import (
-	"bytes"
+import "bytes"
 
-	"github.com/zorvanne/cutover/internal/flow/budget"
-)
+// BlockBytes is the most that the read loop allocates at once for a fragmented message.
+const BlockBytes = 4 << 20
 
-// blockBytes is the most that the read loop allocates at once for a fragmented message.
-const blockBytes = 4 << 20
-
-// payload is the body of a received message. Nothing reuses its memory, so decoded values may alias it.
-type payload struct {
+// Payload is the body of a received message. Nothing reuses its memory, so decoded values may alias it.
+type Payload struct {
 	// fullBlocks precede lastBlock.
 	fullBlocks [][]byte
 	lastBlock  []byte
@@ -19,16 +15,17 @@ type payload struct {
 	isDiscarded    bool
 }
 
-func (p *payload) getSize() int {
-	return len(p.fullBlocks)*blockBytes + len(p.lastBlock) + p.discardedBytes
+// GetSize returns the size in bytes.
+func (p *Payload) GetSize() int {
+	return len(p.fullBlocks)*BlockBytes + len(p.lastBlock) + p.discardedBytes
 }
 
-// joinBlocks returns the payload as one slice. It may copy, so it does not run in the read loop.
-func (p *payload) joinBlocks() []byte {
+// JoinBlocks returns the payload as one slice. It may copy, so it does not run in the read loop.
+func (p *Payload) JoinBlocks() []byte {
 	if len(p.fullBlocks) == 0 {
 		return p.lastBlock
 	}
-	joined := make([]byte, 0, p.getSize())
+	joined := make([]byte, 0, p.GetSize())
 	for _, block := range p.fullBlocks {
 		joined = appendPreemptibly(joined, block)
 	}
@@ -36,7 +33,7 @@ func (p *payload) joinBlocks() []byte {
 }
 
 // appendFragment copies data, which is followed by remaining more bytes.
-func (p *payload) appendFragment(data []byte, remaining uint64) {
+func (p *Payload) appendFragment(data []byte, remaining uint64) {
 	if p.isDiscarded {
 		p.discardedBytes += len(data)
 		return
@@ -46,86 +43,108 @@ func (p *payload) appendFragment(data []byte, remaining uint64) {
 			if p.lastBlock != nil {
 				p.fullBlocks = append(p.fullBlocks, p.lastBlock)
 			}
-			p.lastBlock = make([]byte, 0, min(uint64(len(data))+remaining, blockBytes))
+			p.lastBlock = make([]byte, 0, min(uint64(len(data))+remaining, BlockBytes))
 		}
 		size := min(len(data), cap(p.lastBlock)-len(p.lastBlock))
 		p.lastBlock, data = append(p.lastBlock, data[:size]...), data[size:]
 	}
 }
 
-type partialMessage struct {
-	payload   payload
-	remaining uint64
-	// account has a transfer for the message, or is nil.
-	account *budget.Account
+// IsDiscarded reports whether Assembler.Admit has refused the message, which then has only a size.
+func (p *Payload) IsDiscarded() bool { return p.isDiscarded }
+
+// TransferMeter follows the arrival of a fragmented message.
+type TransferMeter interface {
+	BeginTransfer()
+	RecordProgress(size int)
+	EndTransfer()
 }
 
-// assembler joins the fragments of incoming messages.
-type assembler struct {
-	// getLimit returns the largest size of a message, or an error if header is not acceptable.
-	getLimit func(header Header) (uint64, error)
-	partial  map[Header]*partialMessage
-	// account is set once a server's connection is open. It is charged for each message; see admitMessage.
-	account *budget.Account
+type partialMessage struct {
+	payload   Payload
+	remaining uint64
+	// meter may be nil.
+	meter TransferMeter
+}
+
+// Assembler joins the fragments of incoming messages.
+type Assembler struct {
+	// GetLimit returns the largest size of a message, or an error if header is not acceptable.
+	GetLimit func(header Header) (uint64, error)
+	// Admit, if set, decides at its first frame whether a message of size bytes is kept. The meter may be nil.
+	Admit func(header Header, size int) (meter TransferMeter, isAdmitted bool)
+
+	partial map[Header]*partialMessage
+}
+
+// HasPartialMessage reports whether a fragmented message is arriving.
+func (a *Assembler) HasPartialMessage() bool { return len(a.partial) > 0 }
+
+func (a *Assembler) admitMessage(header Header, size int) (meter TransferMeter, isAdmitted bool) {
+	if a.Admit == nil {
+		return nil, true
+	}
+	return a.Admit(header, size)
 }
 
 // addFrame returns the payload of frame's message, and whether that is now complete.
 // It refuses an oversized message at its first fragment.
-func (a *assembler) addFrame(frame Frame) (payload, bool, error) {
+func (a *Assembler) addFrame(frame Frame) (Payload, bool, error) {
 	size := uint64(len(frame.Payload))
-	if size > MaxFragmentBytes || frame.Remaining > maxReplyBytes {
-		return payload{}, false, NewMalformedError("fragment has %d bytes and announces %d more", size, frame.Remaining)
+	if size > MaxFragmentBytes || frame.Remaining > MaxReplyBytes {
+		return Payload{}, false, NewMalformedError("fragment has %d bytes and announces %d more", size, frame.Remaining)
 	}
 	var current *partialMessage
 	if len(a.partial) > 0 {
 		current = a.partial[frame.Header]
 	}
 	if current == nil {
-		limit, err := a.getLimit(frame.Header)
+		limit, err := a.GetLimit(frame.Header)
 		switch {
 		case err != nil:
-			return payload{}, false, err
+			return Payload{}, false, err
 		case size+frame.Remaining > limit:
-			return payload{}, false, newTooLargeError("message", size+frame.Remaining, limit)
+			return Payload{}, false, newTooLargeError("message", size+frame.Remaining, limit)
 		case frame.Remaining == 0:
-			if !admitMessage(a.account, frame.Header, int(size)) {
-				return payload{isDiscarded: true, discardedBytes: int(size)}, true, nil
+			if _, isAdmitted := a.admitMessage(frame.Header, int(size)); !isAdmitted {
+				return Payload{isDiscarded: true, discardedBytes: int(size)}, true, nil
 			}
-			return payload{lastBlock: bytes.Clone(frame.Payload)}, true, nil
+			return Payload{lastBlock: bytes.Clone(frame.Payload)}, true, nil
 		case len(a.partial) == maxOpenTransfers:
-			return payload{}, false, NewMalformedError("more than %d fragmented messages interleave", maxOpenTransfers)
+			return Payload{}, false, NewMalformedError("more than %d fragmented messages interleave", maxOpenTransfers)
 		case a.partial == nil:
 			a.partial = map[Header]*partialMessage{}
 		}
-		current = &partialMessage{remaining: size + frame.Remaining}
-		current.payload.isDiscarded = !admitMessage(a.account, frame.Header, int(current.remaining))
-		if a.partial[frame.Header] = current; a.account != nil {
-			current.account = a.account
-			a.account.BeginTransfer()
+		meter, isAdmitted := a.admitMessage(frame.Header, int(size+frame.Remaining))
+		current = &partialMessage{payload: Payload{isDiscarded: !isAdmitted}, remaining: size + frame.Remaining, meter: meter}
+		a.partial[frame.Header] = current
+		if meter != nil {
+			meter.BeginTransfer()
 		}
 	}
 	if size+frame.Remaining != current.remaining {
-		return payload{}, false, NewMalformedError("call %d continues with %d bytes; expected %d", frame.ID, size+frame.Remaining, current.remaining)
+		return Payload{}, false, NewMalformedError("call %d continues with %d bytes; expected %d", frame.ID, size+frame.Remaining, current.remaining)
 	}
 	current.payload.appendFragment(frame.Payload, frame.Remaining)
-	if current.account != nil {
-		if current.account.RecordProgress(int(size)); frame.Remaining == 0 {
-			current.account.EndTransfer()
+	if current.meter != nil {
+		current.meter.RecordProgress(int(size))
+		if frame.Remaining == 0 {
+			current.meter.EndTransfer()
 		}
 	}
 	if current.remaining = frame.Remaining; current.remaining > 0 {
-		return payload{}, false, nil
+		return Payload{}, false, nil
 	}
 	delete(a.partial, frame.Header)
 	return current.payload, true, nil
 }
 
-// readMessage returns the next complete message of transport. It calls onFrame, if set, for each frame.
-func (a *assembler) readMessage(transport Transport, onFrame func(Frame)) (Header, payload, error) {
+// ReadMessage returns the next complete message of transport. It calls onFrame, if set, for each frame.
+func (a *Assembler) ReadMessage(transport Transport, onFrame func(Frame)) (Header, Payload, error) {
 	for {
 		frame, err := transport.ReadFrame()
 		if err != nil {
-			return Header{}, payload{}, err
+			return Header{}, Payload{}, err
 		}
 		if onFrame != nil {
 			onFrame(frame)

@@ -5,26 +5,27 @@ import (
 	"slices"
 )
 
-// callTable holds the calls in flight on a connection. Most of a server's connections have at most one, which is stored
+// CallTable holds the calls in flight on a connection. Most of a server's connections have at most one, which is stored
 // inline: a map would cost each call two more cache misses. The zero value is empty.
-type callTable[T any] struct {
+type CallTable[T any] struct {
 	inlineID CallID
 	inline   *T
 	others   map[CallID]*T
 }
 
-func (t *callTable[T]) isEmpty() bool { return t.inline == nil && len(t.others) == 0 }
+// IsEmpty reports whether t has no call.
+func (t *CallTable[T]) IsEmpty() bool { return t.inline == nil && len(t.others) == 0 }
 
-// findCall returns nil if id is not in t.
-func (t *callTable[T]) findCall(id CallID) *T {
+// FindCall returns nil if id is not in t.
+func (t *CallTable[T]) FindCall(id CallID) *T {
 	if t.inline != nil && t.inlineID == id {
 		return t.inline
 	}
 	return t.others[id]
 }
 
-// addCall requires that id is not in t.
-func (t *callTable[T]) addCall(id CallID, call *T) {
+// AddCall requires that id is not in t.
+func (t *CallTable[T]) AddCall(id CallID, call *T) {
 	switch {
 	case t.inline == nil:
 		t.inlineID, t.inline = id, call
@@ -35,9 +36,9 @@ func (t *callTable[T]) addCall(id CallID, call *T) {
 	}
 }
 
-// removeCall returns nil if id is not in t.
-func (t *callTable[T]) removeCall(id CallID) *T {
-	call := t.findCall(id)
+// RemoveCall returns nil if id is not in t.
+func (t *CallTable[T]) RemoveCall(id CallID) *T {
+	call := t.FindCall(id)
 	if call == t.inline {
 		t.inline = nil
 	} else if delete(t.others, id); len(t.others) == 0 {
@@ -46,12 +47,12 @@ func (t *callTable[T]) removeCall(id CallID) *T {
 	return call
 }
 
-// takeCalls empties t, and returns the calls that it held.
-func (t *callTable[T]) takeCalls() []*T {
+// TakeCalls empties t, and returns the calls that it held.
+func (t *CallTable[T]) TakeCalls() []*T {
 	calls := slices.Collect(maps.Values(t.others))
 	if t.inline != nil {
 		calls = append(calls, t.inline)
 	}
-	*t = callTable[T]{}
+	*t = CallTable[T]{}
 	return calls
 }

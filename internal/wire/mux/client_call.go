@@ -6,14 +6,14 @@ import (
 	"sync"
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
-	"github.com/zorvanne/cutover/internal/flow/budget"
+	"github.com/zorvanne/cutover/internal/flow/upstream"
 	"github.com/zorvanne/cutover/kv"
 )
 
 // callResult is a FrameReply or a FrameError, or has type FrameClose if the connection ended first.
 type callResult struct {
 	frameType FrameType
-	body      payload
+	body      Payload
 }
 
 type clientCall struct {
@@ -30,26 +30,26 @@ var callPool = sync.Pool{New: func() any { return &clientCall{result: make(chan 
 func (c *Client) Call(ctx context.Context, cancelled <-chan struct{}, method Method, request, response any) error {
 	specification := &methods[method]
 	id := CallID(c.lastID.Add(1))
-	next := encodeMessage(c.format, Header{Type: FrameRequest, Method: method, ID: id}, request)
-	next.priority = specification.priority
-	if size := uint64(next.getSize()); size > specification.maxRequestBytes {
+	next := EncodeMessage(c.format, Header{Type: FrameRequest, Method: method, Session: c.id, ID: id}, request)
+	next.Priority = specification.priority
+	if size := uint64(next.GetSize()); size > specification.maxRequestBytes {
 		return newTooLargeError(specification.name+" request", size, specification.maxRequestBytes)
 	}
 	call, hasOtherCalls, err := c.registerCall(ctx, cancelled, next)
 	if err != nil {
 		return err
 	}
-	if hasOtherCalls && !method.isUrgent() {
-		c.outbox.sendMessageInBatch(next)
+	if (hasOtherCalls || c.id != 0) && !method.IsUrgent() {
+		c.outbox.SendMessageInBatch(next)
 	} else {
-		c.outbox.sendMessage(next)
+		c.outbox.SendMessage(next)
 	}
 	select {
 	case result := <-call.result:
 		callPool.Put(call)
 		switch result.frameType {
 		case FrameReply:
-			budget.RecordUpstreamReply(ctx, result.body.getSize())
+			upstream.RecordReply(ctx, result.body.GetSize())
 			return c.decodePayload(result.body, response)
 		case FrameError:
 			return c.decodeError(result.body)
@@ -58,7 +58,7 @@ func (c *Client) Call(ctx context.Context, cancelled <-chan struct{}, method Met
 	case <-ctx.Done():
 	case <-cancelled:
 	}
-	c.outbox.sendMessage(message{Header: Header{Type: FrameCancel, ID: id}})
+	c.outbox.SendMessage(Message{Header: Header{Type: FrameCancel, Session: c.id, ID: id}})
 	return cmp.Or(ctx.Err(), context.Canceled)
 }
 
@@ -72,8 +72,8 @@ func (c *Client) acquireSlots(ctx context.Context, cancelled <-chan struct{}, me
 	return c.slots[method].Acquire(ctx, slotCount)
 }
 
-func (c *Client) registerCall(ctx context.Context, cancelled <-chan struct{}, request message) (call *clientCall, hasOtherCalls bool, err error) {
-	slotCount := countSlots(request.getSize())
+func (c *Client) registerCall(ctx context.Context, cancelled <-chan struct{}, request Message) (call *clientCall, hasOtherCalls bool, err error) {
+	slotCount := CountSlots(request.GetSize())
 	if err := c.acquireSlots(ctx, cancelled, request.Method, slotCount); err != nil {
 		return nil, false, err
 	}
@@ -83,9 +83,9 @@ func (c *Client) registerCall(ctx context.Context, cancelled <-chan struct{}, re
 		c.slots[request.Method].Release(slotCount)
 		return nil, false, c.getCallError()
 	}
-	call, hasOtherCalls = callPool.Get().(*clientCall), !c.calls.isEmpty()
+	call, hasOtherCalls = callPool.Get().(*clientCall), !c.calls.IsEmpty()
 	call.method, call.slotCount = request.Method, slotCount
-	c.calls.addCall(request.ID, call)
+	c.calls.AddCall(request.ID, call)
 	c.mutex.Unlock()
 	return call, hasOtherCalls, nil
 }
@@ -96,17 +96,22 @@ func (c *Client) finishCall(call *clientCall, result callResult) {
 }
 
 // Send implements kv.Session. It returns once next is queued, and blocks only while
-// the server has 4 MiB of messages to apply. If the server's Send fails, the connection ends with that error.
+// the server has 4 MiB of messages to apply. If the server's Send fails, the session ends with that error.
 func (c *Client) Send(next *kv.SessionMessage) error {
-	encoded := encodeMessage(c.format, Header{Type: FrameSession}, next)
-	if size := uint64(encoded.getSize()); size > maxSessionMessageBytes {
-		return newTooLargeError("session message", size, maxSessionMessageBytes)
+	encoded := EncodeMessage(c.format, Header{Type: FrameSession, Session: c.id}, next)
+	encoded.Receipt = &c.window
+	if size := uint64(encoded.GetSize()); size > MaxSessionMessageBytes {
+		return newTooLargeError("session message", size, MaxSessionMessageBytes)
 	}
 	if !c.window.waitUntilOpen(c.done) || c.Err() != nil {
 		return c.err
 	}
-	c.window.recordQueued(encoded.getSize())
-	c.outbox.sendMessage(encoded)
+	c.window.RecordQueued(encoded.GetSize())
+	if c.id != 0 {
+		c.outbox.SendMessageInBatch(encoded)
+	} else {
+		c.outbox.SendMessage(encoded)
+	}
 	return nil
 }
 
@@ -127,7 +132,7 @@ func (c *Client) pollUpdate() (*kv.Update, error) {
 	if err != nil && c.closedLocally.Load() {
 		return nil, err
 	}
-	body, found := c.updates.popPayload()
+	body, found := c.updates.PopPayload()
 	if !found {
 		return nil, err
 	}

@@ -1,5 +1,5 @@
-// Package mux multiplexes calls and one session over a connection. It holds the
-// logic that both protocol versions share; a Transport supplies the byte format.
+// Package mux multiplexes calls and sessions over a connection. It holds the dialing side, and what that shares
+// with package muxserver. Both protocol versions use it; a Transport supplies the byte format.
 //
 // The read loop of a connection never blocks on anything but the transport, so a
 // cancellation or a priority call always gets through. Senders apply the
@@ -20,11 +20,12 @@ type FrameType uint8
 
 // The frame types. The comments name the payloads.
 const (
-	// FrameOpen is the client's first message: opening.
+	// FrameOpen is the client's first message on a connection or a multiplexed session: Opening.
 	FrameOpen FrameType = iota + 1
-	// FrameAccept answers FrameOpen: acceptance.
+	// FrameAccept answers the connection's FrameOpen: Acceptance.
 	FrameAccept
-	// FrameClose is the server's last message: kv.Error.
+	// FrameClose is the server's last message on a connection or a multiplexed session: kv.Error.
+	// A client sends it without a payload to end a multiplexed session.
 	FrameClose
 	// FrameRequest starts a call: the method's request.
 	FrameRequest
@@ -49,12 +50,20 @@ const (
 // CallID identifies a call on a connection. It is 0 in messages that belong to no call.
 type CallID uint64
 
+// SessionID identifies a session of a multiplexed connection. The client never reuses one.
+// It is 0 in the connection's own messages, and in all messages of any other connection.
+type SessionID uint32
+
+// MaxSessionCount bounds the sessions of a connection, each from its FrameOpen until the server's FrameClose.
+const MaxSessionCount = 1 << 16
+
 // Header identifies a message. All its fragments carry the same one.
 type Header struct {
 	Type FrameType
 	// Method is set in FrameRequest, FrameReply and FrameError.
-	Method Method
-	ID     CallID
+	Method  Method
+	Session SessionID
+	ID      CallID
 }
 
 // Frame is a whole message or one fragment of it.
@@ -75,12 +84,12 @@ const HandshakeTimeout = 90 * time.Second
 const (
 	// maxOpenTransfers is the number of fragmented messages that may interleave.
 	maxOpenTransfers = 8
-	// maxControlBytes limits FrameOpen, FrameAccept, FrameClose and FrameCredit.
-	maxControlBytes = 4 << 10
-	// maxSessionMessageBytes limits a kv.SessionMessage.
-	maxSessionMessageBytes = 16 << 20
-	// maxReplyBytes limits a reply or a kv.Update.
-	maxReplyBytes = 1<<31 - 1
+	// MaxControlBytes limits FrameOpen, FrameAccept, FrameClose and FrameCredit.
+	MaxControlBytes = 4 << 10
+	// MaxSessionMessageBytes limits a kv.SessionMessage.
+	MaxSessionMessageBytes = 16 << 20
+	// MaxReplyBytes limits a reply or a kv.Update.
+	MaxReplyBytes = 1<<31 - 1
 )
 
 // Transport carries frames in order. One goroutine reads and one writes at a time.
@@ -99,20 +108,24 @@ type Transport interface {
 	Close()
 }
 
-// opening is the payload of FrameOpen.
-type opening struct {
-	// Hello is nil on a connection for replication calls.
+// Opening is the payload of FrameOpen.
+type Opening struct {
+	// Hello is nil on a connection for replication calls, and on a multiplexed one.
 	Hello *kv.Hello `field:"1"`
 	// Version is that of the client's build.
 	Version version.Number `field:"2"`
+	// IsMultiplexed asks for a connection that carries many sessions.
+	IsMultiplexed bool `field:"44"`
 }
 
-// acceptance is the payload of FrameAccept.
-type acceptance struct {
+// Acceptance is the payload of FrameAccept.
+type Acceptance struct {
 	// Version is that of the server's build.
 	Version version.Number `field:"1"`
-	// EchoesMarkers is true if the server accepts FrameMarker.
+	// EchoesMarkers is always true. Without it, a client of release v0.2.0 sends no FrameMarker.
 	EchoesMarkers bool `field:"2"`
+	// IsMultiplexed confirms Opening.IsMultiplexed, which a server of release v0.2.0 ignores.
+	IsMultiplexed bool `field:"44"`
 }
 
 // credit is the payload of FrameCredit.
@@ -126,6 +139,14 @@ var ErrMalformed = errors.New("malformed frame")
 // NewMalformedError returns an error that wraps ErrMalformed.
 func NewMalformedError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, arguments...))
+}
+
+// CheckVersion is version.CheckPeer with kv.CodeIncompatible.
+func CheckVersion(peer string, supported, required version.Number) error {
+	if err := version.CheckPeer(peer, supported, required); err != nil {
+		return kv.NewError(kv.CodeIncompatible, "%v", err)
+	}
+	return nil
 }
 
 func newTooLargeError(name string, size, limit uint64) *kv.Error {

@@ -12,8 +12,8 @@ const (
 	keyValueOverheadBytes = 56
 )
 
-// estimateSize returns the capacity to reserve for encoding value. It is 0 unless value is a *kv.Response or a *kv.Update.
-func estimateSize(value any) (size int) {
+// EstimateSize returns the capacity to reserve for encoding value. It is 0 unless value is a *kv.Response or a *kv.Update.
+func EstimateSize(value any) (size int) {
 	switch value := value.(type) {
 	case *kv.Response:
 		size = estimateResultSize(&value.Result)

@@ -14,23 +14,26 @@ type livenessPolicy struct {
 	pingTicks, failTicks int32
 }
 
+// PingInterval separates the pings of a replication connection or a multiplexed one.
+const PingInterval = 500 * time.Millisecond
+
 // endpointLiveness pings on every tick, so pongs keep arriving however long the round trip is.
-var endpointLiveness = livenessPolicy{tickInterval: 500 * time.Millisecond, pingTicks: 0, failTicks: 4}
+var endpointLiveness = livenessPolicy{tickInterval: PingInterval, pingTicks: 0, failTicks: 4}
 
 // getSessionLiveness returns a policy that costs no message while heartbeats arrive. The client library reacts to those much sooner.
 func getSessionLiveness(hello *kv.Hello) livenessPolicy {
 	return livenessPolicy{tickInterval: hello.GetIdleInterval() + kv.IdleHeartbeatInterval, pingTicks: 1, failTicks: 3}
 }
 
-func (c *Client) scheduleLivenessCheck() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.err == nil {
+func (c *connection) scheduleLivenessCheck() {
+	c.root.mutex.Lock()
+	defer c.root.mutex.Unlock()
+	if c.root.err == nil {
 		c.timer = time.AfterFunc(c.liveness.tickInterval, c.checkLiveness)
 	}
 }
 
-func (c *Client) checkLiveness() {
+func (c *connection) checkLiveness() {
 	var silentTicks int32
 	select {
 	case <-c.accepted:
@@ -40,7 +43,7 @@ func (c *Client) checkLiveness() {
 	}
 	if silentTicks >= c.liveness.failTicks {
 		silence := time.Duration(silentTicks) * c.liveness.tickInterval
-		c.failConnection(kv.NewError(kv.CodeUnavailable, "connection to %s has been silent for %s", c.address, silence))
+		c.root.fail(kv.NewError(kv.CodeUnavailable, "connection to %s has been silent for %s", c.address, silence))
 		return
 	}
 	if silentTicks >= c.liveness.pingTicks {
@@ -50,8 +53,9 @@ func (c *Client) checkLiveness() {
 }
 
 // SendPing asks for a frame from the server's read loop, which waits for no backend.
-func (c *Client) SendPing() {
+func (c *connection) SendPing() {
 	if !c.pingQueued.Swap(true) {
-		c.outbox.sendMessage(message{Header: Header{Type: FramePing}, priority: true})
+		receipt := ReceiptFunc(func() { c.pingQueued.Store(false) })
+		c.outbox.SendMessage(Message{Header: Header{Type: FramePing}, Priority: true, Receipt: receipt})
 	}
 }

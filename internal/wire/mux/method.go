@@ -1,15 +1,6 @@
 package mux
 
-import (
-	"context"
-	"log/slog"
-	"sync/atomic"
-
-	"github.com/zorvanne/cutover/internal/base/version"
-	"github.com/zorvanne/cutover/internal/flow/budget"
-	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/kv"
-)
+import "github.com/zorvanne/cutover/internal/replication"
 
 // Method selects what a call does. The values are part of the wire formats.
 type Method uint8
@@ -31,43 +22,15 @@ const (
 	MethodScan
 	// MethodInit is MethodExecute for the only command that an operator may send.
 	MethodInit
-	methodCount
+	// MethodCount exceeds every method.
+	MethodCount
 )
-
-// Backend is what a server serves. Any field may be nil.
-type Backend struct {
-	Service  kv.Service
-	Endpoint replication.Endpoint
-	Relay    replication.Relay
-	// Status replaces Endpoint for GetStatus.
-	Status StatusFunc
-	// GetRequiredVersion returns the lowest version of a build that may carry the cluster's changes and requests.
-	GetRequiredVersion func() version.Number
-	// OlderGatewayCount counts the open sessions of gateways with an older build.
-	OlderGatewayCount *atomic.Int64
-	// Logger gets the refusals at the limit of client connections, and the evictions.
-	Logger *slog.Logger
-	// Budgets is budget.ProcessSet if nil.
-	Budgets *budget.Set
-}
-
-// StatusFunc returns the status of a server. It must not block.
-type StatusFunc func(*replication.StatusRequest) *replication.Status
-
-// GetStatus implements that method of replication.Endpoint.
-func (f StatusFunc) GetStatus(_ context.Context, request *replication.StatusRequest) (*replication.Status, error) {
-	return f(request), nil
-}
-
-type statusSource interface {
-	GetStatus(context.Context, *replication.StatusRequest) (*replication.Status, error)
-}
 
 // slotBytes is the request size for which a call takes one more slot.
 const slotBytes = 16 << 10
 
-// countSlots returns the share of its method's in-flight limit that a request of size bytes takes.
-func countSlots(size int) int64 { return 1 + int64(size/slotBytes) }
+// CountSlots returns the share of its method's in-flight limit that a request of size bytes takes.
+func CountSlots(size int) int64 { return 1 + int64(size/slotBytes) }
 
 // methodLimits bounds the calls of one method on one connection.
 type methodLimits struct {
@@ -82,108 +45,51 @@ var (
 	bulkLimits    = methodLimits{maxRequestBytes: replication.MaxMessageBytes, maxSlots: 32 << 10}
 )
 
-// handler decodes the request and calls the backend. It returns a pointer to the response.
-type handler func(call *serverCall) (any, error)
-
 type methodSpecification struct {
 	name string
 	methodLimits
 	priority bool
-	handle   handler
 }
 
-var methods = [methodCount]methodSpecification{
-	MethodDo:           {"Do", sessionLimits, false, bindCall(getService, doRequest)},
-	MethodRenew:        {"Renew", sessionLimits, true, bindCall(getService, doRequest)},
-	MethodForward:      {"Forward", forwardLimits, false, bindCall(getRelay, forwardRequest)},
-	MethodForwardRenew: {"ForwardRenew", forwardLimits, true, bindCall(getRelay, forwardRequest)},
-	MethodConfirm:      {"Confirm", controlLimits, true, bindMethod(getRelay, replication.Relay.Confirm)},
-	MethodGetStatus:    {"GetStatus", controlLimits, true, bindMethod(getStatusSource, statusSource.GetStatus)},
-	MethodExecute:      {"Execute", controlLimits, true, bindMethod(getEndpoint, replication.Endpoint.Execute)},
-	MethodReadChanges:  {"ReadChanges", controlLimits, false, bindMethod(getEndpoint, replication.Endpoint.ReadChanges)},
-	MethodApplyChanges: {"ApplyChanges", bulkLimits, false, bindMethod(getEndpoint, replication.Endpoint.ApplyChanges)},
-	MethodAcknowledge:  {"Acknowledge", controlLimits, true, bindMethod(getEndpoint, replication.Endpoint.Acknowledge)},
-	MethodReadSeed:     {"ReadSeed", forwardLimits, false, bindMethod(getEndpoint, replication.Endpoint.ReadSeed)},
-	MethodStageSeed:    {"StageSeed", bulkLimits, false, bindMethod(getEndpoint, replication.Endpoint.StageSeed)},
-	MethodScan:         {"Scan", controlLimits, false, bindMethod(getEndpoint, replication.Endpoint.Scan)},
-	MethodInit:         {"Init", controlLimits, true, bindMethod(getEndpoint, executeInit)},
+var methods = [MethodCount]methodSpecification{
+	MethodDo:           {"Do", sessionLimits, false},
+	MethodRenew:        {"Renew", sessionLimits, true},
+	MethodForward:      {"Forward", forwardLimits, false},
+	MethodForwardRenew: {"ForwardRenew", forwardLimits, true},
+	MethodConfirm:      {"Confirm", controlLimits, true},
+	MethodGetStatus:    {"GetStatus", controlLimits, true},
+	MethodExecute:      {"Execute", controlLimits, true},
+	MethodReadChanges:  {"ReadChanges", controlLimits, false},
+	MethodApplyChanges: {"ApplyChanges", bulkLimits, false},
+	MethodAcknowledge:  {"Acknowledge", controlLimits, true},
+	MethodReadSeed:     {"ReadSeed", forwardLimits, false},
+	MethodStageSeed:    {"StageSeed", bulkLimits, false},
+	MethodScan:         {"Scan", controlLimits, false},
+	MethodInit:         {"Init", controlLimits, true},
 }
 
-func (m Method) isKnown() bool { return m >= MethodDo && m < methodCount }
+// IsKnown reports whether m is a method of this build. The other methods of Method require that.
+func (m Method) IsKnown() bool { return m >= MethodDo && m < MethodCount }
 
-func (m Method) needsSession() bool { return m == MethodDo || m == MethodRenew }
+// GetName returns the name of m.
+func (m Method) GetName() string { return methods[m].name }
 
-func getService(backend *Backend) kv.Service { return backend.Service }
+// GetMaxRequestBytes returns the limit on the encoded request.
+func (m Method) GetMaxRequestBytes() uint64 { return methods[m].maxRequestBytes }
 
-func getEndpoint(backend *Backend) replication.Endpoint { return backend.Endpoint }
+// GetMaxSlots returns the limit on the sum of CountSlots over the calls in flight of one session or connection.
+func (m Method) GetMaxSlots() int64 { return methods[m].maxSlots }
 
-func getStatusSource(backend *Backend) statusSource {
-	if backend.Status != nil {
-		return backend.Status
-	}
-	return backend.Endpoint
+// HasPriority reports whether the requests and replies of m overtake other messages.
+func (m Method) HasPriority() bool { return methods[m].priority }
+
+// NeedsSession is false for the methods of a replication connection.
+func (m Method) NeedsSession() bool { return m == MethodDo || m == MethodRenew }
+
+// IsBudgeted is false for the replication calls, so that no client can delay them. Their callers bound their number.
+func (m Method) IsBudgeted() bool {
+	return m.NeedsSession() || m == MethodForward || m == MethodForwardRenew
 }
 
-func getRelay(backend *Backend) replication.Relay {
-	if backend.Endpoint != nil {
-		return backend.Endpoint
-	}
-	return backend.Relay
-}
-
-func doRequest(service kv.Service, call *serverCall, request *kv.Request) (*kv.Response, error) {
-	return call.charge.Do(call.ctx, request, service.Do)
-}
-
-func forwardRequest(relay replication.Relay, call *serverCall, request *replication.ForwardRequest) (*kv.Response, error) {
-	if request.Request == nil {
-		return nil, kv.NewError(kv.CodeInvalidRequest, "ForwardRequest.Request is not set")
-	}
-	return call.charge.Do(call.ctx, request.Request, func(ctx context.Context, limited *kv.Request) (*kv.Response, error) {
-		forwarded := request
-		if limited != request.Request {
-			forwarded = new(*request)
-			forwarded.Request = limited
-		}
-		return relay.Forward(ctx, forwarded)
-	})
-}
-
-func executeInit(endpoint replication.Endpoint, ctx context.Context, command *replication.InitCommand) (*replication.Status, error) { //nolint:revive // has the shape of a method expression
-	return endpoint.Execute(ctx, &replication.Command{Init: command})
-}
-
-var errNotServed = kv.NewError(kv.CodeInvalidRequest, "the server at this address does not serve this call")
-
-func bindMethod[Target, Request, Response any](
-	getTarget func(*Backend) Target, method func(Target, context.Context, *Request) (*Response, error),
-) handler {
-	return bindCall(getTarget, func(target Target, call *serverCall, request *Request) (*Response, error) {
-		return method(target, call.ctx, request)
-	})
-}
-
-func bindCall[Target, Request, Response any](
-	getTarget func(*Backend) Target, execute func(Target, *serverCall, *Request) (*Response, error),
-) handler {
-	return func(call *serverCall) (any, error) {
-		server := call.connection.server
-		target := getTarget(&server.backend)
-		if any(target) == nil {
-			return nil, errNotServed
-		}
-		request := new(Request)
-		decodedBytes, err := call.connection.decodeMessage(call.header, call.body, request)
-		if call.charge.AddRequestBytes(decodedBytes); err != nil {
-			return nil, err
-		}
-		response, err := execute(target, call, request)
-		if err != nil {
-			return nil, kv.ConvertError(err)
-		}
-		if response == nil {
-			response = new(Response)
-		}
-		return response, nil
-	}
-}
+// IsUrgent is true for renewals and the replication calls, which start before any queued request.
+func (m Method) IsUrgent() bool { return m.HasPriority() || !m.IsBudgeted() }

@@ -4,22 +4,18 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-
-	"github.com/zorvanne/cutover/internal/flow/budget"
 )
 
 var batchPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// outbox writes a connection's messages. The sender that finds it idle writes one batch
+// Outbox writes a connection's messages. The sender that finds it idle writes one batch
 // itself, without blocking. A goroutine exists only while more remains, and whatever
 // is sent during one write shares the next. The in-flight limits, the session
-// windows and the connection's account bound the queue.
-type outbox struct {
+// windows and a server's memory budget bound the queue.
+type Outbox struct {
 	transport Transport
 	flushes   sync.WaitGroup
-	// account, if set, is told of the progress.
-	account atomic.Pointer[budget.Account]
-	// isYielding is true while a caller of sendMessageInBatch waits for other senders.
+	// isYielding is true while a caller of SendMessageInBatch waits for other senders.
 	isYielding atomic.Bool
 
 	mutex     sync.Mutex
@@ -28,13 +24,14 @@ type outbox struct {
 	closed    bool
 }
 
-func (o *outbox) initialize(transport Transport, onSent func(message)) {
+// Initialize must precede every other call.
+func (o *Outbox) Initialize(transport Transport) {
 	o.transport = transport
-	o.scheduler = scheduler{appendFrame: transport.AppendFrame, onSent: onSent}
+	o.scheduler = scheduler{appendFrame: transport.AppendFrame}
 }
 
-// queueMessage queues next for a write that the caller must start afterwards.
-func (o *outbox) queueMessage(next message) {
+// QueueMessage queues next for a write that the caller must start afterwards.
+func (o *Outbox) QueueMessage(next Message) {
 	next.trimPayload()
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
@@ -43,10 +40,10 @@ func (o *outbox) queueMessage(next message) {
 	}
 }
 
-// sendMessageInBatch is sendMessage for a connection with other calls in progress. The first sender lets the runnable
+// SendMessageInBatch is SendMessage for a connection with other calls in progress. The first sender lets the runnable
 // goroutines run before it writes, so that their messages share its system call and packet. It waits for nothing else.
-func (o *outbox) sendMessageInBatch(next message) {
-	o.queueMessage(next)
+func (o *Outbox) SendMessageInBatch(next Message) {
+	o.QueueMessage(next)
 	if o.isYielding.Swap(true) {
 		return
 	}
@@ -55,12 +52,12 @@ func (o *outbox) sendMessageInBatch(next message) {
 	o.flushQueue()
 }
 
-// sendMessage queues next. It never blocks, and drops next if the outbox is closed.
-func (o *outbox) sendMessage(next message) {
+// SendMessage queues next. It never blocks, and drops next if the outbox is closed.
+func (o *Outbox) SendMessage(next Message) {
 	o.mutex.Lock()
-	if o.closed || o.flushing || !o.scheduler.isEmpty() || !o.scheduler.window.isOpen() || next.getSize() > MaxFragmentBytes {
+	if o.closed || o.flushing || !o.scheduler.isEmpty() || !o.scheduler.window.isOpen() || next.GetSize() > MaxFragmentBytes {
 		o.mutex.Unlock()
-		o.queueMessage(next)
+		o.QueueMessage(next)
 		o.flushQueue()
 		return
 	}
@@ -71,7 +68,7 @@ func (o *outbox) sendMessage(next message) {
 }
 
 // flushQueue starts to write the queued messages, unless that is in progress. A closed outbox has none.
-func (o *outbox) flushQueue() {
+func (o *Outbox) flushQueue() {
 	o.mutex.Lock()
 	if o.flushing || !o.scheduler.canFillBatch() {
 		o.mutex.Unlock()
@@ -84,7 +81,7 @@ func (o *outbox) flushQueue() {
 }
 
 // beginFlush returns an empty batch. The caller holds the mutex.
-func (o *outbox) beginFlush() *[]byte {
+func (o *Outbox) beginFlush() *[]byte {
 	o.flushing = true
 	o.flushes.Add(1)
 	batch := batchPool.Get().(*[]byte)
@@ -93,7 +90,7 @@ func (o *outbox) beginFlush() *[]byte {
 }
 
 // writeBatch leaves to a new goroutine whatever it cannot write at once.
-func (o *outbox) writeBatch(batch *[]byte) {
+func (o *Outbox) writeBatch(batch *[]byte) {
 	if written := o.transport.TryWrite(*batch); written < len(*batch) {
 		go o.flushBatches(batch, written)
 	} else if o.refillBatch(batch) {
@@ -102,10 +99,7 @@ func (o *outbox) writeBatch(batch *[]byte) {
 }
 
 // refillBatch replaces the contents of batch, or ends the flush and returns false.
-func (o *outbox) refillBatch(batch *[]byte) bool {
-	if account := o.account.Load(); account != nil {
-		account.RecordProgress(len(*batch))
-	}
+func (o *Outbox) refillBatch(batch *[]byte) bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if !o.scheduler.canFillBatch() {
@@ -118,23 +112,35 @@ func (o *outbox) refillBatch(batch *[]byte) bool {
 	return true
 }
 
-func (o *outbox) flushBatches(batch *[]byte, offset int) {
+func (o *Outbox) flushBatches(batch *[]byte, offset int) {
 	for more := true; more; more, offset = o.refillBatch(batch), 0 {
 		if err := o.transport.Write((*batch)[offset:]); err != nil {
 			// The read loop reports the failure, after any FrameClose that explains it.
-			o.close()
+			o.Close()
 		}
 	}
 }
 
-func (o *outbox) getQueuedBytes() int {
+// WaitForWrites returns once no write is in progress. The outbox must be closed.
+func (o *Outbox) WaitForWrites() { o.flushes.Wait() }
+
+// DropSession drops the queued messages of a session, apart from its FrameClose and those that are
+// partly sent. Their receipts get no call.
+func (o *Outbox) DropSession(id SessionID) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.scheduler.dropSession(id)
+}
+
+// GetQueuedBytes returns the size of the payloads that are not completely sent.
+func (o *Outbox) GetQueuedBytes() int {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	return o.scheduler.queuedBytes
 }
 
-// close drops the queued messages and all later ones.
-func (o *outbox) close() {
+// Close drops the queued messages and all later ones.
+func (o *Outbox) Close() {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.closed = true

@@ -29,11 +29,11 @@ func TestRunnableSendersShareWrites(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	const senderCount = 200
 	var transport countingTransport
-	var shared outbox
-	shared.initialize(&transport, nil)
+	var shared Outbox
+	shared.Initialize(&transport)
 	var senders sync.WaitGroup
 	for id := range CallID(senderCount) {
-		senders.Go(func() { shared.sendMessageInBatch(message{Header: Header{Type: FrameReply, ID: id}}) })
+		senders.Go(func() { shared.SendMessageInBatch(Message{Header: Header{Type: FrameReply, ID: id}}) })
 	}
 	senders.Wait()
 	if shared.flushes.Wait(); transport.frameCount != senderCount || transport.writeCount > senderCount/4 {
@@ -43,11 +43,11 @@ func TestRunnableSendersShareWrites(t *testing.T) {
 
 func TestMessageDoesNotWaitForYieldingSender(t *testing.T) {
 	var transport countingTransport
-	var shared outbox
-	shared.initialize(&transport, nil)
+	var shared Outbox
+	shared.Initialize(&transport)
 	shared.isYielding.Store(true)
-	shared.sendMessageInBatch(message{Header: Header{Type: FrameReply, ID: 1}})
-	shared.sendMessage(message{Header: Header{Type: FramePong}, priority: true})
+	shared.SendMessageInBatch(Message{Header: Header{Type: FrameReply, ID: 1}})
+	shared.SendMessage(Message{Header: Header{Type: FramePong}, Priority: true})
 	if transport.frameCount != 2 || transport.writeCount != 1 {
 		t.Fatalf("%d frames took %d writes; expected 2 in 1", transport.frameCount, transport.writeCount)
 	}

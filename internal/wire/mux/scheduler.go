@@ -8,7 +8,6 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/base/fifo"
-	"github.com/zorvanne/cutover/internal/flow/budget"
 )
 
 const (
@@ -22,38 +21,69 @@ const (
 // payloadPool holds the buffers of outgoing messages, which no decoded value aliases.
 var payloadPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// message is an encoded outgoing message.
-type message struct {
+// Message is an encoded outgoing message.
+type Message struct {
 	Header
-	priority bool
-	// slotCount is the number of in-flight slots that a reply frees when it is sent.
-	slotCount int64
+	Priority bool
+	// Receipt may be nil.
+	Receipt Receipt
 	// payload comes from payloadPool, or is nil.
 	payload *[]byte
-	// charge is released when a server has sent the message.
-	charge budget.Unsent
 }
 
-func encodeMessage(format codec.Format, header Header, value any) message {
+// Receipt follows the sending of one message.
+type Receipt interface {
+	// RecordFrame is called with the payload size of each frame as that enters a batch, so before the peer can see it.
+	// It must not block or use the Outbox.
+	RecordFrame(size int, isLast bool)
+}
+
+// ReceiptFunc is a Receipt that is called at the last frame.
+type ReceiptFunc func()
+
+// RecordFrame implements Receipt.
+func (f ReceiptFunc) RecordFrame(_ int, isLast bool) {
+	if isLast {
+		f()
+	}
+}
+
+// EncodeMessage returns a message whose payload is value, a pointer to a struct.
+func EncodeMessage(format codec.Format, header Header, value any) Message {
 	payload := payloadPool.Get().(*[]byte)
-	if size := estimateSize(value); size > cap(*payload) {
+	if size := EstimateSize(value); size > cap(*payload) {
 		*payload = make([]byte, 0, size)
 	}
 	*payload = format.Append((*payload)[:0], value)
-	return message{Header: header, payload: payload}
+	return Message{Header: header, payload: payload}
 }
 
-func (m *message) getPayload() []byte {
+func (m *Message) getPayload() []byte {
 	if m.payload == nil {
 		return nil
 	}
 	return *m.payload
 }
 
-func (m *message) getSize() int { return len(m.getPayload()) }
+// GetSize returns the size of the payload.
+func (m *Message) GetSize() int { return len(m.getPayload()) }
+
+// orderKey is equal for the messages that stay in order.
+type orderKey struct {
+	session SessionID
+	call    CallID
+}
+
+func (m *Message) getOrderKey() orderKey { return orderKey{m.Session, m.ID} }
+
+func (m *Message) recordFrame(size int, isLast bool) {
+	if m.Receipt != nil {
+		m.Receipt.RecordFrame(size, isLast)
+	}
+}
 
 // trimPayload keeps a message that waits in a queue from holding a pooled buffer of many times its size.
-func (m *message) trimPayload() {
+func (m *Message) trimPayload() {
 	if m.payload != nil && cap(*m.payload) > 2*len(*m.payload)+maxSpareBytes && cap(*m.payload) <= maxPooledBytes {
 		pooled := m.payload
 		m.payload = new(slices.Clone(*pooled))
@@ -63,30 +93,28 @@ func (m *message) trimPayload() {
 
 // transfer is a message that is sent in fragments.
 type transfer struct {
-	message
+	Message
 	offset int
-	// followers are the later messages with the same ID, which must not overtake it.
-	followers []message
+	// followers are the later messages with the same orderKey, which must not overtake it.
+	followers []Message
 }
 
 // scheduler decides the order of a connection's outgoing frames. Priority messages go
 // first, then other small ones; large ones take turns, a fragment at a time.
-// Messages that have the same ID and no priority stay in order.
+// Messages that have the same orderKey and no priority stay in order.
 type scheduler struct {
 	appendFrame func(batch []byte, frame Frame) []byte
-	// onSent, if set, is called when the last frame of a message enters a batch.
-	onSent func(sent message)
 	// fragmentBytes, unless 0, replaces MaxFragmentBytes as the size of a fragment, and interrupts a batch at that size.
 	fragmentBytes int
 	// window, which may be nil, limits the frames without priority.
 	window *uploadWindow
 
-	priority, normal fifo.Queue[message]
+	priority, normal fifo.Queue[Message]
 	// The first maxOpenTransfers elements of transfers are in progress.
-	transfers     []*transfer
-	transfersByID map[CallID]*transfer
-	turn          int
-	queuedBytes   int
+	transfers      []*transfer
+	transfersByKey map[orderKey]*transfer
+	turn           int
+	queuedBytes    int
 	// These count the bytes of a batch that was interrupted. The next continues it, so that neither kind starves the other.
 	roundMessageBytes, roundFragmentBytes int
 }
@@ -99,9 +127,9 @@ func (s *scheduler) canFillBatch() bool {
 	return !s.priority.IsEmpty() || !s.isEmpty() && s.window.isOpen()
 }
 
-func (s *scheduler) addMessage(next message) {
-	s.queuedBytes += next.getSize()
-	if next.priority {
+func (s *scheduler) addMessage(next Message) {
+	s.queuedBytes += next.GetSize()
+	if next.Priority {
 		s.priority.PushBack(next)
 	} else {
 		s.normal.PushBack(next)
@@ -109,8 +137,8 @@ func (s *scheduler) addMessage(next message) {
 }
 
 // appendMessage is addMessage and fillBatch for an empty scheduler and a message of one fragment. It touches no queue.
-func (s *scheduler) appendMessage(batch []byte, next message) []byte {
-	s.queuedBytes += next.getSize()
+func (s *scheduler) appendMessage(batch []byte, next Message) []byte {
+	s.queuedBytes += next.GetSize()
 	return s.startMessage(batch, next)
 }
 
@@ -125,7 +153,7 @@ func (s *scheduler) fillBatch(batch []byte) []byte {
 	}
 	for s.roundFragmentBytes == 0 && s.roundMessageBytes < batchBytes && len(batch) < batchBytes && !s.normal.IsEmpty() && hasRoom() {
 		next, start := s.normal.PopFront(), len(batch)
-		if earlier := s.transfersByID[next.ID]; earlier != nil {
+		if earlier := s.transfersByKey[next.getOrderKey()]; earlier != nil {
 			earlier.followers = append(earlier.followers, next)
 		} else {
 			batch = s.startMessage(batch, next)
@@ -154,17 +182,18 @@ func (s *scheduler) appendMarkedFrame(batch []byte, frame Frame, hasPriority boo
 	return batch
 }
 
-func (s *scheduler) startMessage(batch []byte, next message) []byte {
-	if next.getSize() <= MaxFragmentBytes {
-		batch = s.appendMarkedFrame(batch, Frame{Header: next.Header, Payload: next.getPayload()}, next.priority)
+func (s *scheduler) startMessage(batch []byte, next Message) []byte {
+	if next.GetSize() <= MaxFragmentBytes {
+		batch = s.appendMarkedFrame(batch, Frame{Header: next.Header, Payload: next.getPayload()}, next.Priority)
+		next.recordFrame(next.GetSize(), true)
 		s.finishMessage(next)
 		return batch
 	}
-	if s.transfersByID == nil {
-		s.transfersByID = map[CallID]*transfer{}
+	if s.transfersByKey == nil {
+		s.transfersByKey = map[orderKey]*transfer{}
 	}
-	started := &transfer{message: next}
-	s.transfersByID[next.ID] = started
+	started := &transfer{Message: next}
+	s.transfersByKey[next.getOrderKey()] = started
 	s.transfers = append(s.transfers, started)
 	return batch
 }
@@ -174,23 +203,42 @@ func (s *scheduler) appendFragment(batch []byte, fragmentBytes int) []byte {
 	current := s.transfers[s.turn]
 	rest := current.getPayload()[current.offset:]
 	size := min(len(rest), fragmentBytes)
-	batch = s.appendMarkedFrame(batch, Frame{Header: current.Header, Remaining: uint64(len(rest) - size), Payload: rest[:size]}, current.priority)
+	batch = s.appendMarkedFrame(batch, Frame{Header: current.Header, Remaining: uint64(len(rest) - size), Payload: rest[:size]}, current.Priority)
 	current.offset += size
+	current.recordFrame(size, size == len(rest))
 	if size == len(rest) {
 		s.transfers = slices.Delete(s.transfers, s.turn, s.turn+1)
-		delete(s.transfersByID, current.ID)
+		delete(s.transfersByKey, current.getOrderKey())
 		s.normal.PushFront(current.followers)
-		s.finishMessage(current.message)
+		s.finishMessage(current.Message)
 	}
 	return batch
 }
 
-func (s *scheduler) finishMessage(sent message) {
-	s.queuedBytes -= sent.getSize()
-	if s.onSent != nil {
-		s.onSent(sent)
-	}
+func (s *scheduler) finishMessage(sent Message) {
+	s.queuedBytes -= sent.GetSize()
 	if sent.payload != nil && cap(*sent.payload) <= maxPooledBytes {
 		payloadPool.Put(sent.payload)
 	}
+}
+
+func (s *scheduler) dropSession(id SessionID) {
+	isDropped := func(queued Message) bool {
+		if queued.Session != id || queued.Type == FrameClose {
+			return false
+		}
+		s.finishMessage(queued)
+		return true
+	}
+	s.priority.DeleteFunc(isDropped)
+	s.normal.DeleteFunc(isDropped)
+	s.transfers = slices.DeleteFunc(s.transfers, func(t *transfer) bool {
+		t.followers = slices.DeleteFunc(t.followers, isDropped)
+		if t.offset > 0 || !isDropped(t.Message) {
+			return false
+		}
+		delete(s.transfersByKey, t.getOrderKey())
+		s.normal.PushFront(t.followers)
+		return true
+	})
 }

@@ -8,13 +8,13 @@ import (
 	"pgregory.net/rapid"
 )
 
-func newTestMessage(id CallID, size int, fill byte, priority bool) message {
+func newTestMessage(id CallID, size int, fill byte, priority bool) Message {
 	data := bytes.Repeat([]byte{fill}, size)
-	return message{Header: Header{Type: FrameReply, ID: id}, priority: priority, payload: &data}
+	return Message{Header: Header{Type: FrameReply, ID: id}, Priority: priority, payload: &data}
 }
 
-func newUnlimitedAssembler() *assembler {
-	return &assembler{getLimit: func(Header) (uint64, error) { return maxReplyBytes, nil }}
+func newUnlimitedAssembler() *Assembler {
+	return &Assembler{GetLimit: func(Header) (uint64, error) { return MaxReplyBytes, nil }}
 }
 
 // The assembler accepts whatever the scheduler sends, and each ID's messages arrive whole and in order.
@@ -27,7 +27,7 @@ func TestSchedulerAndAssemblerAgree(t *testing.T) {
 				t.Fatal(err)
 			}
 			if complete {
-				if !bytes.Equal(body.joinBlocks(), expected[frame.ID][0]) {
+				if !bytes.Equal(body.JoinBlocks(), expected[frame.ID][0]) {
 					t.Fatalf("a message of call %d is corrupt or out of order", frame.ID)
 				}
 				expected[frame.ID] = expected[frame.ID][1:]
@@ -44,7 +44,7 @@ func TestSchedulerAndAssemblerAgree(t *testing.T) {
 		for i := range rapid.IntRange(1, 60).Draw(t, "message count") {
 			next := newTestMessage(CallID(rapid.IntRange(0, 20).Draw(t, "id")), sizes.Draw(t, "size"), byte(i), false)
 			if rapid.Bool().Draw(t, "priority") {
-				next.priority, next.ID = true, CallID(100+i)
+				next.Priority, next.ID = true, CallID(100+i)
 			}
 			expected[next.ID] = append(expected[next.ID], bytes.Clone(next.getPayload()))
 			outgoing.addMessage(next)
@@ -84,18 +84,18 @@ func TestPriorityOvertakesBacklogAndTransfersProgress(t *testing.T) {
 }
 
 func TestPayloadSpansBlocks(t *testing.T) {
-	expected := make([]byte, 2*blockBytes+5)
+	expected := make([]byte, 2*BlockBytes+5)
 	for i := 0; i < len(expected); i += 1009 {
 		expected[i] = byte(i)
 	}
-	var body payload
+	var body Payload
 	remaining := len(expected)
 	for fragment := range slices.Chunk(expected, MaxFragmentBytes-1) {
 		remaining -= len(fragment)
 		body.appendFragment(fragment, uint64(remaining))
 	}
-	if body.getSize() != len(expected) || !bytes.Equal(body.joinBlocks(), expected) {
-		t.Fatalf("the payload of %d bytes differs from its fragments", body.getSize())
+	if body.GetSize() != len(expected) || !bytes.Equal(body.JoinBlocks(), expected) {
+		t.Fatalf("the payload of %d bytes differs from its fragments", body.GetSize())
 	}
 }
 
@@ -114,7 +114,7 @@ func FuzzAssembler(f *testing.F) {
 				return
 			}
 			if complete {
-				if size := len(body.joinBlocks()); size != announced[frame.Header] {
+				if size := len(body.JoinBlocks()); size != announced[frame.Header] {
 					t.Fatalf("message has %d bytes; expected %d", size, announced[frame.Header])
 				}
 				delete(announced, frame.Header)

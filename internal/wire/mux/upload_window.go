@@ -7,8 +7,8 @@ const (
 	markerBytes = 16 << 10
 	// An uploadWindow holds from 64 KiB to 16 MiB.
 	minWindowMarkers, maxWindowMarkers = 4, 1024
-	// maxQueuedMarkers bounds a server's unsent echoes. The frame that fills a window may exceed it.
-	maxQueuedMarkers = 2 * maxWindowMarkers
+	// MaxQueuedMarkers bounds a server's unsent echoes. The frame that fills a window may exceed it.
+	MaxQueuedMarkers = 2 * maxWindowMarkers
 	// windowIdleTimeout is the time without a marker in flight after which the measurements of the path are discarded.
 	windowIdleTimeout = time.Second
 	// From a maxDelay of minLongDelay, which is that of a TTL of 10 s, the window starts with initialMarkersPerSecond
@@ -84,14 +84,10 @@ func (w *uploadWindow) recordEcho(now time.Time) error {
 }
 
 // LimitUploadDelay keeps other messages from delaying a renewal by much more than maxDelay, which must be positive,
-// or than the transfer of the initial window. It has no effect if the server does not echo markers.
-func (c *Client) LimitUploadDelay(maxDelay time.Duration) {
-	if c.serverEchoesMarkers {
-		c.outbox.limitUploadDelay(maxDelay)
-	}
-}
+// or than the transfer of the initial window.
+func (c *Client) LimitUploadDelay(maxDelay time.Duration) { c.outbox.limitUploadDelay(maxDelay) }
 
-func (o *outbox) limitUploadDelay(maxDelay time.Duration) {
+func (o *Outbox) limitUploadDelay(maxDelay time.Duration) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.scheduler.window == nil {
@@ -102,7 +98,7 @@ func (o *outbox) limitUploadDelay(maxDelay time.Duration) {
 	w.extraMarkerCount = min(w.extraMarkerCount, w.getInitialExtraCount())
 }
 
-func (o *outbox) handleEcho() (err error) {
+func (o *Outbox) handleEcho() (err error) {
 	o.mutex.Lock()
 	if !o.closed {
 		err = o.scheduler.window.recordEcho(time.Now())
@@ -110,12 +106,4 @@ func (o *outbox) handleEcho() (err error) {
 	o.mutex.Unlock()
 	o.flushQueue()
 	return err
-}
-
-func (c *serverConnection) echoMarker() error {
-	if c.queuedMarkerCount.Add(1) > maxQueuedMarkers {
-		return NewMalformedError("more than %d markers await their echo", maxQueuedMarkers)
-	}
-	c.outbox.sendMessage(message{Header: Header{Type: FrameMarker}, priority: true})
-	return nil
 }

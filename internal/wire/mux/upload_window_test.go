@@ -73,15 +73,9 @@ func TestFullUploadWindowPassesOnlyPriorityAndStarvesNothing(t *testing.T) {
 	}
 }
 
-func TestMarkersBeyondTheWindowAreMalformed(t *testing.T) {
-	if err := new(outbox).handleEcho(); !errors.Is(err, ErrMalformed) {
+func TestEchoWithoutAMarkerIsMalformed(t *testing.T) {
+	if err := new(Outbox).handleEcho(); !errors.Is(err, ErrMalformed) {
 		t.Errorf("an echo without a marker returned %v, expected ErrMalformed", err)
-	}
-	blocked := &serverConnection{outbox: outbox{flushing: true}}
-	for index := range maxQueuedMarkers + 1 {
-		if err := blocked.echoMarker(); errors.Is(err, ErrMalformed) != (index == maxQueuedMarkers) {
-			t.Fatalf("marker %d returned %v, expected ErrMalformed only for marker %d", index, err, maxQueuedMarkers)
-		}
 	}
 }
 

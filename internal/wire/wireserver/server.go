@@ -15,7 +15,7 @@ import (
 	"github.com/zorvanne/cutover/internal/flow/budget"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wire/etcdconn"
-	"github.com/zorvanne/cutover/internal/wire/mux"
+	"github.com/zorvanne/cutover/internal/wire/mux/muxserver"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -30,7 +30,7 @@ type Backend struct {
 	// EtcdClients holds the connections of those services' clients.
 	EtcdClients *etcdconn.Table
 	// Status replaces Endpoint for GetStatus.
-	Status mux.StatusFunc
+	Status muxserver.StatusFunc
 	// GetRequiredVersion returns the lowest version of a build that may carry the cluster's changes and requests.
 	GetRequiredVersion func() version.Number
 	// OlderGatewayCount counts the open sessions of gateways with an older build.
@@ -44,7 +44,7 @@ type Backend struct {
 // Serve serves backend on listener, and returns nil when ctx ends. By then it has
 // closed the listener and the connections, and every call to backend has returned.
 func Serve(ctx context.Context, format codec.Format, listener net.Listener, backend Backend) error {
-	server := mux.NewServer(format, mux.Backend{
+	server := muxserver.NewServer(format, muxserver.Backend{
 		Service: backend.Service, Endpoint: backend.Endpoint, Relay: backend.Relay, Status: backend.Status, Logger: backend.Logger, Budgets: backend.Budgets,
 		GetRequiredVersion: backend.GetRequiredVersion, OlderGatewayCount: backend.OlderGatewayCount,
 	})

@@ -11,7 +11,7 @@ import (
 	"github.com/zorvanne/cutover/internal/wire/accept"
 	"github.com/zorvanne/cutover/internal/wire/etcdconn"
 	"github.com/zorvanne/cutover/internal/wire/grpcbudget"
-	"github.com/zorvanne/cutover/internal/wire/mux"
+	"github.com/zorvanne/cutover/internal/wire/mux/muxserver"
 	"github.com/zorvanne/cutover/internal/wire/wirev1"
 )
 
@@ -29,7 +29,7 @@ const (
 
 // serveV1 serves gRPC on listener until ctx ends, and passes the Connect streams to server.
 // register, if set, adds other services. table, if set, holds the connections of stock gRPC clients.
-func serveV1(ctx context.Context, listener net.Listener, server *mux.Server, register func(*grpc.Server), table *etcdconn.Table) error {
+func serveV1(ctx context.Context, listener net.Listener, server *muxserver.Server, register func(*grpc.Server), table *etcdconn.Table) error {
 	if table == nil {
 		table = &etcdconn.Table{}
 	}
@@ -37,7 +37,7 @@ func serveV1(ctx context.Context, listener net.Listener, server *mux.Server, reg
 	return accept.Router{NewTransport: wirev1.NewServerTransport, Multiplexer: server, GRPC: grpcServer}.Serve(ctx, listener)
 }
 
-func newGRPCServer(server *mux.Server, register func(*grpc.Server), options []grpc.ServerOption) *grpc.Server {
+func newGRPCServer(server *muxserver.Server, register func(*grpc.Server), options []grpc.ServerOption) *grpc.Server {
 	grpcServer := grpc.NewServer(append(options,
 		grpc.ForceServerCodecV2(batchCodec{grpcbudget.NewCodec()}),
 		grpc.MaxRecvMsgSize(grpcbudget.MaxMessageBytes),

@@ -12,6 +12,7 @@ import (
 	"github.com/zorvanne/cutover/internal/wire/accept"
 	"github.com/zorvanne/cutover/internal/wire/grpcbudget"
 	"github.com/zorvanne/cutover/internal/wire/mux"
+	"github.com/zorvanne/cutover/internal/wire/mux/muxserver"
 	"github.com/zorvanne/cutover/internal/wire/wirev1"
 )
 
@@ -49,7 +50,7 @@ func serveStream(server any, stream grpc.ServerStream) error {
 		charge.EndReceive(len(batch))
 		return batch, err
 	}
-	server.(*mux.Server).Serve(transport, client.Addr.(accept.PeerAddress).Peer, func() {})
+	server.(*muxserver.Server).Serve(transport, client.Addr.(accept.PeerAddress).Peer, func() {})
 	return nil
 }
 
@@ -75,7 +76,7 @@ func (t *streamTransport) Write(batch []byte) error { return t.stream.SendMsg(ba
 // Close ends the whole connection, because grpc-go has no other way to interrupt a server's RecvMsg.
 func (t *streamTransport) Close() { _ = t.conn.Close() }
 
-// DiscardInput implements mux.SharedTransport.
+// DiscardInput implements muxserver.SharedTransport.
 func (t *streamTransport) DiscardInput() {
 	for err := error(nil); err == nil; {
 		_, err = t.ReadBatch()

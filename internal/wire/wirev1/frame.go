@@ -2,7 +2,7 @@
 //
 //	service Multiplexer { rpc Connect(stream Batch) returns (stream Batch); } // package cutover.v1
 //	message Batch { repeated Frame frames = 1; }
-//	message Frame { uint32 type = 1; uint32 method = 2; uint64 call = 3; uint64 remaining = 4; bytes payload = 5; }
+//	message Frame { uint32 type = 1; uint32 method = 2; uint64 call = 3; uint64 remaining = 4; bytes payload = 5; uint32 session = 6; }
 //
 // grpc-go serves that stream like any other. A connection that carries nothing else takes a
 // shorter path on both sides, directTransport, which sends the same gRPC messages.
@@ -28,7 +28,8 @@ const MaxMessageBytes = 2 << 20
 const (
 	framesField  protowire.Number = 1
 	payloadField protowire.Number = 5
-	// integerFieldCount is the number of varint fields of Frame, which are numbered from 1.
+	sessionField protowire.Number = 6
+	// integerFieldCount is the number of varint fields of Frame that are numbered from 1.
 	integerFieldCount = 4
 )
 
@@ -40,6 +41,9 @@ func AppendFrame(batch []byte, frame mux.Frame) []byte {
 		if value != 0 {
 			header = protowire.AppendVarint(protowire.AppendTag(header, protowire.Number(i+1), protowire.VarintType), value)
 		}
+	}
+	if frame.Session != 0 {
+		header = protowire.AppendVarint(protowire.AppendTag(header, sessionField, protowire.VarintType), uint64(frame.Session))
 	}
 	if len(frame.Payload) > 0 {
 		header = protowire.AppendVarint(protowire.AppendTag(header, payloadField, protowire.BytesType), uint64(len(frame.Payload)))
@@ -65,6 +69,7 @@ func parseFrame(batch []byte) (mux.Frame, []byte, error) {
 
 func parseFields(data []byte) (mux.Frame, error) {
 	var integers [integerFieldCount]uint64
+	var session uint64
 	var payload []byte
 	for len(data) > 0 {
 		number, wireType, size := protowire.ConsumeTag(data)
@@ -77,6 +82,8 @@ func parseFields(data []byte) (mux.Frame, error) {
 			integers[number-1], size = protowire.ConsumeVarint(data)
 		case number == payloadField && wireType == protowire.BytesType:
 			payload, size = protowire.ConsumeBytes(data)
+		case number == sessionField && wireType == protowire.VarintType:
+			session, size = protowire.ConsumeVarint(data)
 		default:
 			size = protowire.ConsumeFieldValue(number, wireType, data)
 		}
@@ -85,10 +92,11 @@ func parseFields(data []byte) (mux.Frame, error) {
 		}
 		data = data[size:]
 	}
-	if integers[0] > math.MaxUint8 || integers[1] > math.MaxUint8 {
-		return mux.Frame{}, mux.NewMalformedError("type %d or method %d is out of range", integers[0], integers[1])
+	if integers[0] > math.MaxUint8 || integers[1] > math.MaxUint8 || session > math.MaxUint32 {
+		return mux.Frame{}, mux.NewMalformedError("type %d, method %d or session %d is out of range", integers[0], integers[1], session)
 	}
 	header := mux.Header{Type: mux.FrameType(integers[0]), Method: mux.Method(integers[1]), ID: mux.CallID(integers[2])}
+	header.Session = mux.SessionID(session)
 	return mux.Frame{Header: header, Remaining: integers[3], Payload: payload}, nil
 }
 

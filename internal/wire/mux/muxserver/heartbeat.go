@@ -1,4 +1,4 @@
-package mux
+package muxserver
 
 import (
 	"sync"
@@ -15,7 +15,7 @@ const (
 )
 
 // getHeartbeatTickCount leaves one tick as slack, because the first and the last tick of a silence are incomplete.
-func (s *serverSession) getHeartbeatTickCount() int64 {
+func (s *session) getHeartbeatTickCount() int64 {
 	return int64(s.flow.Load().HeartbeatInterval/heartbeatTick) - 1
 }
 
@@ -31,7 +31,7 @@ type heartbeats struct {
 	scheduledCount      int
 	isRunning, isClosed bool
 	// due holds, for each tick modulo its length, the sessions to look at then.
-	due [minHeartbeatTickCount + 1][]*serverSession
+	due [minHeartbeatTickCount + 1][]*session
 }
 
 // heartbeatState is the part of a session that heartbeats uses. heartbeats.mutex guards it.
@@ -67,7 +67,7 @@ func (h *heartbeats) close() {
 	h.runner.Wait()
 }
 
-func (h *heartbeats) setActive(s *serverSession, isActive bool) {
+func (h *heartbeats) setActive(s *session, isActive bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if s.heartbeat.isActive = isActive; isActive && !s.heartbeat.isScheduled {
@@ -79,14 +79,14 @@ func (h *heartbeats) setActive(s *serverSession, isActive bool) {
 	}
 }
 
-func (h *heartbeats) schedule(s *serverSession, tick int64) {
+func (h *heartbeats) schedule(s *session, tick int64) {
 	s.heartbeat.isScheduled = true
 	slot := &h.due[tick%int64(len(h.due))]
 	*slot = append(*slot, s)
 }
 
 // advanceTick returns the sessions that need a heartbeat now.
-func (h *heartbeats) advanceTick() []*serverSession {
+func (h *heartbeats) advanceTick() []*session {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	now := h.tickCount.Add(1)
@@ -95,7 +95,7 @@ func (h *heartbeats) advanceTick() []*serverSession {
 	*slot = nil
 	silent := sessions[:0]
 	for _, s := range sessions {
-		switch dueTick := s.connection.sentTick.Load() + s.getHeartbeatTickCount(); {
+		switch dueTick := s.sentTick.Load() + s.getHeartbeatTickCount(); {
 		case !s.heartbeat.isActive:
 			s.heartbeat.isScheduled = false
 			h.scheduledCount--

@@ -1,4 +1,4 @@
-package mux
+package muxserver
 
 import (
 	"slices"
@@ -17,7 +17,7 @@ func TestHeartbeatFollowsOnlySilenceOnAnActiveSession(t *testing.T) {
 func checkHeartbeatTicks(t *testing.T, interval time.Duration) {
 	// With isRunning set, only the test advances the ticks.
 	h := heartbeats{isRunning: true}
-	s := &serverSession{connection: &serverConnection{}}
+	s := &session{}
 	s.flow.Store(&kv.Flow{HeartbeatInterval: interval})
 	tickCount := int64(interval/heartbeatTick) - 1
 	h.setActive(s, true)
@@ -25,11 +25,11 @@ func checkHeartbeatTicks(t *testing.T, interval time.Duration) {
 	for tick := int64(1); tick <= 6*tickCount; tick++ {
 		if len(h.advanceTick()) > 0 {
 			actual = append(actual, tick)
-			s.connection.sentTick.Store(tick)
+			s.sentTick.Store(tick)
 		}
 		switch tick {
 		case tickCount + 5:
-			s.connection.sentTick.Store(tick)
+			s.sentTick.Store(tick)
 		case 4 * tickCount:
 			h.setActive(s, false)
 		}

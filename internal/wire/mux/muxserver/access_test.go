@@ -1,4 +1,4 @@
-package mux
+package muxserver
 
 import (
 	"log/slog"

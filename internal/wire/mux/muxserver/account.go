@@ -1,17 +1,18 @@
-package mux
+package muxserver
 
 import (
 	"errors"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/flow/budget"
+	"github.com/zorvanne/cutover/internal/wire/mux"
 	"github.com/zorvanne/cutover/kv"
 )
 
 const (
-	// callOverheadBytes is charged for a call's goroutine, and queuedOverheadBytes for a reply's entry in the outbox.
+	// callOverheadBytes is charged for a call's goroutine, and queuedOverheadBytes for a call whose reply is in the outbox.
 	callOverheadBytes   = 8 << 10
-	queuedOverheadBytes = 128
+	queuedOverheadBytes = 384
 	// A valid renewal or session message, which is never refused, decodes to less than maxUrgentExpansion times its size.
 	maxUrgentExpansion = 16
 )
@@ -21,22 +22,13 @@ var errNoRoom = kv.NewError(kv.CodeUnavailable, "the connection's requests in pr
 
 func getCallCost(requestBytes int) int64 { return int64(requestBytes) + callOverheadBytes }
 
-// isBudgeted is false for the replication calls, so that no client can delay them. Their callers bound their number.
-func (m Method) isBudgeted() bool {
-	return m.needsSession() || m == MethodForward || m == MethodForwardRenew
-}
-
-// isUrgent is true for renewals and the replication calls, which start before any queued request.
-func (m Method) isUrgent() bool { return methods[m].priority || !m.isBudgeted() }
-
-// admitMessage charges account, unless that is nil, for an incoming message. It returns false for a request that has no room.
-func admitMessage(account *budget.Account, header Header, size int) bool {
+// chargeMessage charges account for an incoming message. It returns false for a request that has no room.
+func chargeMessage(account *budget.Account, header mux.Header, size int) bool {
 	switch {
-	case account == nil:
-	case header.Type == FrameSession:
-		account.Charge(budget.Requests, getWindowCost(size))
-	case header.Type != FrameRequest || !header.Method.isBudgeted():
-	case methods[header.Method].priority:
+	case header.Type == mux.FrameSession:
+		account.Charge(budget.Requests, mux.GetWindowCost(size))
+	case header.Type != mux.FrameRequest || !header.Method.IsBudgeted():
+	case header.Method.HasPriority():
 		account.Charge(budget.Requests, getCallCost(size))
 	default:
 		return account.TryReserve(budget.Requests, getCallCost(size))
@@ -62,21 +54,21 @@ func (c *decodeCharge) TryReserve(size int64) bool {
 	return !c.account.IsClosed()
 }
 
-// decodeMessage decodes a message that admitMessage has charged for. It returns how much more it has taken from the account, also with an error.
-func (c *serverConnection) decodeMessage(header Header, body payload, pointerToStruct any) (int64, error) {
-	charge := &decodeCharge{account: c.account}
-	if header.Type == FrameSession || header.Method == MethodRenew || header.Method == MethodForwardRenew {
-		charge.guaranteedBytes = maxUrgentExpansion * int64(body.getSize())
+// decodeMessage decodes a message that chargeMessage has charged for. It returns how much more it has taken from the account, also with an error.
+func (h *channel) decodeMessage(header mux.Header, body mux.Payload, pointerToStruct any) (int64, error) {
+	charge := &decodeCharge{account: h.account}
+	if header.Type == mux.FrameSession || header.Method == mux.MethodRenew || header.Method == mux.MethodForwardRenew {
+		charge.guaranteedBytes = maxUrgentExpansion * int64(body.GetSize())
 	}
 	var reserver codec.Reserver
-	if header.Type == FrameSession || header.Method.isBudgeted() {
+	if header.Type == mux.FrameSession || header.Method.IsBudgeted() {
 		reserver = charge
 	}
-	switch err := c.server.format.UnmarshalWithin(body.joinBlocks(), pointerToStruct, reserver); {
+	switch err := h.connection.server.format.UnmarshalWithin(body.JoinBlocks(), pointerToStruct, reserver); {
 	case errors.Is(err, codec.ErrNoRoom):
 		return charge.size, errNoRoom
 	case err != nil:
-		return charge.size, NewMalformedError("cannot decode %T: %v", pointerToStruct, err)
+		return charge.size, mux.NewMalformedError("cannot decode %T: %v", pointerToStruct, err)
 	}
 	return charge.size, nil
 }

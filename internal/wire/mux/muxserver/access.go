@@ -1,0 +1,102 @@
+package muxserver
+
+import (
+	"cmp"
+	"net"
+	"slices"
+
+	"github.com/zorvanne/cutover/internal/network/security"
+	"github.com/zorvanne/cutover/internal/wire/mux"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// permittedMethods lists what each role may call. A bridge, which carries the changes and the
+// gateway's clients, may call everything. Which roles may connect at all is up to the listener.
+var permittedMethods = map[security.Role][]mux.Method{
+	security.RoleClient:       {mux.MethodDo, mux.MethodRenew},
+	security.RoleGateway:      {mux.MethodDo, mux.MethodRenew},
+	security.RoleNode:         {mux.MethodForward, mux.MethodForwardRenew, mux.MethodConfirm},
+	security.RoleOrchestrator: {mux.MethodGetStatus, mux.MethodExecute, mux.MethodScan},
+	security.RoleOperator:     {mux.MethodGetStatus, mux.MethodInit},
+	security.RoleMonitor:      {mux.MethodGetStatus},
+}
+
+// Peer is the client of a connection.
+type Peer struct {
+	Address string
+	// Conn is the connection under the transport, or nil.
+	Conn net.Conn
+	// Identity is zero on a plaintext listener, which permits everything.
+	Identity security.Identity
+}
+
+func (p Peer) checkPermission(method mux.Method) error {
+	role := p.Identity.Role
+	if role == "" || role == security.RoleBridge || slices.Contains(permittedMethods[role], method) {
+		return nil
+	}
+	return kv.NewError(kv.CodePermissionDenied, "%s is not permitted to call %s", p.Identity, method.GetName())
+}
+
+// checkReplicationPermission keeps clients and gateways from the connections without a session, which AdmitClient does not count.
+func (p Peer) checkReplicationPermission() error {
+	if role := p.Identity.Role; role == security.RoleClient || role == security.RoleGateway {
+		return kv.NewError(kv.CodePermissionDenied, "%s is not permitted to call the methods of a connection without a session", p.Identity)
+	}
+	return nil
+}
+
+func (p Peer) checkGatewayPermission(action string) error {
+	if role := p.Identity.Role; role != "" && role != security.RoleGateway {
+		return kv.NewError(kv.CodePermissionDenied, "%s is not permitted to %s; only a gateway is", p.Identity, action)
+	}
+	return nil
+}
+
+// identifyClient sets the Address and Identity of hello to those of p, unless p is a gateway that names its client.
+func (p Peer) identifyClient(hello *kv.Hello) error {
+	if hello.Identity == "" {
+		hello.Identity = p.Identity.String()
+		if hello.Address == "" || !hello.IsMultiplexed {
+			hello.Address = p.Address
+		}
+		return nil
+	}
+	if err := p.checkGatewayPermission("pass a client's identity"); err != nil {
+		return err
+	}
+	identity, err := security.ParseIdentity(hello.Identity)
+	if err == nil {
+		err = identity.Check(security.Identity{Role: security.RoleClient, Site: p.Identity.Site})
+	}
+	if err != nil {
+		return kv.NewError(kv.CodePermissionDenied, "the gateway at %s passed an invalid identity: %v", p.Address, err)
+	}
+	hello.Address = cmp.Or(hello.Address, p.Address)
+	return nil
+}
+
+// AdmitClient counts a connection with sessions or a connection of a stock client, unless peer may not
+// read and write keys or the server is full. After a nil result, call ReleaseClient.
+func (s *Server) AdmitClient(peer Peer) error {
+	if err := peer.checkPermission(mux.MethodDo); err != nil {
+		return err
+	}
+	if s.clientCount.Add(1) > s.maxClientCount {
+		s.ReleaseClient()
+		s.logRefusal()
+		return kv.NewError(kv.CodeLimitExceeded, "the server has reached its limit of %d client connections", s.maxClientCount)
+	}
+	return nil
+}
+
+func (s *Server) logRefusal() {
+	if refusedCount := s.refusedCount.Add(1); s.backend.Logger != nil {
+		s.refusalLog.Do(func() {
+			s.backend.Logger.Warn("refused a client at the connection limit; raise the descriptor limit", "limit", s.maxClientCount, "refused_count", refusedCount)
+		})
+	}
+}
+
+// ReleaseClient reverses AdmitClient.
+func (s *Server) ReleaseClient() { s.clientCount.Add(-1) }

@@ -1,0 +1,148 @@
+package muxserver
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/flow/budget"
+	"github.com/zorvanne/cutover/internal/network/socket"
+	"github.com/zorvanne/cutover/internal/wire/mux"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// A call of slowCallDuration, with its wait to be read, may have outlasted the kernel's delayed ACK.
+const slowCallDuration = 25 * time.Millisecond
+
+// serverCall is a call whose reply has not been sent.
+type serverCall struct {
+	channel   *channel
+	header    mux.Header
+	body      mux.Payload
+	slotCount int64
+	ctx       context.Context
+	cancel    context.CancelFunc
+	startedAt time.Time
+	// charge, and then unsent, are used only if the method IsBudgeted.
+	charge budget.Call
+	unsent budget.Unsent
+	// hasSucceeded is true if the reply is a FrameReply, which counts as a heartbeat.
+	hasSucceeded bool
+}
+
+func (h *channel) startCall(header mux.Header, body mux.Payload) error {
+	method, c := header.Method, h.connection
+	call := &serverCall{channel: h, header: header, body: body, slotCount: mux.CountSlots(body.GetSize())}
+	if h.usedSlots[method].Add(call.slotCount) > method.GetMaxSlots() {
+		return kv.NewError(kv.CodeLimitExceeded, "%s calls in flight exceed the limit of %d slots", method.GetName(), method.GetMaxSlots())
+	}
+	if body.IsDiscarded() {
+		reply := call.encodeReply(nil, errNoRoom)
+		call.unsent = h.account.ChargeUnsent(budget.Requests, reply.GetSize()+queuedOverheadBytes)
+		c.outbox.SendMessage(reply)
+		return nil
+	}
+	call.startedAt = time.Now()
+	call.charge.Start(h.account, getCallCost(body.GetSize()))
+	call.ctx, call.cancel = context.WithCancel(context.Background())
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.calls.FindCall(header.ID) != nil {
+		return mux.NewMalformedError("call %d is already in flight", header.ID)
+	}
+	if h.isEnding {
+		return nil
+	}
+	h.calls.AddCall(header.ID, call)
+	if method.IsUrgent() {
+		c.server.workers.StartUrgentTask(call)
+	} else {
+		c.server.workers.StartTask(call)
+	}
+	return nil
+}
+
+func (h *channel) cancelCall(id mux.CallID) {
+	h.mutex.Lock()
+	call := h.calls.FindCall(id)
+	h.mutex.Unlock()
+	if call != nil {
+		call.cancel()
+	}
+}
+
+// RunTask implements wakeup.Task.
+func (call *serverCall) RunTask() {
+	h, method := call.channel, call.header.Method
+	response, err := handlers[method](call)
+	call.body = mux.Payload{}
+	h.mutex.Lock()
+	h.calls.RemoveCall(call.header.ID)
+	isEnding, hasOtherCalls := h.isEnding, !h.calls.IsEmpty()
+	h.mutex.Unlock()
+	if err == nil {
+		// Nothing awaits the response of a cancelled call, so it is not encoded.
+		err = call.ctx.Err()
+	}
+	call.cancel()
+	if errors.Is(err, mux.ErrMalformed) {
+		h.abort(err)
+		return
+	}
+	if isEnding {
+		return
+	}
+	reply := call.encodeReply(response, err)
+	reply.Priority = method.HasPriority()
+	if method.IsBudgeted() {
+		call.unsent = call.charge.Finish(reply.GetSize() + queuedOverheadBytes)
+	}
+	if h.session != nil {
+		h.session.queuePendingUpdate()
+		if !h.isMultiplexed() && time.Since(call.startedAt) >= slowCallDuration {
+			socket.DelayAcks(h.peer.Conn)
+		}
+	}
+	if (hasOtherCalls || h.isMultiplexed()) && !method.IsUrgent() {
+		h.connection.outbox.SendMessageInBatch(reply)
+	} else {
+		h.connection.outbox.SendMessage(reply)
+	}
+}
+
+// encodeReply returns a FrameReply or a FrameError whose receipt is call.
+func (call *serverCall) encodeReply(response any, err error) mux.Message {
+	c, header := call.channel.connection, call.header
+	if err == nil {
+		header.Type = mux.FrameReply
+		reply := mux.EncodeMessage(c.server.format, header, response)
+		size := reply.GetSize()
+		if size <= mux.MaxFragmentBytes || size+c.outbox.GetQueuedBytes() <= mux.MaxReplyBytes {
+			reply.Receipt, call.hasSucceeded = call, true
+			return reply
+		}
+		code := kv.CodeUnavailable
+		if size > mux.MaxReplyBytes {
+			code = kv.CodeLimitExceeded
+		}
+		err = kv.NewError(code, "a reply of %d bytes exceeds the connection's limit of %d unsent bytes", size, mux.MaxReplyBytes)
+	}
+	header.Type = mux.FrameError
+	reply := mux.EncodeMessage(c.server.format, header, kv.ConvertError(err))
+	reply.Receipt = call
+	return reply
+}
+
+// RecordFrame implements mux.Receipt. It precedes the client's receipt of the reply, so the client never frees a slot first.
+func (call *serverCall) RecordFrame(size int, isLast bool) {
+	h := call.channel
+	h.account.RecordProgress(size)
+	if !isLast {
+		return
+	}
+	call.unsent.Release()
+	h.usedSlots[call.header.Method].Add(-call.slotCount)
+	if call.hasSucceeded && h.session != nil {
+		h.session.recordActivity()
+	}
+}

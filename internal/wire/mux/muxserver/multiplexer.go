@@ -1,0 +1,189 @@
+package muxserver
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/wire/mux"
+	"github.com/zorvanne/cutover/kv"
+)
+
+const (
+	// maxMultiplexedCount bounds the sessions of all multiplexed connections of a server. They use no descriptors.
+	maxMultiplexedCount = 4 * mux.MaxSessionCount
+	// A connection ends after maxSilentTickCount ticks without a frame. A pause of the server counts as one tick.
+	maxSilentTickCount = 20
+	// Each tick reaches one session in ticksPerProgressInterval, which spreads their updates.
+	ticksPerProgressInterval = int64(kv.ProgressInterval / mux.PingInterval)
+)
+
+var (
+	errConnectionEnded = kv.NewError(kv.CodeUnavailable, "the session's connection has ended")
+	errEvicted         = kv.NewError(kv.CodeUnavailable, "the session reads too slowly for the server's memory budget")
+)
+
+// multiplexer holds the channels of a multiplexed connection. Its one timer serves all their sessions.
+type multiplexer struct {
+	connection      *connection
+	silentTickCount atomic.Int32
+
+	mutex sync.Mutex
+	// channels holds each one until its FrameClose has left the outbox, which bounds the queue of those frames.
+	// It is nil once the connection has ended.
+	channels  map[mux.SessionID]*channel
+	timer     *time.Timer
+	tickCount int64
+}
+
+func startMultiplexer(c *connection) *multiplexer {
+	m := &multiplexer{connection: c, channels: map[mux.SessionID]*channel{}}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.timer = time.AfterFunc(mux.PingInterval, m.handleTick)
+	return m
+}
+
+func (m *multiplexer) handleTick() {
+	if m.silentTickCount.Add(1) > maxSilentTickCount {
+		m.connection.transport.Close()
+		return
+	}
+	for _, h := range m.advanceTick() {
+		if s := h.getOpenSession(); s != nil && s.ticked != nil {
+			s.ticked.HandleTick()
+		}
+	}
+}
+
+// advanceTick schedules the next tick, and returns the channels that are due in this one.
+func (m *multiplexer) advanceTick() (due []*channel) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.channels == nil {
+		return nil
+	}
+	m.tickCount++
+	m.timer.Reset(mux.PingInterval)
+	for id, h := range m.channels {
+		if (int64(id)+m.tickCount)%ticksPerProgressInterval == 0 {
+			due = append(due, h)
+		}
+	}
+	return due
+}
+
+// getOpenSession returns nil once h is ending.
+func (h *channel) getOpenSession() *session {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.isEnding {
+		return nil
+	}
+	return h.session
+}
+
+// findChannel returns nil if id has been closed.
+func (m *multiplexer) findChannel(id mux.SessionID) *channel {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.channels[id]
+}
+
+// dispatchMessage returns an error only if the connection must end. Any other error ends one session.
+// A session's messages can cross its FrameClose, and are then dropped.
+func (m *multiplexer) dispatchMessage(header mux.Header, body mux.Payload) error {
+	if header.Type == mux.FrameOpen {
+		return m.openChannel(header.Session, body)
+	}
+	if h := m.findChannel(header.Session); h != nil && h.getOpenSession() != nil {
+		if err := h.handleMessage(header, body); err != nil {
+			h.abort(err)
+		}
+	}
+	return nil
+}
+
+func (m *multiplexer) openChannel(id mux.SessionID, body mux.Payload) error {
+	m.mutex.Lock()
+	isInUse, channelCount := m.channels[id] != nil, len(m.channels)
+	m.mutex.Unlock()
+	if isInUse || channelCount == mux.MaxSessionCount {
+		return mux.NewMalformedError("session %d is already open, or exceeds the limit of %d", id, mux.MaxSessionCount)
+	}
+	h := &channel{connection: m.connection, id: id, peer: m.connection.root.peer}
+	err := m.openSession(h, body)
+	m.mutex.Lock()
+	m.channels[id] = h
+	m.mutex.Unlock()
+	if err != nil {
+		h.abort(err)
+	} else {
+		h.session.startUpdates()
+	}
+	return nil
+}
+
+// openSession counts h in Server.multiplexedCount, also if it fails.
+func (m *multiplexer) openSession(h *channel, body mux.Payload) error {
+	if m.connection.server.multiplexedCount.Add(1) > maxMultiplexedCount {
+		return kv.NewError(kv.CodeLimitExceeded, "the server has reached its limit of %d multiplexed sessions", maxMultiplexedCount)
+	}
+	opening, err := h.decodeOpening(body)
+	if err != nil {
+		return err
+	}
+	if opening.Hello == nil {
+		return mux.NewMalformedError("the open frame of session %d has no Hello", h.id)
+	}
+	return h.openSession(*opening.Hello, func() { m.evictChannel(h) })
+}
+
+// evictChannel frees the memory that the budget has taken from h, also if h is ending already.
+func (m *multiplexer) evictChannel(h *channel) {
+	h.abort(errEvicted)
+	m.connection.outbox.DropSession(h.id)
+}
+
+// closeChannel sends last, a FrameClose, once the session of h has ended. It does not block.
+func (m *multiplexer) closeChannel(h *channel, last mux.Message) {
+	c := m.connection
+	last.Receipt = mux.ReceiptFunc(func() { m.removeChannel(h) })
+	sendLast := func() { c.outbox.SendMessageInBatch(last) }
+	if h.session == nil {
+		c.outbox.SendMessage(last)
+		return
+	}
+	c.server.workers.StartTask(wakeup.TaskFunc(func() { h.session.close(sendLast) }))
+}
+
+func (m *multiplexer) removeChannel(h *channel) {
+	m.mutex.Lock()
+	isPresent := m.channels[h.id] == h
+	delete(m.channels, h.id)
+	m.mutex.Unlock()
+	if isPresent {
+		m.releaseChannel(h)
+	}
+}
+
+func (m *multiplexer) releaseChannel(h *channel) {
+	h.closeAccount()
+	m.connection.server.multiplexedCount.Add(-1)
+}
+
+// close ends every session. It follows the read loop.
+func (m *multiplexer) close() {
+	m.mutex.Lock()
+	channels := slices.Collect(maps.Values(m.channels))
+	m.channels = nil
+	m.timer.Stop()
+	m.mutex.Unlock()
+	for _, h := range channels {
+		h.abort(errConnectionEnded)
+		m.releaseChannel(h)
+	}
+}

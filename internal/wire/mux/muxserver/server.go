@@ -1,0 +1,78 @@
+// Package muxserver is the accepting side of the protocol of package mux.
+package muxserver
+
+import (
+	"cmp"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/flow/budget"
+	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/wire/mux"
+)
+
+const (
+	refusalLogInterval = time.Second
+	// maxIdleWorkerCount bounds the goroutines that wait for a call.
+	maxIdleWorkerCount = 512
+	// tasksPerProcessor calls start in one pass of the run queue. It is several times what package
+	// admission lets run in one, so that a backlog waits in its fair queue and not in the order of arrival.
+	tasksPerProcessor = 128
+)
+
+// Server serves the connections of one listener.
+type Server struct {
+	format  codec.Format
+	backend Backend
+	workers wakeup.Pool
+
+	heartbeats heartbeats
+
+	maxClientCount int64
+	clientCount    atomic.Int64
+	refusedCount   atomic.Int64
+	refusalLog     rate.Sometimes
+	// multiplexedCount counts the sessions of all multiplexed connections.
+	multiplexedCount atomic.Int64
+
+	budgets     *budget.Set
+	evictionLog rate.Sometimes
+}
+
+// NewServer returns a server whose payloads have the given format.
+func NewServer(format codec.Format, backend Backend) *Server {
+	s := &Server{format: format, backend: backend, maxClientCount: network.GetMaxClientCount()}
+	s.refusalLog.First, s.refusalLog.Interval = 1, refusalLogInterval
+	s.evictionLog.First, s.evictionLog.Interval = 1, refusalLogInterval
+	s.budgets = cmp.Or(backend.Budgets, budget.ProcessSet)
+	s.workers.MaxIdleCount, s.workers.MaxBurstCount = maxIdleWorkerCount, tasksPerProcessor*runtime.GOMAXPROCS(0)
+	return s
+}
+
+// Close waits for the backend calls to end. Every connection must have ended.
+func (s *Server) Close() {
+	s.heartbeats.close()
+	s.workers.Close()
+}
+
+// Serve runs the connection of peer. It calls onEnd once transport is closed and the connection's
+// calls are cancelled. It returns after that, or as soon as the reader of a session parks.
+func (s *Server) Serve(transport mux.Transport, peer Peer, onEnd func()) {
+	c := &connection{server: s, transport: transport}
+	c.root.connection, c.root.peer = c, peer
+	c.outbox.Initialize(transport)
+	c.closeTimer = time.AfterFunc(mux.HandshakeTimeout, transport.Close)
+	c.incoming.GetLimit, c.incoming.Admit = c.getMessageLimit, c.admitMessage
+	c.resumeReading = func() {
+		if err := c.readMessages(); err != nil {
+			c.end(err)
+			onEnd()
+		}
+	}
+	c.resumeReading()
+}
