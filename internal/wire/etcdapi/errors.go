@@ -43,6 +43,18 @@ var errStopping = status.Error(codes.Unavailable, "cutover: this server is stopp
 
 var errUnknownMembers = status.Error(codes.FailedPrecondition, "cutover: this node cannot list members, because it was started without --etcd-endpoints")
 
+// lockDelayError has a code that no stock client repeats, and that npm counts as no failure of the host.
+type lockDelayError string
+
+func (e lockDelayError) Error() string {
+	return "cutover: " + string(e) + "; the transaction had no effect"
+}
+
+// GRPCStatus is called by package status.
+func (e lockDelayError) GRPCStatus() *status.Status {
+	return status.New(codes.FailedPrecondition, e.Error())
+}
+
 // convertError returns the gRPC status for an error of kv.Service, or nil for nil. It never
 // gives Canceled or DeadlineExceeded, after which clientv3 repeats a write and ends a watch.
 func convertError(err error) error {
@@ -61,6 +73,8 @@ func convertError(err error) error {
 	switch converted.Code {
 	case kv.CodeInvalidRequest:
 		code = codes.InvalidArgument
+	case kv.CodeLockDelay:
+		return lockDelayError(converted.Message)
 	case kv.CodeReplyTooLarge:
 		code = codes.ResourceExhausted
 	}

@@ -15,6 +15,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 
@@ -76,13 +77,14 @@ type statusSample struct {
 	time   time.Time
 }
 
-// server implements all five services. The methods that it does not define return Unimplemented.
+// server implements etcd's services. The methods that it does not define return Unimplemented.
 type server struct {
 	pb.UnimplementedKVServer
 	pb.UnimplementedWatchServer
 	pb.UnimplementedLeaseServer
 	pb.UnimplementedMaintenanceServer
 	pb.UnimplementedClusterServer
+	pb.UnimplementedAuthServer
 
 	service      kv.Service
 	member       Member
@@ -90,7 +92,7 @@ type server struct {
 	cachedStatus atomic.Pointer[statusSample]
 }
 
-// Register adds etcd's KV, Watch, Lease, Maintenance and Cluster services to grpcServer.
+// Register adds etcd's KV, Watch, Lease, Maintenance, Cluster and Auth services, and gRPC's health service, to grpcServer.
 func Register(grpcServer *grpc.Server, service kv.Service, member Member) {
 	if member.ProgressNotifyInterval <= 0 {
 		member.ProgressNotifyInterval = defaultProgressNotifyInterval
@@ -102,6 +104,8 @@ func Register(grpcServer *grpc.Server, service kv.Service, member Member) {
 	pb.RegisterLeaseServer(registrar, s)
 	pb.RegisterMaintenanceServer(registrar, s)
 	pb.RegisterClusterServer(registrar, s)
+	pb.RegisterAuthServer(registrar, s)
+	healthpb.RegisterHealthServer(registrar, healthServer{})
 }
 
 func getMemberID(name string) uint64 {
@@ -155,7 +159,7 @@ func (s *server) execute(ctx context.Context, request *kv.Request) (*kv.Response
 	if err := holdDuringOutage(ctx, call); err != nil {
 		return nil, err
 	}
-	response, err := s.sendRequest(ctx, call, request)
+	response, err := s.sendAfterLockDelay(ctx, call, request)
 	if isRepeatable {
 		return response, err
 	}

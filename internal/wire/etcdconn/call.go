@@ -68,6 +68,9 @@ func (c *Call) CheckOutage() time.Duration {
 	return outage
 }
 
+// IsServerUnusable reports whether the server is certain to serve no call.
+func (c *Call) IsServerUnusable() bool { return c.table.isUnusable() }
+
 // RecordAnswer records that the store has completed a request of the call.
 func (c *Call) RecordAnswer() { c.table.endOutage() }
 

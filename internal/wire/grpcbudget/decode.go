@@ -1,6 +1,8 @@
 package grpcbudget
 
 import (
+	"bytes"
+
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -42,16 +44,25 @@ func (m *incomingMessage) receive(receiveMessage func(any) error) error {
 func (m *incomingMessage) decode(data mem.BufferSlice) error {
 	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer buffer.Free()
-	m.encodedBytes = int64(buffer.Len())
-	size, isTooDeep := measureStructure(buffer.ReadOnlyData(), m.message.ProtoReflect().Descriptor(), 0)
 	m.stream.EndReceive(buffer.Len())
+	encoded := buffer.ReadOnlyData()
+	if bytes.HasPrefix(encoded, gzipPrefix) {
+		decompressionSlots <- struct{}{}
+		defer func() { <-decompressionSlots }()
+		encoded, m.refusal = decompressMessage(encoded)
+		if m.refusal != nil {
+			return nil
+		}
+	}
+	m.encodedBytes = int64(len(encoded))
+	size, isTooDeep := measureStructure(encoded, m.message.ProtoReflect().Descriptor(), 0)
 	switch {
 	case isTooDeep:
 		m.refusal = rpctypes.ErrGRPCTooManyOps
 	case !m.reserve(m.encodedBytes + size):
 		m.refusal = rpctypes.ErrGRPCRequestTooManyRequests
 	default:
-		return proto.Unmarshal(buffer.ReadOnlyData(), m.message)
+		return proto.Unmarshal(encoded, m.message)
 	}
 	return nil
 }

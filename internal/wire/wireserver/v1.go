@@ -40,6 +40,7 @@ func serveV1(ctx context.Context, listener net.Listener, server *muxserver.Serve
 func newGRPCServer(server *muxserver.Server, register func(*grpc.Server), options []grpc.ServerOption) *grpc.Server {
 	grpcServer := grpc.NewServer(append(options,
 		grpc.ForceServerCodecV2(batchCodec{grpcbudget.NewCodec()}),
+		grpcbudget.AcceptGzip(),
 		grpc.MaxRecvMsgSize(grpcbudget.MaxMessageBytes),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minKeepaliveInterval}),
 		grpc.StaticStreamWindowSize(grpcStreamWindowBytes),

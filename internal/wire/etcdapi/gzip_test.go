@@ -1,0 +1,67 @@
+package etcdapi_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/zorvanne/cutover/internal/flow/budget"
+	"github.com/zorvanne/cutover/internal/wire/grpcbudget"
+	"github.com/zorvanne/cutover/test/testsupport"
+)
+
+// connectWithGzip does not import grpc-go's package gzip, which would register a decompressor for the server too.
+func connectWithGzip(t *testing.T, address string) *grpc.ClientConn {
+	return connectRaw(t, address, grpc.WithCompressor(grpc.NewGZIPCompressor())) //nolint:staticcheck // See above.
+}
+
+func TestGzipRequestIsServedUpToTheDecompressedLimit(t *testing.T) {
+	t.Parallel()
+	f := serveWithBudget(t, startNode(t))
+	client := pb.NewKVClient(connectWithGzip(t, f.Endpoints()[0]))
+	putValue := func(size int) error {
+		_, err := client.Put(f.ctx, &pb.PutRequest{Key: []byte("k"), Value: []byte(strings.Repeat("v", size))})
+		return err
+	}
+	testsupport.RequireNoError(t, putValue(len(largeValue)))
+	requireEqual(t, "whether the value is intact", string(f.get("k").Kvs[0].Value) == largeValue, true)
+	requireError(t, putValue(grpcbudget.MaxMessageBytes-100), rpctypes.ErrGRPCRequestTooLarge)
+	requireEqual(t, "status code past the message limit", status.Code(putValue(64<<20)), codes.ResourceExhausted)
+	f.waitUntilUnused()
+}
+
+func TestGzipRequestIsChargedAtItsDecompressedSize(t *testing.T) {
+	t.Parallel()
+	service := &holdingService{release: make(chan struct{})}
+	f := serveWithBudget(t, service)
+	client := pb.NewKVClient(connectWithGzip(t, f.Endpoints()[0]))
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	results := make(chan error, poolBytes/len(largeValue))
+	for range cap(results) {
+		go func() {
+			_, err := client.Put(ctx, &pb.PutRequest{Key: []byte("k"), Value: []byte(largeValue)})
+			results <- err
+		}()
+	}
+	requireError(t, <-results, rpctypes.ErrGRPCRequestTooManyRequests)
+	cancel()
+	f.waitUntilUnused()
+}
+
+// A keepalive is longer with gzip than without.
+func TestGzipStreamAccumulatesNoCharge(t *testing.T) {
+	t.Parallel()
+	f := serveWithBudget(t, shortLeaseService{})
+	stream := openKeepaliveStream(t, connectWithGzip(t, f.Endpoints()[0]), 1)
+	for range 8000 {
+		testsupport.RequireNoError(t, renewLease(stream, 1))
+	}
+	requireEqual(t, "used budget", f.budget.GetUsage().Used, budget.Limits{})
+}

@@ -1,0 +1,73 @@
+package etcdapi_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
+)
+
+// lockDelayService refuses every request with the lock delay until delayEnd.
+type lockDelayService struct {
+	kv.Service
+	delayEnd     time.Time
+	requestCount atomic.Int64
+}
+
+func (s *lockDelayService) Do(context.Context, *kv.Request) (*kv.Response, error) {
+	if s.requestCount.Add(1); time.Now().Before(s.delayEnd) {
+		return nil, kv.ErrLockDelay
+	}
+	return &kv.Response{Result: kv.OpResult{Txn: &kv.TxnResponse{}}}, nil
+}
+
+func TestTransactionWaitsForTheLockDelayUntilItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service := &lockDelayService{delayEnd: time.Now().Add(2 * time.Minute)}
+		client := connectInMemory(t, service)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		_, err := client.Do(ctx, writeOps["txn"])
+		requireEqual(t, "status code at the deadline", status.Code(err), codes.FailedPrecondition)
+		_, err = client.Do(t.Context(), writeOps["txn"])
+		testsupport.RequireNoError(t, err)
+		if count, lateness := service.requestCount.Load(), time.Since(service.delayEnd); count > 125 || lateness > time.Second {
+			t.Errorf("the transaction succeeded %s late after %d attempts, expected at most 1s and 125", lateness, count)
+		}
+	})
+}
+
+func TestLockDelayEndsAnNpmCallWithoutAHostFailure(t *testing.T) {
+	t.Parallel()
+	address, _ := serveWithTable(t, &lockDelayService{delayEnd: time.Now().Add(time.Hour)})
+	put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("k"), Lease: 1}}}
+	start := time.Now()
+	_, err := pb.NewKVClient(connectNpm(t, address)).Txn(newContext(t), &pb.TxnRequest{Success: []*pb.RequestOp{put}})
+	if elapsed := time.Since(start); status.Code(err) != codes.FailedPrecondition || elapsed < 2*time.Second {
+		t.Errorf("the transaction ended with %v after %s, expected FailedPrecondition after 2s", err, elapsed)
+	}
+}
+
+func TestLockDelayDoesNotHoldACallOnAServerThatStops(t *testing.T) {
+	t.Parallel()
+	delaying := &lockDelayService{delayEnd: time.Now().Add(time.Hour)}
+	stoppingAddress, table := serveWithTable(t, delaying)
+	otherAddress, _ := serveWithTable(t, &lockDelayService{})
+	f, result := connectClient(t, stoppingAddress), make(chan error, 1)
+	go func() {
+		_, err := f.Do(f.ctx, writeOps["txn"])
+		result <- err
+	}()
+	testsupport.WaitUntil(t, testTimeout, "the transaction arrives", func() bool { return delaying.requestCount.Load() > 0 })
+	f.SetEndpoints(stoppingAddress, otherAddress)
+	table.CloseConnections(f.ctx)
+	testsupport.RequireNoError(t, <-result)
+}
