@@ -52,6 +52,7 @@ func newServeCommand() *cobra.Command {
 	for _, subcommand := range []*cobra.Command{
 		newServeNodeCommand(),
 		newServeBridgeCommand(),
+		newServeGatewayCommand(),
 		newServeOrchestratorCommand(),
 	} {
 		serve := subcommand.RunE

@@ -115,8 +115,7 @@ func serveGateway(ctx context.Context, site plan.Site, addresses plan.Bridge, po
 		<-ctx.Done()
 		return nil
 	}
-	listener, err := policy.Listen(network.ClassClient, addresses.Gateway, security.ProtocolGRPC,
-		security.Identity{Role: security.RoleClient, Site: site.Name}, certs.Orchestrator, certs.AnyOperator, certs.AnyMonitor)
+	listener, err := listenForGateway(policy, site.Name, addresses.Gateway)
 	if err != nil {
 		return err
 	}

@@ -8,10 +8,8 @@ import (
 	"maps"
 	"net"
 	"slices"
-	"sync"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/grpc"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/base/gcpace"
@@ -23,7 +21,6 @@ import (
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/store"
 	"github.com/zorvanne/cutover/internal/wire"
-	"github.com/zorvanne/cutover/internal/wire/etcdapi"
 	"github.com/zorvanne/cutover/internal/wire/etcdconn"
 	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
@@ -138,51 +135,25 @@ func serveNode(ctx context.Context, options nodeOptions) error {
 		return err
 	}
 	var etcdClients etcdconn.Table
-	var memberNameByURL sync.Map
-	getStatus := func(request *replication.StatusRequest) *replication.Status {
-		for _, member := range request.EtcdMembers {
-			if slices.Contains(options.etcdEndpoints, member.Address) {
-				memberNameByURL.Store(security.GetURL(listener, member.Address), member.Name)
-			}
-		}
-		status, _ := node.GetStatus(ctx, request) // A local call cannot fail.
-		etcdClients.FillStatus(status)
-		return status
+	backend := wireserver.Backend{
+		Service: node, Endpoint: node, GetRequiredVersion: diskStore.GetRequiredVersion, OlderGatewayCount: &node.OlderGatewayCount,
+		EtcdClients: &etcdClients, Logger: logger,
+		Status: func(request *replication.StatusRequest) *replication.Status {
+			status, _ := node.GetStatus(ctx, request) // A local call cannot fail.
+			return status
+		},
 	}
-	exporter.SetSource(func() metrics.Snapshot { return metrics.Node{Status: getStatus(&replication.StatusRequest{})} })
-	backend := wireserver.Backend{Service: node, Endpoint: node, Status: getStatus, GetRequiredVersion: diskStore.GetRequiredVersion, EtcdClients: &etcdClients, Logger: logger}
-	backend.OlderGatewayCount = &node.OlderGatewayCount
+	tasks := []func(context.Context) error{node.Run}
 	if options.version == codec.V1 {
-		member := etcdapi.Member{
-			Cluster: options.cluster, Name: options.name, ClientURLs: []string{security.GetURL(listener, options.listen)},
-			SiteURLs:  security.ListURLs(listener, options.etcdEndpoints...),
-			GetStatus: func() etcdapi.MemberStatus { return getMemberStatus(node) },
-			GetName: func(siteURL string) string {
-				value, _ := memberNameByURL.Load(siteURL)
-				name, _ := value.(string)
-				return name
-			},
+		frontend, err := newV1Frontend(options, listener, node, diskStore, logger)
+		if err != nil {
+			return err
 		}
-		backend.RegisterGRPC = func(server *grpc.Server) { etcdapi.Register(server, node, member) }
+		tasks = append(tasks, frontend.extendBackend(&backend)...)
 	}
-	measureOutages := func(ctx context.Context) error {
-		if backend.RegisterGRPC != nil {
-			getUnusableReason := func() string { return node.GetDrainState().UnusableReason }
-			etcdClients.Run(ctx, etcdconn.Health{Service: node, IsServing: node.IsServing, GetUnusableReason: getUnusableReason})
-		}
-		<-ctx.Done()
-		return nil
-	}
+	exporter.SetSource(func() metrics.Snapshot { return metrics.Node{Status: backend.Status(&replication.StatusRequest{})} })
+	tasks = append(tasks, func(ctx context.Context) error { return wireserver.Serve(ctx, options.version, listener, backend) })
 	serveContext, stopServing := etcdClients.NewServeContext(ctx)
 	defer stopServing()
-	return runTogether(serveContext, node.Run, measureOutages, func(ctx context.Context) error { return wireserver.Serve(ctx, options.version, listener, backend) })
-}
-
-func getMemberStatus(node *store.Node) etcdapi.MemberStatus {
-	raft, view := node.GetRaftState(), node.GetView()
-	stats := view.Keys.GetStats()
-	return etcdapi.MemberStatus{
-		Leader: raft.Leader, Keyspace: view.Control.Link.Keyspace, Term: raft.Term, AppliedIndex: raft.AppliedIndex, CommitIndex: raft.CommitIndex,
-		Revision: view.GetReleased().Revision, DataBytes: stats.LiveBytes + stats.HistoryBytes,
-	}
+	return runTogether(serveContext, tasks...)
 }

@@ -14,6 +14,11 @@ type admittedService struct {
 	queue *admission.Queue
 }
 
+// NewAdmittedService returns service behind queue, which the caller runs.
+func NewAdmittedService(service kv.Service, queue *admission.Queue) kv.Service {
+	return admittedService{service, queue}
+}
+
 // Do implements kv.Service.
 func (s admittedService) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
 	if request.Renew != nil {

@@ -1,5 +1,5 @@
-// Package gateway serves etcd's API in front of both clusters of a site, so that
-// unmodified etcd clients outlive the source. It stores nothing: a pool of library
+// Package gateway serves etcd's API and the v1 protocol in front of both clusters of a site, so that
+// their clients outlive the source. It stores nothing: a pool of library
 // clients retries requests, follows the route of kv.GatewayGroup and resumes watches.
 package gateway
 
@@ -15,6 +15,8 @@ import (
 
 	"github.com/zorvanne/cutover/client"
 	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/wire/etcdapi"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -29,16 +31,26 @@ const (
 type Service struct {
 	pool                       []*client.Client
 	requestCount, sessionCount atomic.Uint64
+	counts                     sessionCounts
+	// name and getSite are those of SetSite.
+	name    kv.ClusterName
+	getSite func() *replication.Control
 }
 
 // Connect returns a Service once each client of its pool has reached a node that holds data.
 // It fails if they found different keyspaces. logger gets the later refusals of another keyspace.
 func Connect(ctx context.Context, clusters []client.Cluster, dial network.DialFunc, logger *slog.Logger) (*Service, error) {
-	s := &Service{pool: make([]*client.Client, poolSize)}
+	return connectPool(ctx, func() client.Config { return client.Config{Clusters: clusters, Dial: dial, Logger: logger} })
+}
+
+func connectPool(ctx context.Context, newConfig func() client.Config) (*Service, error) {
+	s := &Service{pool: make([]*client.Client, poolSize), getSite: func() *replication.Control { return nil }}
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range s.pool {
 		group.Go(func() (err error) {
-			s.pool[index], err = client.New(ctx, client.Config{Clusters: clusters, Group: kv.GatewayGroup, Dial: dial, Logger: logger})
+			config := newConfig()
+			config.Group = kv.GatewayGroup
+			s.pool[index], err = client.New(ctx, config)
 			return err
 		})
 	}
@@ -72,24 +84,45 @@ func (s *Service) Close() {
 	}
 }
 
-// Do implements kv.Service.
+// Do implements kv.Service. A request that its client has numbered or assigned keeps that identity.
 func (s *Service) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
-	return s.pool[s.requestCount.Add(1)%poolSize].Do(ctx, request)
+	library := s.pool[s.requestCount.Add(1)%poolSize]
+	if request.ID.Writer != 0 || !request.IsWrite() && (request.GroupEpoch != 0 || request.Floor != 0) {
+		return library.Relay(ctx, request)
+	}
+	return library.Do(ctx, request)
 }
 
 // Open implements kv.Service.
-func (s *Service) Open(kv.Hello) (kv.Session, error) {
-	return newSession(s.pool[s.sessionCount.Add(1)%poolSize]), nil
-}
-
-// getRevision returns the highest revision seen.
-func (s *Service) getRevision() (revision kv.Revision) {
-	for _, library := range s.pool {
-		revision = max(revision, library.GetFloor())
+func (s *Service) Open(hello kv.Hello) (kv.Session, error) {
+	if err := kv.ValidateGroupName(hello.Group); err != nil {
+		return nil, err
 	}
-	return revision
+	if hello.Group == kv.GatewayGroup && !hello.Unmanaged {
+		// A gateway still dials the source's addresses, and its requests would come back to it.
+		return nil, kv.NewError(kv.CodeUnavailable, "this address leads to a gateway, and serves no other gateway")
+	}
+	s.counts.addSessions(&hello, 1)
+	return newSession(s, s.pool[s.sessionCount.Add(1)%poolSize], hello), nil
 }
 
-func (s *Service) isServing() bool {
+// GetKeyspace returns the keyspace that the pool has found.
+func (s *Service) GetKeyspace() kv.KeyspaceID { return s.pool[0].GetStatus().Keyspace }
+
+// GetMemberStatus describes the process called name, which counts as the leader unless it has a long outage.
+func (s *Service) GetMemberStatus(name string, outage time.Duration, dataBytes int64) etcdapi.MemberStatus {
+	status := etcdapi.MemberStatus{Keyspace: s.GetKeyspace(), Term: 1, DataBytes: dataBytes}
+	for _, library := range s.pool {
+		status.Revision = max(status.Revision, library.GetFloor())
+	}
+	status.AppliedIndex, status.CommitIndex = uint64(status.Revision), uint64(status.Revision)
+	if outage < outageTimeout {
+		status.Leader = name
+	}
+	return status
+}
+
+// IsServing reports whether any client of the pool is on a server that is serving.
+func (s *Service) IsServing() bool {
 	return slices.ContainsFunc(s.pool, func(library *client.Client) bool { return library.GetStatus().Serving })
 }

@@ -6,11 +6,14 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 
 	"github.com/zorvanne/cutover/client"
 	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/flow/admission"
 	"github.com/zorvanne/cutover/internal/network"
@@ -23,6 +26,9 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
+// siteStateInterval is that of the polls of the clusters.
+const siteStateInterval = 50 * time.Millisecond
+
 // Serve runs the gateway of bridge on listener. When ctx ends, it lets its clients leave and returns nil.
 // It completes no handshake until it has reached a cluster, so clients use their other endpoints. It closes listener.
 // The caller keeps source and target, the clients of the site's clusters, polling. Serve runs queue, in which requests wait.
@@ -33,10 +39,13 @@ func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net
 	defer listener.Close()
 	startupContext, endStartup := context.WithCancel(ctx)
 	clientListener := newStartupListener(startupContext, listener)
-	service, err := Connect(ctx, []client.Cluster{
-		{Protocol: site.Source.Version.String(), Endpoints: site.Source.Endpoints},
-		{Protocol: site.Target.Version.String(), Endpoints: site.Target.Endpoints},
-	}, dial, logger)
+	var clusters []client.Cluster
+	for _, planned := range []plan.Cluster{site.Source, site.Target} {
+		if len(planned.Endpoints) > 0 {
+			clusters = append(clusters, client.Cluster{Protocol: planned.Version.String(), Endpoints: planned.Endpoints})
+		}
+	}
+	service, err := Connect(ctx, clusters, dial, logger)
 	endStartup()
 	if err != nil {
 		if ctx.Err() != nil {
@@ -45,6 +54,11 @@ func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net
 		return err
 	}
 	defer service.Close()
+	var siteState atomic.Pointer[replication.Control]
+	updateSiteState := func() { siteState.Store(findSiteState(service.GetKeyspace(), source.GetView(), target.GetView())) }
+	updateSiteState()
+	service.SetSite(kv.GatewayGroup, siteState.Load)
+	admitted := NewAdmittedService(service, queue)
 	var sourceURLs []string
 	// Only v1 nodes serve etcd's API.
 	if site.Source.Version == codec.V1 {
@@ -65,14 +79,7 @@ func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net
 			return ""
 		},
 		GetStatus: func() etcdapi.MemberStatus {
-			keyspace := service.pool[0].GetStatus().Keyspace
-			revision := service.getRevision()
-			status := etcdapi.MemberStatus{Keyspace: keyspace, Term: 1, Revision: revision, AppliedIndex: uint64(revision), CommitIndex: uint64(revision)}
-			status.DataBytes = getDataBytes(source.GetView(), target.GetView())
-			if etcdClients.GetOutage() < outageTimeout {
-				status.Leader = bridge.Name
-			}
-			return status
+			return service.GetMemberStatus(bridge.Name, etcdClients.GetOutage(), getDataBytes(source.GetView(), target.GetView()))
 		},
 	}
 	serveContext, stopServing := etcdClients.NewServeContext(ctx)
@@ -80,15 +87,18 @@ func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net
 	defer tasks.Wait()
 	defer stopServing()
 	tasks.Go(func() { queue.Run(serveContext) })
-	tasks.Go(func() { etcdClients.Run(serveContext, etcdconn.Health{Service: service, IsServing: service.isServing}) })
+	tasks.Go(func() { wakeup.RunEvery(serveContext, siteStateInterval, updateSiteState) })
+	tasks.Go(func() { etcdClients.Run(serveContext, etcdconn.Health{Service: service, IsServing: service.IsServing}) })
 	return wireserver.Serve(serveContext, codec.V1, clientListener, wireserver.Backend{
-		RegisterGRPC: func(server *grpc.Server) { etcdapi.Register(server, admittedService{service, queue}, member) },
+		Service:      admitted,
+		RegisterGRPC: func(server *grpc.Server) { etcdapi.Register(server, admitted, member) },
 		EtcdClients:  etcdClients,
 		Logger:       logger,
 		Status: func(*replication.StatusRequest) *replication.Status {
 			load := queue.GetLoad(kv.GatewayGroup)
 			status := &replication.Status{Node: bridge.Name, Groups: []replication.GroupClients{{Group: kv.GatewayGroup, ShedCount: load.ShedCount, QueueDelay: load.QueueDelay}}}
 			status.ReachesOnlyTarget = len(source.GetView().GetFresh()) == 0 && len(target.GetView().GetFresh()) > 0
+			status.Site, status.LibraryHosts = siteState.Load(), service.ListLibraryHosts()
 			etcdClients.FillStatus(status)
 			return status
 		},

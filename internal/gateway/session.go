@@ -27,6 +27,8 @@ var errSessionClosed = kv.NewError(kv.CodeUnavailable, "the session is closed")
 //
 // It lists each watch in CaughtUp at once, and Progress is the lowest cursor of them all.
 type session struct {
+	service *Service
+	hello   kv.Hello
 	library *client.Client
 	buffer  *budget.Buffer
 	// ready wakes Receive.
@@ -47,8 +49,19 @@ type session struct {
 	progressDue  bool
 }
 
-func newSession(library *client.Client) *session {
-	return &session{library: library, ready: make(chan struct{}, 1), heartbeat: time.NewTimer(0), watches: map[kv.WatchID]*sessionWatch{}}
+func newSession(service *Service, library *client.Client, hello kv.Hello) *session {
+	return &session{
+		service: service, library: library, hello: hello,
+		ready: make(chan struct{}, 1), heartbeat: time.NewTimer(0), watches: map[kv.WatchID]*sessionWatch{},
+	}
+}
+
+// getMaxWatchCount has no limit of its own for a node, which applies one to each of its clients.
+func (s *session) getMaxWatchCount() int {
+	if s.hello.Group == kv.GatewayGroup {
+		return maxTotalWeight
+	}
+	return watch.MaxWatchesPerStream
 }
 
 func (s *session) wakeReceiver() { wakeup.SendSignal(s.ready) }
@@ -65,8 +78,8 @@ func (s *session) CheckWatchLimits(keys kv.KeyRange) *kv.Error {
 
 func (s *session) checkLimits(keys kv.KeyRange) *kv.Error {
 	switch {
-	case len(s.watches) >= watch.MaxWatchesPerStream:
-		return kv.NewError(kv.CodeLimitExceeded, "session has %d watches; the limit is %d", len(s.watches), watch.MaxWatchesPerStream)
+	case len(s.watches) >= s.getMaxWatchCount():
+		return kv.NewError(kv.CodeLimitExceeded, "session has %d watches; the limit is %d", len(s.watches), s.getMaxWatchCount())
 	case totalWeight.Load()+int64(watch.GetWeight(keys)) > maxTotalWeight:
 		return kv.NewError(kv.CodeLimitExceeded, "the gateway has reached its limit of %d watches", maxTotalWeight)
 	}
@@ -86,6 +99,9 @@ func (s *session) Send(message *kv.SessionMessage) error {
 		}
 	}
 	for _, request := range message.Attach {
+		if count := len(s.pending.CaughtUp) + len(s.pending.Ended); count >= 2*s.getMaxWatchCount() {
+			return kv.NewError(kv.CodeLimitExceeded, "%d answers to watches have not been received", count)
+		}
 		s.addWatch(request)
 	}
 	if message.RequestProgress {
@@ -134,7 +150,7 @@ func (s *session) pollUpdate(heartbeatDue bool) (*kv.Update, error) {
 		return &update, nil
 	}
 	status := s.library.GetStatus()
-	if notice := (kv.Notice{Cluster: status.Cluster, Serving: status.Serving}); s.notice == nil || notice != *s.notice {
+	if notice := s.service.getNotice(&s.hello, status.Serving, status.Keyspace); s.notice == nil || notice != *s.notice {
 		s.notice, update.Notice = &notice, &notice
 	}
 	// The floor bounds the cursor of a watch that starts at a future revision.
@@ -149,6 +165,9 @@ func (s *session) pollUpdate(heartbeatDue bool) (*kv.Update, error) {
 func (s *session) Close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if !s.closed {
+		s.service.counts.addSessions(&s.hello, -1)
+	}
 	for _, w := range s.watches {
 		s.removeWatch(w)
 	}

@@ -43,6 +43,18 @@ func (w *sessionWatch) getCursor() kv.Revision {
 	return cursor
 }
 
+// limitRevisionBytes lowers size to the client's own kv.WatchRequest.MaxRevisionBytes.
+func (w *sessionWatch) limitRevisionBytes(size int64) int64 {
+	if w.acceptsRevision(size) {
+		return size
+	}
+	return w.request.MaxRevisionBytes
+}
+
+func (w *sessionWatch) acceptsRevision(size int64) bool {
+	return w.request.MaxRevisionBytes <= 0 || size <= w.request.MaxRevisionBytes
+}
+
 // moveTo puts w at the back of destination, or in no list if that is nil.
 func (w *sessionWatch) moveTo(destination *list.List) {
 	if w.list != nil {
@@ -61,7 +73,11 @@ func (w *sessionWatch) closeSource() {
 }
 
 func (s *session) addWatch(request kv.WatchRequest) {
-	if refusal := s.checkLimits(request.Keys); refusal != nil {
+	refusal := s.checkLimits(request.Keys)
+	if s.watches[request.ID] != nil {
+		refusal = kv.NewError(kv.CodeInvalidRequest, "duplicate watch ID %d", request.ID)
+	}
+	if refusal != nil {
 		s.pending.Ended = append(s.pending.Ended, kv.WatchEnd{ID: request.ID, Error: *refusal})
 		return
 	}
@@ -92,7 +108,7 @@ func (s *session) openSource(w *sessionWatch) {
 	w.source, err = s.library.Watch(context.Background(), w.request.Keys, client.WatchOptions{
 		StartRevision: w.request.StartRevision, Resume: w.request.Resume, GapEnd: w.request.GapEnd,
 		WithPrevious: w.request.WithPrevious, SkipPuts: w.request.SkipPuts, SkipDeletes: w.request.SkipDeletes,
-		MaxRevisionBytes: int64(max(maxPendingBytes, w.droppedBytes)),
+		MaxRevisionBytes: w.limitRevisionBytes(int64(max(maxPendingBytes, w.droppedBytes))),
 		OnReady: func(source *client.Watch) {
 			s.mutex.Lock()
 			for hasMore := true; hasMore && w.source == source; {
@@ -117,7 +133,7 @@ func (s *session) pollSource(w *sessionWatch) bool {
 		s.queueEvents(w, batch.Events)
 	case err == nil:
 		return false
-	case kv.ConvertError(err).Code == kv.CodeReplyTooLarge:
+	case kv.ConvertError(err).Code == kv.CodeReplyTooLarge && w.acceptsRevision(kv.ConvertError(err).RevisionBytes):
 		w.request.Resume = true
 		s.suspendWatch(w, w.source.GetCursor()+1, int(kv.ConvertError(err).RevisionBytes))
 	default:

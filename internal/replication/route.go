@@ -32,27 +32,6 @@ func (r Route) GetAssignment(client kv.ClientID) kv.Assignment {
 	return kv.Assignment{Cluster: r.Home, Epoch: r.Epoch}
 }
 
-// DrainState says how far a node should drain its stock etcd clients.
-type DrainState struct {
-	// Admitted is the share of connections to drain, in thousandths.
-	Admitted uint32
-	// Retired is true once the node is about to be stopped, and must serve none.
-	Retired bool
-	// UnusableReason is set while the node can neither answer nor forward a call.
-	UnusableReason string
-}
-
-// GetDrainState returns the state of the cluster named self, given the route of kv.GatewayGroup.
-func (r Route) GetDrainState(self kv.ClusterName, isRetired bool) DrainState {
-	switch {
-	case r.Home == "" || r.MovingTo == self:
-		return DrainState{}
-	case r.Home == self:
-		return DrainState{Admitted: r.Admitted}
-	}
-	return DrainState{Admitted: FullAdmission, Retired: isRetired}
-}
-
 // RouteUpdate advances the move of Group to Destination. It is idempotent.
 // If the group is moving elsewhere, that move is cancelled and fenced at once.
 type RouteUpdate struct {

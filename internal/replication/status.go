@@ -103,6 +103,12 @@ type Status struct {
 	// clients, and UnmanagedHosts counts them all. A gateway reports little else.
 	UnmanagedClients []string      `field:"28" json:"unmanaged_clients"`
 	UnmanagedHosts   []HostClients `field:"29" json:"unmanaged_hosts"`
+	// Forwarding is nil unless the node can forward its clients to the gateways.
+	Forwarding *Forwarding `field:"40" json:"forwarding,omitempty"`
+	// Site is set by a gateway, to the newest state that a node of its keyspace has reported.
+	Site *Control `field:"41" json:"-"`
+	// LibraryHosts counts the sessions of library clients on a gateway or a retired node.
+	LibraryHosts []HostClients `field:"42" json:"library_hosts,omitempty"`
 	// ReachesOnlyTarget is set by a gateway whose bridge gets answers from the target and from no node of the source.
 	ReachesOnlyTarget bool `field:"63" json:"-"`
 

@@ -213,19 +213,3 @@ func (n *Node) GetRaftState() consensus.State { return n.raft.GetState() }
 
 // GetView returns the node's current view of the replicated state.
 func (n *Node) GetView() *state.View { return n.current.Load().View }
-
-// GetDrainState returns how far the node should drain its stock etcd clients.
-func (n *Node) GetDrainState() replication.DrainState {
-	v := n.current.Load()
-	isRetired := v.IsSuperseded() && v.Peer.Confirmation.Configuration.Mode == replication.ModeStandalone
-	drain := v.Control.Routes.Get(kv.GatewayGroup).GetDrainState(v.Name, isRetired)
-	switch canForward := v.Control.Link.State != replication.LinkNone && !n.health.disconnected.Load(); {
-	case n.raft.GetState().Recovering:
-		drain.UnusableReason = "node " + n.config.Name + " has not caught up with its cluster"
-	case v.Control.Phase == replication.PhaseEmpty:
-		drain.UnusableReason = kv.NewEmptyClusterError(v.Name).Message
-	case !v.Control.IsUsable() && !canForward:
-		drain.UnusableReason = "cluster " + string(v.Name) + " has no copy that is known to be current, and reaches no other cluster; see `cutover status`"
-	}
-	return drain
-}

@@ -9,8 +9,9 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// EtcdHost counts the connections of stock etcd clients of one library on one host. A client that balances its
-// calls has one connection to each of its endpoints, so each count is the highest of any one server.
+// EtcdHost counts the connections of stock etcd clients of one library on one host, or the sessions of library
+// clients that no voter serves. A client that balances its calls has one connection to each of its endpoints,
+// so each count is the highest of any one server.
 type EtcdHost struct {
 	Host         string                  `json:"host"`
 	Library      replication.EtcdLibrary `json:"library"`
@@ -18,8 +19,10 @@ type EtcdHost struct {
 	GatewayCount int64                   `json:"gateway_count"`
 }
 
-func (f *siteFacts) listFreshGateways() []NodeView {
-	return slices.DeleteFunc(slices.Clone(f.gateways), func(view NodeView) bool {
+func (f *siteFacts) listFreshGateways() []NodeView { return listAnswering(f.gateways) }
+
+func listAnswering(views []NodeView) []NodeView {
+	return slices.DeleteFunc(slices.Clone(views), func(view NodeView) bool {
 		return view.Status == nil || view.Age > maxStatusAge
 	})
 }
@@ -35,13 +38,14 @@ func (f *siteFacts) listEtcdHosts() []EtcdHost {
 			hosts[key] = host
 		}
 	}
-	for _, status := range f.source.fresh {
-		for _, clients := range status.UnmanagedHosts {
+	// A gateway that has inherited a node's address answers there too, and is no member of the cluster.
+	for _, view := range listAnswering(f.source.views) {
+		for _, clients := range slices.Concat(view.Status.UnmanagedHosts, view.Status.LibraryHosts) {
 			addCounts(clients, clients.ConnectionCount, 0)
 		}
 	}
 	for _, view := range f.listFreshGateways() {
-		for _, clients := range view.Status.UnmanagedHosts {
+		for _, clients := range slices.Concat(view.Status.UnmanagedHosts, view.Status.LibraryHosts) {
 			addCounts(clients, 0, clients.ConnectionCount)
 		}
 	}
@@ -63,8 +67,30 @@ func (f *siteFacts) isSourceNeeded() bool {
 			return clients.ActiveCount > 0 && clients.Group != kv.GatewayGroup
 		})
 	}
-	return f.source.mayHaveClients(hasLibraryClients) ||
+	if f.source.mayHaveClients(hasLibraryClients) {
+		return true
+	}
+	isIsolated := func(status *replication.Status) bool {
+		return len(status.UnmanagedHosts) > 0 && (status.Forwarding == nil || !status.Forwarding.IsReady)
+	}
+	return slices.ContainsFunc(f.source.fresh, isIsolated) &&
 		slices.ContainsFunc(f.listEtcdHosts(), func(host EtcdHost) bool { return host.SourceCount > host.GatewayCount })
+}
+
+// countMovingClients returns the clients of group on the source. The gateways' own connections are not clients,
+// so for their group it counts the stock clients' connections, to the source and to the gateways.
+func (f *siteFacts) countMovingClients(group string) replication.GroupClients {
+	clients := f.source.sumClients(group)
+	if group != kv.GatewayGroup {
+		return clients
+	}
+	clients.ActiveCount = 0
+	if !f.isRoutedTo(group, f.target) {
+		for _, host := range f.listEtcdHosts() {
+			clients.ActiveCount += max(host.SourceCount, host.GatewayCount)
+		}
+	}
+	return clients
 }
 
 func countEtcdConnections(statuses []*replication.Status) (count int64) {

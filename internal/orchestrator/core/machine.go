@@ -80,6 +80,8 @@ type Machine struct {
 	probes                           [2]probe
 	// So are fenceSenders and stepSenders.
 	fenceSenders, stepSenders [2]sender
+	// topologySenders is indexed by Role.
+	topologySenders [2]sender
 	// sharedStallAt is when the disks of both clusters were last seen stalled.
 	sharedStallAt time.Time
 	// ballot is that of the adoption in progress.
@@ -133,6 +135,7 @@ func (m *Machine) Tick(input Input) Output {
 	t := m.beginTick(input)
 	t.fenceOutdatedClusters()
 	t.sendLastStep()
+	t.sendTopology()
 	for _, stage := range []func(){t.adoptClusters, t.adoptLateStep, t.confirmTransition, t.reconcileClusters, t.compareDisks, t.recoverWrites, t.sendDecided, t.quarantineFork, t.maintainLink, t.advanceOperation} {
 		if stage(); t.hasDecided() {
 			break
@@ -171,6 +174,7 @@ func (m *Machine) beginTick(input Input) *tick {
 			m.diskProbeSenders[role].receiveResult(result, t.now)
 			m.fenceSenders[role].receiveResult(result, t.now)
 			m.stepSenders[role].receiveResult(result, t.now)
+			m.topologySenders[role].receiveResult(result, t.now)
 		}
 		if m.verification != nil {
 			m.verification.receiveResult(result)

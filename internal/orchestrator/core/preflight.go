@@ -118,9 +118,13 @@ func (f *siteFacts) listChecks() (checks []Check, firstFailure *refusal) {
 	if failed := f.source.checkNodesObserved(); failed != nil {
 		addWarning("clients", "retire will be refused while %s", failed.reason)
 	}
+	// Nodes learn of the gateways when the migration starts.
+	if failed := f.checkForwarding(); failed != nil && (!f.isForwardingPlanned() || f.hasCurrentCopy()) {
+		addWarning("forwarding", "retire will be refused while %s", failed.reason)
+	}
 	var moving replication.GroupClients
 	for _, group := range f.site.ListGroups() {
-		clients := f.source.sumClients(group)
+		clients := f.countMovingClients(group)
 		moving.ActiveCount += clients.ActiveCount
 		moving.WatchCount += clients.WatchCount
 	}
@@ -151,7 +155,7 @@ func (f *siteFacts) describeEffect(task Task) string {
 	case task.Kind == taskVerify:
 		return "compare all keys of both clusters"
 	case task.Kind == taskMove:
-		clients := f.source.sumClients(task.Group)
+		clients := f.countMovingClients(task.Group)
 		return fmt.Sprintf("move %d clients with %d watches to cluster %s", clients.ActiveCount, clients.WatchCount, f.target.Name)
 	case task.Kind == taskBake:
 		return fmt.Sprintf("observe for %s if the previous task changed anything", *f.settings.BakeTime)

@@ -46,13 +46,16 @@ func (t *tick) runRetire() {
 // waitForRetiredSource ends a retire when the source has recorded it, and clients have closed their idle sessions there.
 func (t *tick) waitForRetiredSource() {
 	idleCount := t.source.countIdleSessions()
+	forwardingCount, readyCount := t.countForwardingNodes()
 	switch {
 	case t.isSourceUnawareOfRetire() && t.measureCondition("retire fence", t.task.serial) < retireRecordTimeout:
 		t.reportActivity("waiting for cluster %s to record its retire", t.source.Name)
+	case forwardingCount < readyCount && t.measureCondition("retire forwarding", t.task.serial) < retireRecordTimeout:
+		t.reportActivity("waiting for %d nodes of cluster %s to forward their clients", readyCount-forwardingCount, t.source.Name)
 	case idleCount > 0 && t.measureCondition("idle sessions", t.task.serial) < idleCloseTimeout:
 		t.reportActivity("waiting for %d clients to close their idle sessions on cluster %s", idleCount, t.source.Name)
 	default:
-		t.finishTask("cluster %s is retired; stop its nodes, and the bridges unless their gateways have clients", t.source.Name)
+		t.finishTask("%s", t.describeRetiredSource())
 	}
 }
 
@@ -83,13 +86,4 @@ func (f *siteFacts) checkRetire() *refusal {
 		return f.checkVerified()
 	}
 	return cmp.Or(f.source.checkNodesObserved(), f.checkSourceIsNotSilent(), f.checkForwarding())
-}
-
-// checkForwarding passes if no client of the source's addresses would lose service by a retire.
-func (f *siteFacts) checkForwarding() *refusal {
-	if addresses := f.source.listUnmanagedClients(); len(addresses) > 0 {
-		return refuseTemporarily("point those clients at the gateways, then cutover retire",
-			"cluster %s does not forward, and has the etcd client %s", f.source.Name, formatList(addresses))
-	}
-	return nil
 }

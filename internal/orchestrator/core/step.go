@@ -41,7 +41,7 @@ type Step struct {
 	Discard RevisionRange  `json:"discard,omitzero"`
 	// AbandonedEtcdHosts has no effect. A stored log may hold it, and its replay compares steps.
 	AbandonedEtcdHosts string `json:"abandoned_etcd_hosts,omitempty"`
-	// AbandonsSource lets ActionRetire treat a source that does not answer as stopped.
+	// AbandonsSource lets ActionRetire drop a source that does not answer, or cannot forward its clients.
 	AbandonsSource bool `json:"abandons_source,omitempty"`
 }
 

@@ -1,0 +1,144 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zorvanne/cutover/internal/bridge"
+	"github.com/zorvanne/cutover/internal/cluster"
+	"github.com/zorvanne/cutover/internal/flow/admission"
+	"github.com/zorvanne/cutover/internal/gateway"
+	"github.com/zorvanne/cutover/internal/metrics"
+	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/network/security"
+	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/internal/plan/certs"
+	"github.com/zorvanne/cutover/internal/wire/etcdconn"
+	"github.com/zorvanne/cutover/kv"
+)
+
+type gatewayOptions struct {
+	planPath, siteName, name, listen string
+	inheritedIdentity                string
+	// cluster replaces the plan.
+	cluster plan.Cluster
+}
+
+func newServeGatewayCommand() *cobra.Command {
+	var options gatewayOptions
+	command := &cobra.Command{
+		Use:   "gateway",
+		Short: "Run one gateway without a bridge, for example at the address of a retired node",
+		Long: `Serve etcd's API and the v1 protocol in front of a site's clusters. A gateway stores
+nothing, so any machine can run one. Give it a plan, or the one cluster that remains after a retire.`,
+		Example: "  cutover serve gateway --plan plan.yaml --name bridge-1\n" +
+			"  cutover serve gateway --name old-1 --listen 127.0.0.1:2379 --cluster target --version v2 \\\n" +
+			"    --endpoints 127.0.0.1:3379,127.0.0.1:3381,127.0.0.1:3383",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return serveStandaloneGateway(command, options) },
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.planPath, "plan", "", "plan file")
+	flags.StringVar(&options.siteName, "site", "", "site in the plan (default: the only one)")
+	flags.StringVar(&options.name, "name", "", "name of this gateway")
+	flags.StringVar(&options.listen, "listen", "", "host:port for clients (default: the gateway of the plan's bridge called --name)")
+	flags.StringVar((*string)(&options.cluster.Name), "cluster", "", "without a plan, the name of the cluster")
+	flags.Var(&options.cluster.Version, "version", "without a plan, the cluster's store version: v1 or v2")
+	flags.StringSliceVar(&options.cluster.Endpoints, "endpoints", nil, "without a plan, host:port of every node")
+	flags.StringVar(&options.inheritedIdentity, "inherited-identity", "",
+		"show clients the retired nodes' certificate in this `directory`, which names their addresses")
+	cobra.CheckErr(command.MarkFlagRequired("name"))
+	command.MarkFlagsOneRequired("plan", "endpoints")
+	command.MarkFlagsMutuallyExclusive("plan", "endpoints")
+	command.MarkFlagsMutuallyExclusive("site", "endpoints")
+	command.MarkFlagsRequiredTogether("cluster", "version", "endpoints")
+	return command
+}
+
+// loadSite also returns the root of the plan's certificates, if any.
+func (o *gatewayOptions) loadSite() (site plan.Site, certsRoot string, err error) {
+	if o.planPath == "" {
+		for _, endpoint := range o.cluster.Endpoints {
+			if _, _, err := net.SplitHostPort(endpoint); err != nil {
+				return site, "", fmt.Errorf("--endpoints: %w; expected host:port", err)
+			}
+		}
+		return plan.Site{Target: o.cluster}, "", nil
+	}
+	loaded, err := plan.Load(o.planPath)
+	if err != nil {
+		return site, "", err
+	}
+	site, err = loaded.GetSite(o.siteName)
+	return site, loaded.Certs, err
+}
+
+func serveStandaloneGateway(command *cobra.Command, options gatewayOptions) error {
+	site, certsRoot, err := options.loadSite()
+	if err != nil {
+		return err
+	}
+	addresses := plan.Bridge{Name: options.name, Gateway: options.listen}
+	if planned, err := site.GetBridge(options.name); err == nil && options.listen == "" {
+		addresses = planned
+	}
+	if addresses.Gateway == "" {
+		return fmt.Errorf("--listen is required, because no plan gives a bridge called %q a gateway", options.name)
+	}
+	policy, err := loadPolicy(command, certsRoot, certs.GetBridge(site.Name, options.name), certs.GetBridge(site.Name, ""))
+	if err != nil {
+		return err
+	}
+	if site.Name == "" {
+		site.Name = policy.Credentials.GetIdentity().Site
+	}
+	listenPolicy := policy
+	if options.inheritedIdentity != "" {
+		if policy.Credentials == nil {
+			return errors.New("--inherited-identity needs --identity, or a plan with certs")
+		}
+		listenPolicy.Credentials, err = security.Load(options.inheritedIdentity, security.Identity{Role: security.RoleNode, Site: site.Name})
+		if err != nil {
+			return fmt.Errorf("--inherited-identity: %w", err)
+		}
+	}
+	// The site's bridges poll the address of a retired node.
+	listener, err := listenForGateway(listenPolicy, site.Name, addresses.Gateway, certs.GetBridge(site.Name, ""))
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+
+	dial := certs.NewSiteDialer(policy.Credentials, network.NewDialer(network.ClassClient), site)
+	source := cluster.New(cluster.Address{Format: site.Source.Version, Endpoints: site.Source.Endpoints}, dial)
+	target := cluster.New(cluster.Address{Format: site.Target.Version, Endpoints: site.Target.Endpoints}, dial)
+	queue, lag := admission.NewQueue(), metrics.NewMirrorLag(site.Name)
+	exporter.SetSource(func() metrics.Snapshot {
+		return metrics.Bridge{Site: site, Source: source.GetView(), Target: target.GetView(), Lag: lag, Gateway: queue.GetLoad(kv.GatewayGroup)}
+	})
+	// The polls outlast the signal, as the clients do.
+	pollContext, stopPolling := context.WithCancel(context.WithoutCancel(command.Context()))
+	defer stopPolling()
+	go source.Run(pollContext)
+	go target.Run(pollContext)
+	logger := newServerLogger().With("site", site.Name, "gateway", options.name)
+	return runTogether(command.Context(),
+		func(ctx context.Context) error { return bridge.WatchFeatureVersion(ctx, source, target) },
+		func(ctx context.Context) error {
+			return gateway.Serve(ctx, site, addresses, listener, dial, source, target, queue, &etcdconn.Table{IsGateway: true}, logger)
+		},
+	)
+}
+
+// listenForGateway admits the nodes of every cluster of the site, because a retired one is in no later plan.
+func listenForGateway(policy security.Policy, site, address string, others ...security.Identity) (net.Listener, error) {
+	accepted := append([]security.Identity{
+		{Role: security.RoleClient, Site: site}, {Role: security.RoleNode, Site: site},
+		certs.Orchestrator, certs.AnyOperator, certs.AnyMonitor,
+	}, others...)
+	return policy.Listen(network.ClassClient, address, security.ProtocolGRPC, accepted...)
+}

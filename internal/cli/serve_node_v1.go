@@ -1,0 +1,119 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"google.golang.org/grpc"
+
+	"github.com/zorvanne/cutover/internal/consensus/disk"
+	"github.com/zorvanne/cutover/internal/gateway/forwarding"
+	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/network/security"
+	"github.com/zorvanne/cutover/internal/plan/certs"
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/store"
+	"github.com/zorvanne/cutover/internal/wire/etcdapi"
+	"github.com/zorvanne/cutover/internal/wire/etcdconn"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// v1Frontend is what a v1 node has in front of its store: etcd's API, and forwarding to the gateways.
+type v1Frontend struct {
+	options         nodeOptions
+	listener        net.Listener
+	node            *store.Node
+	service         *forwarding.Service
+	etcdClients     *etcdconn.Table
+	memberNameByURL sync.Map
+}
+
+func newV1Frontend(options nodeOptions, listener net.Listener, node *store.Node, diskStore *disk.Store, logger *slog.Logger) (*v1Frontend, error) {
+	stored, err := os.ReadFile(filepath.Join(options.dataDirectory, forwarding.FileName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	credentials := options.policy.Credentials
+	service := forwarding.New(forwarding.Config{
+		Cluster: kv.ClusterName(options.cluster), Node: node, Stored: stored, Logger: logger,
+		Dial: credentials.WrapDialer(network.NewDialer(network.ClassLink), certs.GetBridge(credentials.GetIdentity().Site, "")),
+		Save: func(contents []byte) error {
+			return diskStore.SaveFile(forwarding.FileName, func(output io.Writer) error {
+				_, err := output.Write(contents)
+				return err
+			})
+		},
+	})
+	return &v1Frontend{options: options, listener: listener, node: node, service: service}, nil
+}
+
+// extendBackend puts f in front of backend, and returns the tasks that must run beside it.
+func (f *v1Frontend) extendBackend(backend *wireserver.Backend) []func(context.Context) error {
+	getNodeStatus, member := backend.Status, f.newMember()
+	backend.Service, f.etcdClients = f.service, backend.EtcdClients
+	backend.RegisterGRPC = func(server *grpc.Server) { etcdapi.Register(server, f.service, member) }
+	backend.Status = func(request *replication.StatusRequest) *replication.Status {
+		for _, known := range request.EtcdMembers {
+			if slices.Contains(f.options.etcdEndpoints, known.Address) {
+				f.memberNameByURL.Store(security.GetURL(f.listener, known.Address), known.Name)
+			}
+		}
+		status := getNodeStatus(request)
+		f.etcdClients.FillStatus(status)
+		f.service.FillStatus(status)
+		return status
+	}
+	health := etcdconn.Health{Service: f.service, IsServing: f.service.IsServing, GetUnusableReason: f.getUnusableReason}
+	return []func(context.Context) error{f.service.Run, func(ctx context.Context) error {
+		f.etcdClients.Run(ctx, health)
+		return nil
+	}}
+}
+
+func (f *v1Frontend) getUnusableReason() string {
+	if f.service.GetPool() != nil {
+		return ""
+	}
+	return f.node.GetUnusableReason()
+}
+
+func (f *v1Frontend) newMember() etcdapi.Member {
+	return etcdapi.Member{
+		Cluster: f.options.cluster, Name: f.options.name,
+		ClientURLs: []string{security.GetURL(f.listener, f.options.listen)},
+		SiteURLs:   security.ListURLs(f.listener, f.options.etcdEndpoints...),
+		GetStatus:  f.getMemberStatus,
+		IsRetired: func(siteURL string) bool {
+			_, address, _ := strings.Cut(siteURL, "://")
+			return f.service.IsObsoleteAddress(address)
+		},
+		GetName: func(siteURL string) string {
+			value, _ := f.memberNameByURL.Load(siteURL)
+			name, _ := value.(string)
+			return name
+		},
+	}
+}
+
+func (f *v1Frontend) getMemberStatus() etcdapi.MemberStatus {
+	raft, view := f.node.GetRaftState(), f.node.GetView()
+	stats := view.Keys.GetStats()
+	dataBytes := stats.LiveBytes + stats.HistoryBytes
+	if pool := f.service.GetPool(); pool != nil {
+		return pool.GetMemberStatus(f.options.name, f.etcdClients.GetOutage(), dataBytes)
+	}
+	return etcdapi.MemberStatus{
+		Leader: raft.Leader, Keyspace: view.Control.Link.Keyspace, Term: raft.Term, AppliedIndex: raft.AppliedIndex,
+		CommitIndex: raft.CommitIndex, Revision: view.GetReleased().Revision, DataBytes: dataBytes,
+	}
+}

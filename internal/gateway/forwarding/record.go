@@ -1,0 +1,105 @@
+package forwarding
+
+import (
+	"encoding/json"
+	"fmt"
+	"sync"
+
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// FileName is the file of a data directory that holds Config.Stored.
+const FileName = "topology.json"
+
+// record is all that a node needs in order to forward. It is stored outside the log, which a node without a quorum cannot extend.
+type record struct {
+	Keyspace kv.KeyspaceID        `json:"keyspace"`
+	Topology replication.Topology `json:"topology"`
+}
+
+// recordKeeper holds the newest record that the node has seen, and saves it.
+type recordKeeper struct {
+	save func([]byte) error
+
+	mutex         sync.Mutex
+	newest, saved record
+	saveErr       error
+}
+
+func newRecordKeeper(config Config) *recordKeeper {
+	k := &recordKeeper{save: config.Save}
+	if config.Stored == nil {
+		return k
+	}
+	var stored record
+	if err := json.Unmarshal(config.Stored, &stored); err != nil {
+		config.Logger.Warn("ignoring a corrupt file; the log has a topology too", "file", FileName, "error", err)
+		return k
+	}
+	k.newest, k.saved = stored, stored
+	return k
+}
+
+// mergeOwnState drops the record if the node's cluster holds another keyspace.
+func (k *recordKeeper) mergeOwnState(own *replication.Control) {
+	k.mutex.Lock()
+	if keyspace := own.Link.Keyspace; keyspace != 0 && keyspace != k.newest.Keyspace {
+		k.newest = record{Keyspace: keyspace}
+	}
+	k.mutex.Unlock()
+	k.mergeTopology(own.Link.Keyspace, &own.Topology)
+}
+
+func (k *recordKeeper) mergeTopology(keyspace kv.KeyspaceID, topology *replication.Topology) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if keyspace == k.newest.Keyspace && topology.Version > k.newest.Topology.Version {
+		k.newest.Topology = *topology
+	}
+}
+
+func (k *recordKeeper) getKeyspace() kv.KeyspaceID {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.newest.Keyspace
+}
+
+func (k *recordKeeper) listGatewayAddresses() []string {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.newest.Topology.ListGatewayAddresses()
+}
+
+// getSavedVersion also describes the failure of the last save, if any.
+func (k *recordKeeper) getSavedVersion() (version uint64, problem string) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.saveErr != nil {
+		problem = fmt.Sprintf("save %s: %v", FileName, k.saveErr)
+	}
+	if k.saved.Keyspace != k.newest.Keyspace {
+		return 0, problem
+	}
+	return k.saved.Topology.Version, problem
+}
+
+// saveIfChanged may wait for disk space.
+func (k *recordKeeper) saveIfChanged() {
+	k.mutex.Lock()
+	newest, saved := k.newest, k.saved
+	k.mutex.Unlock()
+	if newest.Topology.Version == 0 || newest.Keyspace == saved.Keyspace && newest.Topology.Version == saved.Topology.Version {
+		return
+	}
+	encoded, err := json.Marshal(newest)
+	if err == nil {
+		err = k.save(encoded)
+	}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.saveErr = err
+	if err == nil {
+		k.saved = newest
+	}
+}

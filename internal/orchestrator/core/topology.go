@@ -1,0 +1,64 @@
+package core
+
+import (
+	"cmp"
+
+	"github.com/zorvanne/cutover/internal/base/version"
+	"github.com/zorvanne/cutover/internal/replication"
+)
+
+// sendTopology keeps the topology of each cluster that holds the site's keyspace equal to the running plan.
+func (t *tick) sendTopology() {
+	if t.record.Transition.To.Epoch == 0 || t.needsAdoption() {
+		return
+	}
+	planned, isStored := t.getPlannedTopology()
+	if !isStored {
+		// The time outranks a version that a restore of both clusters has lost, and that a node still has on its disk.
+		planned.Version = max(planned.Version+1, uint64(max(0, t.now.Unix())))
+	}
+	for _, cluster := range []*clusterFacts{t.source, t.target} {
+		control := &cluster.latest.Control
+		if control.Topology.Version < planned.Version && control.GetFeatureVersion() >= version.Version4 &&
+			cluster.isHealthy() && t.holdsCopy(cluster, cluster.latest) {
+			t.executeCommand(&t.topologySenders[cluster.role], 0, repeatInterval, cluster, replication.Command{Topology: &planned})
+		}
+	}
+}
+
+// getPlannedTopology returns the plan's topology with the highest version that a cluster has.
+// isStored is true if that cluster's has the same servers.
+func (f *siteFacts) getPlannedTopology() (planned replication.Topology, isStored bool) {
+	var newest replication.Topology
+	for _, cluster := range []*clusterFacts{f.source, f.target} {
+		if stored := cluster.latest.Control.Topology; stored.Version > newest.Version && !f.isForeign(cluster, cluster.latest) {
+			newest = stored
+		}
+	}
+	planned.Version = newest.Version
+	for _, bridge := range f.site.Bridges {
+		if bridge.Gateway != "" {
+			planned.Gateways = append(planned.Gateways, replication.Server{Name: bridge.Name, Address: bridge.Gateway})
+		}
+	}
+	for _, cluster := range []*clusterFacts{f.source, f.target} {
+		planned.Clusters = append(planned.Clusters, cluster.describeTopology(&newest))
+	}
+	return planned, newest.Version != 0 && planned.HasSameServers(&newest)
+}
+
+// describeTopology takes the name of a node that does not answer from previous.
+func (c *clusterFacts) describeTopology(previous *replication.Topology) replication.ClusterTopology {
+	names := map[string]string{}
+	for _, view := range c.views {
+		if c.isFresh(view) {
+			names[view.Address] = view.Status.Node
+		}
+	}
+	described := replication.ClusterTopology{Name: c.Name, Protocol: c.Version.String()}
+	for _, address := range c.Endpoints {
+		name := cmp.Or(names[address], previous.FindNodeName(c.Name, address))
+		described.Nodes = append(described.Nodes, replication.Server{Name: name, Address: address})
+	}
+	return described
+}
