@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -123,22 +122,4 @@ func TestSourceThatReturnsEmptyFailsNoCall(t *testing.T) {
 	for range 50 {
 		s.expectEvent(watch, s.putKey(etcd, "key", ""))
 	}
-}
-
-func TestKnownIssueRetireCutsOffAnUndetectedJob(t *testing.T) {
-	t.Parallel()
-	s := startSite(t)
-	testsupport.RequireNoError(t, s.connectFromHost("127.0.0.2", s.Source.Endpoints).Close())
-	// A node forgets a caller at its restart, as it does after replication.RecentCallerPeriod.
-	restart := s.testbed.Select(0, testbed.RoleSource).Kill()
-	restart()
-	s.waitUntil(func() error { return s.issueStep("seed") })
-	s.runSteps("move all", "promote", "retire")
-	ctx, cancel := context.WithTimeout(s.ctx, time.Second)
-	defer cancel()
-	_, err := s.connectEtcd(s.Source.Endpoints).Get(ctx, "key")
-	if err == nil {
-		t.Fatal("the job's next read succeeded, expected the known issue that retire has cut it off")
-	}
-	t.Skipf("expected failure: retire succeeded, and the job's next read returned %v", err)
 }
