@@ -101,7 +101,7 @@ func (p topology) testListeners(t *testing.T) {
 		p.getPeerAddress(testbed.RoleTarget):       {target},
 		site.Bridges[0].SourceRelay:                {source},
 		site.Bridges[0].TargetRelay:                {target},
-		site.Bridges[0].Gateway:                    {client, orchestrator, operator, monitor},
+		site.Bridges[0].Gateway:                    {client, source, target, orchestrator, operator, monitor},
 		p.Plan.Orchestrators[0]:                    {operator, monitor, orchestrator},
 		p.getPeerAddress(testbed.RoleOrchestrator): {orchestrator},
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/flow/budget"
+	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 	"github.com/zorvanne/cutover/kv"
@@ -50,7 +51,7 @@ var handlers = [mux.MethodCount]handler{
 	mux.MethodForward:      bindCall(getRelay, forwardRequest),
 	mux.MethodForwardRenew: bindCall(getRelay, forwardRequest),
 	mux.MethodConfirm:      bindMethod(getRelay, replication.Relay.Confirm),
-	mux.MethodGetStatus:    bindMethod(getStatusSource, statusSource.GetStatus),
+	mux.MethodGetStatus:    bindCall(getStatusSource, getStatus),
 	mux.MethodExecute:      bindMethod(getEndpoint, replication.Endpoint.Execute),
 	mux.MethodReadChanges:  bindMethod(getEndpoint, replication.Endpoint.ReadChanges),
 	mux.MethodApplyChanges: bindMethod(getEndpoint, replication.Endpoint.ApplyChanges),
@@ -81,6 +82,15 @@ func getRelay(backend *Backend) replication.Relay {
 
 func doRequest(service kv.Service, call *serverCall, request *kv.Request) (*kv.Response, error) {
 	return call.charge.Do(call.ctx, request, service.Do)
+}
+
+// getStatus shows a node only what it needs in order to forward.
+func getStatus(source statusSource, call *serverCall, request *replication.StatusRequest) (*replication.Status, error) {
+	status, err := source.GetStatus(call.ctx, request)
+	if status != nil && call.channel.peer.Identity.Role == security.RoleNode {
+		status = &replication.Status{Site: status.Site}
+	}
+	return status, err
 }
 
 func forwardRequest(relay replication.Relay, call *serverCall, request *replication.ForwardRequest) (*kv.Response, error) {
