@@ -16,6 +16,7 @@ import (
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/plan/certs"
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -32,25 +33,42 @@ func newRecoverCommand() *cobra.Command {
 		Long: `Override a wait or a quarantine. Run it only when "cutover status" names it,
 which also says what would be lost.
 
---primary makes a cluster the sole primary, with whatever it holds. Stop the other
-cluster first if the orchestrator cannot reach it. --discard erases a quarantined
-standby, and must name exactly the revisions that only it holds.
+--primary makes a cluster the sole primary, with whatever it holds. It fences the
+other cluster first. If that one does not answer and may be the primary, --destroyed
+states that none of its nodes will run again. Every lease ends, and locks wait for
+twice --longest-ttl, so that each holder in the lost history has given up.
+
+--discard erases a quarantined standby, and must name exactly the revisions that
+only it holds.
 
 --without-orchestrator sends --primary to the cluster itself, which then leaves the
 migration. With TLS it needs the orchestrator's certificate.`,
-		Example: "  cutover recover --primary old\n  cutover recover --discard 1201-1530",
+		Example: "  cutover recover --primary old --destroyed new\n  cutover recover --discard 1201-1530",
 		Args:    cobra.NoArgs,
 	}
 	options := addStepFlags(command)
 	primary := command.Flags().String("primary", "", "make the cluster with this `name` the sole primary")
 	discard := command.Flags().String("discard", "", "erase the quarantined standby, which alone holds the revisions `FIRST-LAST`")
+	destroyed := command.Flags().String("destroyed", "", "state that no node of the cluster with this `name` will run again")
+	longestTTL := command.Flags().Duration("longest-ttl", replication.DefaultLongestTTL, "state that no lease had a longer TTL than this `duration`")
 	isDirect := command.Flags().Bool("without-orchestrator", false, "make --primary a standalone primary while no orchestrator runs")
 	command.MarkFlagsMutuallyExclusive("without-orchestrator", "discard")
+	command.MarkFlagsMutuallyExclusive("destroyed", "discard")
+	command.MarkFlagsMutuallyExclusive("longest-ttl", "discard")
 	command.MarkFlagsOneRequired("primary", "discard")
 	command.MarkFlagsMutuallyExclusive("primary", "discard")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		step := core.Step{Action: core.ActionRecover, Primary: kv.ClusterName(*primary), Destroyed: kv.ClusterName(*destroyed)}
+		if *longestTTL < time.Second {
+			return fmt.Errorf("--longest-ttl is %s, expected at least 1s", *longestTTL)
+		}
+		if command.Flags().Changed("longest-ttl") {
+			step.LongestTTL = *longestTTL
+		}
+		if err := step.ValidateStatements(); err != nil {
+			return err
+		}
 		migration, sites, err := options.loadSites(false)
-		step := core.Step{Action: core.ActionRecover, Primary: kv.ClusterName(*primary)}
 		if err == nil && *primary == "" {
 			step.Discard, err = parseRevisionRange(*discard)
 		}
@@ -58,7 +76,7 @@ migration. With TLS it needs the orchestrator's certificate.`,
 			return err
 		}
 		if *isDirect {
-			message, err := takeOverStandalone(command, migration, sites[0], step.Primary)
+			message, err := takeOverStandalone(command, migration, sites[0], step)
 			return options.printDirectResult(command, core.Progress{Site: sites[0].Name, Step: step, Outcome: core.OutcomeDone, Message: message}, err)
 		}
 		return options.submitStep(command, migration, sites, step)
@@ -84,7 +102,7 @@ func (o *planOptions) printDirectResult(command *cobra.Command, result core.Prog
 	return err
 }
 
-func takeOverStandalone(command *cobra.Command, migration *plan.Plan, site plan.Site, name kv.ClusterName) (message string, err error) {
+func takeOverStandalone(command *cobra.Command, migration *plan.Plan, site plan.Site, step core.Step) (message string, err error) {
 	const resultFormat = "cluster %s is the standalone primary at epoch %d"
 	policy, err := loadPolicy(command, migration.Certs, certs.Orchestrator)
 	if err != nil {
@@ -98,14 +116,14 @@ func takeOverStandalone(command *cobra.Command, migration *plan.Plan, site plan.
 	defer client.Close()
 	index, replica, leaderErr := client.FindReplicaWithLeader(ctx)
 	observation := observers[0].GetObservation()
-	role, takeover, err := core.NewStandaloneTakeover(time.Now(), site, observation, name)
+	override, err := core.NewStandaloneTakeover(time.Now(), site, observation, step)
 	if errors.Is(err, core.ErrOtherClusterMayRun) && wakeup.Sleep(ctx, witnessRecheckDelay) {
 		index, replica, leaderErr = client.FindReplicaWithLeader(ctx)
 		observation = observers[0].GetObservation()
-		role, takeover, err = core.NewStandaloneTakeover(time.Now(), site, observation, name)
+		override, err = core.NewStandaloneTakeover(time.Now(), site, observation, step)
 	}
-	if err == nil && takeover == nil {
-		return fmt.Sprintf("already done: "+resultFormat, name, core.DescribeSite(site, migration.Settings, observation, core.OrchestratorView{}).Epoch), nil
+	if err == nil && override == nil {
+		return fmt.Sprintf("already done: "+resultFormat, step.Primary, core.DescribeSite(site, migration.Settings, observation, core.OrchestratorView{}).Epoch), nil
 	}
 	if leaderErr == nil && (err == nil || errors.Is(err, core.ErrOtherClusterMayRun)) {
 		err = fmt.Errorf("the replica at %s reports that %s leads the orchestrator, which may have made the other cluster the primary, so omit --without-orchestrator",
@@ -114,12 +132,20 @@ func takeOverStandalone(command *cobra.Command, migration *plan.Plan, site plan.
 	if err != nil {
 		return "", fmt.Errorf("%w: %w; nothing changed", errRecoverRefused, err)
 	}
-	status, err := observers[0].GetCluster(role).Execute(ctx, takeover)
-	if err != nil {
-		return "", fmt.Errorf("cluster %s did not confirm the takeover: %w", name, err)
+	if override.Fence != nil {
+		status, err := observers[0].GetCluster(override.Other).Execute(ctx, override.Fence)
+		if err == nil {
+			err = override.CheckFenced(status)
+		}
+		if err != nil {
+			return "", fmt.Errorf("the other cluster did not confirm its fence: %w", err)
+		}
 	}
-	wakeup.Sleep(command.Context(), core.MinOverrideInterval) // The operator's next override must outrank this one.
-	return fmt.Sprintf(resultFormat, name, status.Control.Configuration.Epoch), nil
+	status, err := observers[0].GetCluster(override.Cluster).Execute(ctx, override.Takeover)
+	if err != nil {
+		return "", fmt.Errorf("cluster %s did not confirm the takeover: %w", step.Primary, err)
+	}
+	return fmt.Sprintf(resultFormat, step.Primary, status.Control.Configuration.Epoch), nil
 }
 
 func parseRevisionRange(text string) (core.RevisionRange, error) {

@@ -31,7 +31,7 @@ func TestRecoverPrimaryEndsTheWaitForALostCluster(t *testing.T) {
 	startSource := f.restartTargetAlone(f.source)
 	f.waitForOutput(true, `ALERT +unproven: .*cutover recover --primary target,`, "status", f.planFlag)
 
-	f.requireOutput(false, "leads the orchestrator", "recover", "--primary=target", "--without-orchestrator", f.planFlag)
+	f.requireOutput(false, "leads the orchestrator", "recover", "--primary=target", "--destroyed=source", "--without-orchestrator", f.planFlag)
 	f.requireOutput(false, `clusters are source and target, not "other"`, "recover", "--primary=other", f.planFlag)
 	f.requireOutput(false, "cluster source has 0 of 5", "recover", "--primary=source", f.planFlag)
 	f.waitForOutput(true, "cluster target is the primary", "recover", "--primary=target", f.planFlag)
@@ -46,10 +46,10 @@ func TestRecoverPrimaryEndsTheWaitForALostCluster(t *testing.T) {
 
 func TestRecoverWithoutOrchestratorLeavesTheMigration(t *testing.T) {
 	f := startInitFixture(t)
-	override := []string{"recover", "--primary=target", "--without-orchestrator", f.planFlag}
+	override := []string{"recover", "--primary=target", "--destroyed=source", "--without-orchestrator", f.planFlag}
 	f.waitForOutput(false, "cluster source is ready, expected unproven or fenced; nothing changed", "recover", "--primary=source", "--without-orchestrator", f.planFlag)
 	startOthers := f.restartTargetAlone(append(f.source, f.orchestrators...))
-	f.waitForOutput(true, `ALERT +unproven: .*cutover recover --primary target --without-orchestrator,`, "status", f.planFlag)
+	f.waitForOutput(true, `ALERT +unproven: .*cutover recover --primary target --destroyed source --without-orchestrator,`, "status", f.planFlag)
 
 	f.requireOutput(false, "the certificate is for operator/default", append(override, "--identity="+certs.GetDirectory(f.bed.Plan.Certs, certs.DefaultOperator))...)
 	f.waitForOutput(true, "cluster target is the standalone primary", override...)
@@ -67,6 +67,9 @@ func TestRecoverRefusesInvalidFlags(t *testing.T) {
 	f.requireOutput(false, "primary discard", "recover")
 	f.requireOutput(false, "primary discard", "recover", "--primary=old", "--discard=1-2")
 	f.requireOutput(false, "without-orchestrator discard", "recover", "--without-orchestrator", "--discard=1-2")
+	f.requireOutput(false, "destroyed discard", "recover", "--destroyed=old", "--discard=1-2")
+	f.requireOutput(false, "both the primary and destroyed", "recover", "--primary=old", "--destroyed=old")
+	f.requireOutput(false, "expected at least 1s", "recover", "--primary=old", "--longest-ttl=0s")
 }
 
 func TestRecoverWithoutOrchestratorAcceptsAClusterThatHasJustStarted(t *testing.T) {
@@ -77,8 +80,8 @@ func TestRecoverWithoutOrchestratorAcceptsAClusterThatHasJustStarted(t *testing.
 	f.source.Kill()
 	f.target.Kill()()
 	testsupport.WaitUntil(t, time.Minute, "the override succeeds", func() bool {
-		err := f.checkOutput(true, "", "recover", "--primary=target", "--without-orchestrator", f.planFlag)
-		if err != nil && strings.Contains(err.Error(), "reaches cluster source") {
+		err := f.checkOutput(true, "", "recover", "--primary=target", "--destroyed=source", "--without-orchestrator", f.planFlag)
+		if err != nil && strings.Contains(err.Error(), "is not destroyed") {
 			t.Fatalf("the source is stopped, but %v", err)
 		}
 		return err == nil

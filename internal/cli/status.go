@@ -149,6 +149,9 @@ func writeSiteSummary(table io.Writer, site core.SiteStatus) {
 		writes += "; BLOCKED: " + site.WritesBlocked
 	}
 	printLine(table, "  writes\t%s", writes)
+	if site.LockDelay > 0 {
+		printLine(table, "  locks\tdelayed for another %s, because writes may have been lost", max(time.Second, site.LockDelay.Round(time.Second)))
+	}
 
 	mirror := site.Link
 	if site.IsMirroring {
@@ -185,7 +188,7 @@ func writeOrchestration(table io.Writer, orchestration *core.Orchestration, step
 		printLine(table, "  decided\t%s to epoch %d, not yet applied by %s", decided.Kind, decided.To.Epoch, decided.To.Primary)
 	}
 	if orchestration.Paused {
-		fmt.Fprintln(table, "  paused\tby the operator")
+		fmt.Fprintln(table, "  paused\tuntil cutover resume")
 	}
 	if running := orchestration.Running; running != nil {
 		printLine(table, "  running\t%s: %s", running.Step, formatProgress(*running))

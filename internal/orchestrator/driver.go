@@ -70,6 +70,9 @@ func (d *siteDriver) run(ctx context.Context) {
 			origin := core.Origin{Time: time.Now().UTC(), Identity: certs.Orchestrator.String()}
 			d.server.proposeEntry(ctx, logEntry{Entry: core.Entry{Origin: origin, Decision: output.Decision}})
 		}
+		if output.Watermark != nil {
+			d.server.proposeEntry(ctx, logEntry{Entry: core.Entry{Watermark: output.Watermark}})
+		}
 		for _, command := range output.Commands {
 			d.startCommand(ctx, command, current.Sites[d.site.Name].Version)
 		}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"sync/atomic"
 
+	"github.com/zorvanne/cutover/internal/consensus"
 	"github.com/zorvanne/cutover/internal/consensus/disk"
 	"github.com/zorvanne/cutover/internal/network/fault"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
@@ -64,6 +65,11 @@ func (l *decisionLog) publishState(state core.State, format byte) {
 func encodeRecord(format byte, value any) ([]byte, error) {
 	data, err := json.Marshal(value)
 	return append([]byte{format}, data...), err
+}
+
+func encodeRestart(restart consensus.Restart) []byte {
+	data, _ := encodeRecord(logFormatVersion, core.Entry{Restart: true, IsFromCopies: restart.IsFromCopies}) // Booleans always encode.
+	return data
 }
 
 func decodeRecord(data []byte, value any) error {

@@ -69,15 +69,11 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("open the decision log: %w", err)
 	}
 	defer store.Close()
-	restart, err := encodeRecord(logFormatVersion, core.Entry{Restart: true})
-	if err != nil {
-		return fmt.Errorf("encode the restart entry: %w", err)
-	}
 	s := &server{config: config, log: newDecisionLog(config.Logger), space: store}
 	s.node, err = consensus.Open(consensus.Config{
 		Cluster: raftGroupName, Node: config.Name, Peers: config.Peers, Listener: config.PeerListener,
 		Dial: config.PeerDial, Disk: store, Machine: s.log, Logger: config.Logger,
-		NewRestartCommand: func(consensus.Restart) []byte { return restart }, AcceptsCopies: true,
+		NewRestartCommand: encodeRestart, AcceptsCopies: true,
 	})
 	if err != nil {
 		return fmt.Errorf("open the decision log: %w", err)

@@ -43,6 +43,10 @@ type checker struct {
 	assignments    map[groupEpoch]kv.ClusterName
 	leasesByKey    map[string]*leaseRecord
 	lockHolders    []lockHolder
+	// allHolders also has those of forgotten clients. Its first lostHolderCount precede the latest
+	// override or restore, so the operator was promised that no later holder overlaps them.
+	allHolders      []lockHolder
+	lostHolderCount int
 }
 
 type groupEpoch struct {
@@ -75,6 +79,9 @@ func (c *checker) allowRewind() {
 	c.hasLoss, c.mayRewind = true, true
 	c.forgetClients()
 }
+
+// declareLoss records that the operator has ended a history, with an override or a restore.
+func (c *checker) declareLoss() { c.lostHolderCount = len(c.allHolders) }
 
 // forgetEpochsAfter drops the epochs that only destroyed disks had entered. An orchestrator that has lost its log may decide them again.
 func (c *checker) forgetEpochsAfter(survivingEpoch replication.Epoch) {
@@ -115,6 +122,7 @@ func (c *checker) checkCommit(command *state.Command, before, after *state.View)
 		if c.head != head {
 			c.allowRewind() // The previous primary has released more since the decision.
 		}
+		c.declareLoss()
 	}
 	madeChange := after.Position != before.Position && (command.Request != nil || command.Tick != nil)
 	if madeChange && configuration.Primary != after.Name {
@@ -169,7 +177,7 @@ func (c *checker) checkReply(o operation, response *kv.Response, err *kv.Error) 
 		put = txn.Then[0].Put
 	}
 	switch {
-	case err != nil && err.Code != kv.CodeLeaseNotFound && (err.Code != kv.CodeCompacted || o.request.Compact == nil):
+	case err != nil && err.Code != kv.CodeLeaseNotFound && (err.Code != kv.CodeLockDelay || !c.hasLoss) && (err.Code != kv.CodeCompacted || o.request.Compact == nil):
 		failf("request %+v failed: %v", o.request, err)
 	case err == nil && response.Revision < o.minRevision:
 		failf("stale reply to %+v: revision %d, although revision %d was seen before it was sent", o.request, response.Revision, o.minRevision)
@@ -238,10 +246,16 @@ type lockHolder struct {
 
 // recordLockHolder checks that of any two holders, the one with the lower token no longer counts on its lease.
 func (c *checker) recordLockHolder(lease *leaseRecord, token kv.Revision) {
+	next := lockHolder{lease, token}
+	c.allHolders = append(c.allHolders, next)
 	if !c.isPromised(lease.holder) {
 		return
 	}
-	next := lockHolder{lease, token}
+	for _, lost := range c.allHolders[:c.lostHolderCount] {
+		if !c.mayRewind && (token <= lost.token || !lost.lease.revoked && c.Now < lost.lease.validUntil) {
+			failf("two lock holders after a lost history: lease %d with token %d, and lease %d with token %d", lost.lease.id, lost.token, lease.id, token)
+		}
+	}
 	for _, other := range c.lockHolders {
 		earlier := other
 		if token < other.token {

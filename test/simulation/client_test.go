@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/state/lease"
 	"github.com/zorvanne/cutover/internal/store/serving"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -11,7 +12,9 @@ import (
 const (
 	clientInterval = 250 * time.Millisecond
 	leaseTTL       = 2 * time.Second
-	lockKey        = "lock"
+	// longestTTL is what a node grants for leaseTTL.
+	longestTTL = max(leaseTTL, lease.MinTTLSeconds*time.Second)
+	lockKey    = "lock"
 )
 
 var (

@@ -119,10 +119,14 @@ func TestUncommittedTailOfABackupReplacesNoWrite(t *testing.T) {
 					s.cutPower()
 					s.replaceDisks(primary, old)
 					s.requireLossless()
+					acknowledged := s.checker.head
 					primary.peer.restartAll()
 					s.RunFor(time.Second)
 					s.restorePower()
-					s.requireWrites()
+					if action == core.ActionSeed {
+						s.requireOverride(s.target)
+					}
+					s.requireHistoryWith(acknowledged)
 					if action == core.ActionSeed {
 						s.followAlertsToDiscard()
 					}
@@ -154,12 +158,12 @@ func TestTakeoverIsDecidedOnlyAfterTheFence(t *testing.T) {
 		}
 		s.replaceDisks(s.source, old)
 		s.source.restartAll()
-		s.runUntil("the target has taken over", func() bool { return s.target.committed.IsAuthoritative() })
+		s.requireOverride(s.target)
 		s.orchestrator.onTransition = func() {}
 	})
 }
 
-func TestFencedPrimaryContinuesIfItsStandbyFailsBeforeTheTakeover(t *testing.T) {
+func TestFencedPrimaryCanContinueIfItsStandbyFailsBeforeTheTakeover(t *testing.T) {
 	runSequence(t, func(s *site) {
 		s.requireSteps(core.ActionSeed)
 		s.replaceDisks(s.source, s.saveDisks(s.source))
@@ -167,6 +171,7 @@ func TestFencedPrimaryContinuesIfItsStandbyFailsBeforeTheTakeover(t *testing.T) 
 		s.runUntil("the source is fenced", func() bool { return !s.source.committed.Control.ClaimsAuthority(s.source.Name) })
 		s.target.crashAll()
 		s.closeConnections(s.target)
+		s.requireOverride(s.source)
 		s.requireWrites()
 	})
 }
@@ -190,6 +195,7 @@ func TestForkedStandbyAppliesNothing(t *testing.T) {
 		s.requireSteps(core.ActionSeed)
 		s.replaceDisks(s.source, s.saveDisks(s.source))
 		s.target.hidden = true
+		s.orchestrator.forgetWatermark()
 		s.RunFor(time.Second)
 		s.source.restartAll()
 		s.requireWrites()

@@ -20,7 +20,7 @@ func TestKnownIssueTargetDestroyedAfterADetachLosesWrites(t *testing.T) {
 		s.replaceDisks(s.target, backup{})
 		s.source.hidden = false
 		s.requireNoWrite(15 * time.Second)
-		s.requireStep(core.Step{Action: core.ActionRecover, Primary: s.source.Name})
+		s.requireStep(core.Step{Action: core.ActionRecover, Primary: s.source.Name, Destroyed: s.target.Name})
 		s.requireWrites()
 		if !s.checker.isAncestor(syncRevision, s.checker.head) {
 			failf("revision %d, which was acknowledged in sync mode, is lost", syncRevision)

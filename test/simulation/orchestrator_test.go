@@ -97,6 +97,13 @@ func (o *orchestrator) runTick() {
 			}
 		})
 	}
+	if watermark, logSerial := output.Watermark, o.logSerial; watermark != nil && !o.drawChance(o.faultRate) {
+		o.Schedule(o.drawLatency(), func() {
+			if logSerial == o.logSerial {
+				o.state, _ = o.state.Apply(core.Entry{Watermark: watermark}) // A watermark cannot fail.
+			}
+		})
+	}
 	for _, command := range output.Commands {
 		o.sendCommand(command)
 	}

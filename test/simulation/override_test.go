@@ -19,6 +19,7 @@ func (s *site) quarantineSource() kv.Revision {
 	s.replaceDisks(s.source, old)
 	s.target.crashAll()
 	s.source.restartAll()
+	s.requireOverride(s.source)
 	s.requireWrites()
 	s.target.restartAll()
 	s.RunFor(4 * time.Second)
@@ -79,6 +80,7 @@ func (s *site) restoreWithEarlierClock() {
 	s.RunFor(10 * time.Second)
 	s.source.clockOffset = -time.Hour
 	s.replaceDisks(s.source, old)
+	s.orchestrator.forgetWatermark()
 	s.source.restartAll()
 	seen := s.checker.head
 	s.runUntil("the source has resumed", func() bool { return !s.source.needsRestart && s.source.committed.IsPrimary() })

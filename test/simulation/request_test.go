@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state"
 	"github.com/zorvanne/cutover/internal/store/serving"
@@ -175,7 +176,12 @@ func (n *node) readReleased(c *call) {
 
 func (n *node) execute(command *replication.Command, reply func(*kv.Error)) {
 	commit := func() {
-		n.commitCommand(n.Now+callTimeout, &state.Command{Control: command, UnixMicroseconds: n.getUnixMicroseconds()}, func(result state.Result) { reply(result.Error) })
+		supported := version.Current
+		if n.Now < n.upgradeTime {
+			supported = version.Version3
+		}
+		logged := &state.Command{Control: command, Upgrade: state.GetControlUpgrade(command, supported), UnixMicroseconds: n.getUnixMicroseconds()}
+		n.commitCommand(n.Now+callTimeout, logged, func(result state.Result) { reply(result.Error) })
 	}
 	v := n.view
 	if !serving.NeedsCloseStandby(v, command) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
@@ -64,6 +65,7 @@ func (s *site) replaceDisks(c *cluster, restored backup) {
 	if !isCovered {
 		s.coverage["uncovered loss"]++
 		s.checker.allowRewind()
+		s.checker.lostHolderCount = 0 // The disks may predate a lock delay.
 	}
 	if s.drawChance(0.5) {
 		s.closeConnections(c)
@@ -104,7 +106,7 @@ func (o *orchestrator) stopQuorum() {
 	o.state, _ = o.state.Apply(core.Entry{Restart: true}) // A restart cannot fail.
 }
 
-var overridePattern = regexp.MustCompile(`cutover recover --(?:primary (\w+)|discard (\S+),)`)
+var overridePattern = regexp.MustCompile(`cutover recover --(?:primary (\w+)(?: --destroyed (\w+))?|discard (\S+),)`)
 
 func (s *site) followAlertsUntilQuiet() {
 	const quietDuration = 6 * time.Second
@@ -133,10 +135,12 @@ func (s *site) followAlerts() bool {
 		if s.drawChance(0.2) {
 			match = matches[len(matches)-1]
 		}
-		step := core.Step{Action: core.ActionRecover, Primary: kv.ClusterName(match[1])}
+		step := core.Step{Action: core.ActionRecover, Primary: kv.ClusterName(match[1]), Destroyed: kv.ClusterName(match[2])}
 		if step.Primary == "" {
-			_, err := fmt.Sscanf(match[2], "%d-%d", &step.Discard.First, &step.Discard.Last)
+			_, err := fmt.Sscanf(match[3], "%d-%d", &step.Discard.First, &step.Discard.Last)
 			requireNoError(err, "parse an alert's revisions")
+		} else {
+			step.LongestTTL = longestTTL
 		}
 		s.coverage[string(alert.Kind)]++
 		o.submit(step)
@@ -149,4 +153,24 @@ func (s *site) listAlerts() []core.Alert {
 	o := s.orchestrator
 	view := core.OrchestratorView{HasLeader: true, Orchestration: o.state.Sites[siteName].DescribeOrchestration(o.progress)}
 	return core.DescribeSite(s.plan.Sites[0], s.plan.Settings, o.observe(), view).Alerts
+}
+
+// requireOverride requires that the site serves nothing until the operator makes c the primary, as the status suggests.
+func (s *site) requireOverride(c *cluster) {
+	s.runUntil("the status named the override", func() bool {
+		alerts := s.listAlerts()
+		return len(alerts) > 0 && strings.Contains(alerts[0].Next, fmt.Sprintf("cutover recover --primary %s,", c.Name))
+	})
+	s.requireNoWrite(2 * time.Second)
+	s.requireStep(core.Step{Action: core.ActionRecover, Primary: c.Name, LongestTTL: longestTTL})
+}
+
+// forgetWatermark makes it as if the lost writes had followed the orchestrator's last observation.
+func (o *orchestrator) forgetWatermark() {
+	if site, isKnown := o.state.Sites[siteName]; isKnown {
+		site.Watermark = core.Watermark{}
+		o.state.Sites, o.logSerial = map[string]core.SiteState{siteName: site}, o.logSerial+1
+		o.kill()
+		o.restart()
+	}
 }

@@ -65,6 +65,13 @@ func (s *site) requireNoWrite(duration time.Duration) {
 	}
 }
 
+func (s *site) requireHistoryWith(acknowledged kv.Revision) {
+	s.requireWrites()
+	if !s.checker.isAncestor(acknowledged, s.checker.head) {
+		failf("revision %d, which was acknowledged, is lost", acknowledged)
+	}
+}
+
 func (s *site) requireAlert(expected core.AlertKind) {
 	if alerts := s.listAlerts(); len(alerts) == 0 || alerts[0].Kind != expected {
 		failf("the alerts are %+v, expected %s first", alerts, expected)
@@ -94,6 +101,7 @@ func TestSourceRestoredFromBeforeAForcedRollbackWaitsForTheTarget(t *testing.T) 
 		s.requireNoWrite(6 * time.Second)
 		s.requireAlert(core.AlertUnproven)
 		s.target.restartAll()
+		s.requireOverride(s.target)
 		if s.requireWrites(); !s.checker.isAncestor(acknowledged, s.checker.head) {
 			failf("revision %d, which was acknowledged in sync mode, is lost", acknowledged)
 		}
@@ -176,7 +184,7 @@ func TestSourceRestoredFromAnEarlierEpochIsSeededAgain(t *testing.T) {
 	}
 }
 
-func TestStandbyTakesOverFromARestoredPrimary(t *testing.T) {
+func TestOverrideContinuesFromTheStandbyOfARestoredPrimary(t *testing.T) {
 	for name, steps := range map[string]struct{ earlier, later []core.Action }{
 		"from before the migration": {nil, []core.Action{core.ActionSeed}},
 		"from the same epoch":       {[]core.Action{core.ActionSeed}, []core.Action{core.ActionMove}},
@@ -191,8 +199,10 @@ func TestStandbyTakesOverFromARestoredPrimary(t *testing.T) {
 				s.runUntil("the target holds every change", func() bool { return s.target.committed.Position == s.source.committed.Position })
 				s.replaceDisks(s.source, old)
 				s.requireLossless()
+				acknowledged := s.checker.head
 				s.source.restartAll()
-				s.runUntil("the target has taken over", func() bool { return s.target.committed.IsAuthoritative() })
+				s.requireOverride(s.target)
+				s.requireHistoryWith(acknowledged)
 			})
 		})
 	}
@@ -217,6 +227,7 @@ func TestForkIsKeptUntilItsRevisionsAreNamed(t *testing.T) {
 		s.replaceDisks(s.source, s.saveDisks(s.source))
 		s.target.crashAll()
 		s.source.restartAll()
+		s.requireOverride(s.source)
 		s.requireWrites()
 		s.target.restartAll()
 		held := s.target.committed.Position

@@ -15,9 +15,9 @@ func TestTakeoverReusesNoUnmirroredRevision(t *testing.T) {
 		s.RunFor(time.Second)
 		s.source.commitWrites(3)
 		s.RunFor(time.Second)
-		s.source.crashAll()
+		s.replaceDisks(s.source, backup{})
 		s.RunFor(15 * time.Second)
-		s.orchestrator.submit(core.Step{Action: core.ActionRecover, Primary: s.target.Name})
+		s.orchestrator.submit(core.Step{Action: core.ActionRecover, Primary: s.target.Name, Destroyed: s.source.Name})
 		for deadline := s.Now + progressTimeout; !s.target.committed.IsAuthoritative(); s.RunFor(virtual.Resolution) {
 			if s.Now > deadline {
 				failf("no progress: the target has not taken over after %v", progressTimeout)

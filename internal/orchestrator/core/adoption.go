@@ -77,10 +77,6 @@ func (f *siteFacts) getRecordedEpoch() (epoch replication.Epoch) {
 			continue
 		}
 		epoch = max(epoch, control.LaterEpoch)
-		// A fence that was stored below feature version 3 has no epoch. Only a party that knows a later one fences the decided standalone primary.
-		if own := control.Configuration; own == f.record.Transition.To && own.Mode == replication.ModeStandalone && own.Primary == cluster.Name {
-			epoch = max(epoch, own.Epoch+1)
-		}
 	}
 	return epoch
 }
@@ -91,7 +87,7 @@ func (f *siteFacts) checkPlanIsCurrent() *refusal {
 		return failed
 	}
 	describeRemedy := func(cluster *clusterFacts) string {
-		return "bring back that cluster, and run cutover resume --replace-plan with a plan that names it; only if it is lost for good, " + formatRecoverCommand(cluster.Name)
+		return "bring back that cluster, and run cutover resume --replace-plan with a plan that names it; only if it is lost for good, " + f.formatRecoverCommand(cluster)
 	}
 	if recorded := f.getRecordedEpoch(); recorded > max(f.record.Transition.To.Epoch, f.getObservedConfiguration().Epoch) {
 		holder := cmp.Or(f.compareCopies(f.source.latest, f.target.latest), f.source)
@@ -125,7 +121,7 @@ func (f *siteFacts) checkNoLaterMigration() *refusal {
 		isNewest := cluster.getEpoch() > max(other.getEpoch(), f.record.Transition.To.Epoch)
 		if isNewest && f.holdsCopy(cluster, cluster.latest) && !slices.Contains([]kv.ClusterName{"", cluster.Name, other.Name}, peer) {
 			if f.predatesPreviousRetire() {
-				return refuseTemporarily("use the plan of that migration; or, if it was retired, stop its source and run "+formatRecoverCommand(cluster.Name),
+				return refuseTemporarily("use the plan of that migration; or, if it was retired, stop its source and run "+f.formatRecoverCommand(cluster),
 					"cluster %s has restarted at epoch %d of its migration from cluster %s", cluster.Name, cluster.getEpoch(), peer)
 			}
 			return refuseTemporarily("use the plan of that migration; if the orchestrator refuses it, restart its replicas with empty data directories and run cutover resume",
@@ -204,6 +200,7 @@ func (t *tick) adoptConfiguration(newest replication.Configuration, source, targ
 		(operation.PredatesRestart && (lacksStep || lacksEpoch) || lacksEpoch && (operation.TaskStarted || operation.TaskIndex > 0)) {
 		t.endOperation(OutcomeInterrupted, olderLogMessage)
 	}
+	t.pauseAfterLostLog()
 }
 
 // isAwaitingRelease reports whether the other cluster has yet to acknowledge a change that status shows.
@@ -213,27 +210,4 @@ func isAwaitingRelease(status *replication.Status) bool {
 
 func (t *tick) endAdoption() {
 	t.next.IsUnproven, t.next.Ballot, t.next.Keyspace = false, t.ballot, t.getKeyspace()
-}
-
-// holdOverride reports whether a takeover by the cluster called name must wait. Its gates need the site's
-// epoch, so it replaces an adoption only if that keeps failing, and no other primary is seen to work.
-func (t *tick) holdOverride(name kv.ClusterName) bool {
-	cluster, unknown := t.findCluster(name)
-	if unknown != nil || !t.needsAdoption() || t.record.Operation.TaskStarted {
-		return false
-	}
-	other, hasEpoch := t.getOtherCluster(cluster), max(t.record.Transition.To.Epoch, t.getObservedConfiguration().Epoch) > 0
-	switch failed := t.checkOverridePlan(cluster); {
-	case failed != nil:
-		t.blockTask(failed)
-	case hasEpoch && t.checkAdoption() == nil:
-		t.blockTask(refuseTemporarily(commandStatus, "the clusters have not confirmed their epoch yet"))
-	case other.acceptsWritesAlone() && !t.isForeign(other, other.latest):
-		t.blockTask(refuseTemporarily("stop its nodes first", "cluster %s is running as the primary of epoch %d", other.Name, other.getEpoch()))
-	case t.measureCondition("no adoption", t.task.serial) < gateTimeout:
-		t.reportActivity("waiting for cluster %s to answer", other.Name)
-	default:
-		return false
-	}
-	return true
 }

@@ -72,6 +72,11 @@ func (t *tick) runReturnAuthority() {
 	case t.isDetached():
 		t.waitForReattach()
 	case t.target.isHealthy():
+		// Once the target has sealed, nothing proves that a source which has lost its disks acknowledged no write.
+		if source := t.probeCluster(t.source, t.record.Ballot); source == nil || !t.isUsable(t.source, source) {
+			t.blockTask(refuseTemporarily(commandStatus, "cluster %s has not confirmed that it is ready", t.source.Name))
+			return
+		}
 		t.startTransition(nil, replication.Rollback, t.source, replication.ModeAsync)
 	case t.measureCondition("target unhealthy", t.task.serial) >= extendedStallTimeout:
 		t.startTask()

@@ -46,7 +46,11 @@ func TestRepeatedRunRepeatsTheInterruptedBakeOfThePromote(t *testing.T) {
 		if s.getRecord().Transition.Kind == replication.Retire {
 			t.Errorf("restoresLog=%t: the source was retired before bake_time", restoresLog)
 		}
-		s.expectOutcome(id, OutcomeDone, "retired")
+		if restoresLog {
+			s.expectOutcome(id, OutcomeRefused, "baseline was measured after")
+		} else {
+			s.expectOutcome(id, OutcomeDone, "retired")
+		}
 	}
 }
 
@@ -133,7 +137,7 @@ func TestRunBakesAMoveThatTheLogHasLost(t *testing.T) {
 			s.runUntil("the bake begins", func() bool { return s.getRecord().Operation.isAtTask(taskBake) })
 			s.restoreLog(backup)
 		}, []string{"billing"}},
-		"empty log":              {func(s *simulation) { s.runSteps("run"); s.eraseLog() }, []string{"routing"}},
+		"empty log":              {func(s *simulation) { s.runSteps("run"); s.eraseLog(); s.runSteps("resume") }, []string{"routing"}},
 		"restart after run":      {func(s *simulation) { s.runSteps("run"); s.restoreLog(s.state) }, nil},
 		"restart after move all": {func(s *simulation) { s.runSteps("move all"); s.restoreLog(s.state) }, nil},
 	} {
@@ -188,6 +192,7 @@ func TestRepeatedRunKeepsThePendingBaseline(t *testing.T) {
 		"baseline measured after an adoption": func(s *simulation) {
 			waitForBake(s, "routing")
 			s.eraseLog()
+			s.runSteps("resume")
 			s.submitStep("run")
 			waitForBake(s, "routing")
 			s.runSteps("rollback billing")

@@ -57,6 +57,9 @@ func (t *tick) sendTransition() {
 		if t.standby.isHealthy() && t.isStalePrimary(t.standby) {
 			return // It is being fenced.
 		}
+		if t.lacksWatermark(executor.latest) {
+			return // Its disks have been replaced since the decision.
+		}
 	case replication.Reattach:
 		// Sync mode without a working source would block writes, so the gate must still pass.
 		if t.checkCutover() != nil {

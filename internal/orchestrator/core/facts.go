@@ -15,6 +15,8 @@ type siteFacts struct {
 	site     plan.Site
 	settings plan.Settings
 	record   Record
+	// watermark is zero without an orchestrator.
+	watermark Watermark
 
 	source, target *clusterFacts
 	gateways       []NodeView

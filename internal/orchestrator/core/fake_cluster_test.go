@@ -51,6 +51,7 @@ type fakeCluster struct {
 	writeLatency                                   time.Duration
 	// losesConfirms fails only this cluster's own Confirm calls, and losesRelays also its pings. The mirror continues.
 	losesConfirms, losesRelays bool
+	delaysTakeovers            bool
 	// pollErr is the error of each poll and dial.
 	pollErr error
 	// The last hiddenNodeCount nodes answer no poll. They run unless they are among the last deadNodeCount.
@@ -95,6 +96,10 @@ func (c *fakeCluster) executeCommand(command *replication.Command) error {
 		if command.Topology.Version > c.control.Topology.Version {
 			c.control.Topology = *command.Topology
 		}
+	case command.Resume != 0:
+		c.control.Restart = replication.Restart{}
+	case command.Compare != nil:
+		c.control.Comparison = replication.Comparison{End: command.Compare.End, Match: replication.MatchEqual, RestartID: c.control.Restart.ID}
 	case command.Fence != nil:
 		if c.control.HoldsCopy() && command.Fence.Configuration == current {
 			c.control.Phase, c.control.Link.State, c.control.LaterEpoch = replication.PhaseFenced, replication.LinkBroken, command.Fence.LaterEpoch
@@ -102,11 +107,14 @@ func (c *fakeCluster) executeCommand(command *replication.Command) error {
 	case transition != nil && c.control.Phase == replication.PhaseReady && current.Epoch >= transition.To.Epoch:
 	case transition != nil && transition.Kind == replication.Promote && c.refusesPromote:
 		return kv.NewError(kv.CodeRefused, "the standby is far behind")
+	case transition != nil && transition.Kind == replication.Takeover && c.delaysTakeovers:
+		return kv.ErrUnavailable
 	case transition != nil:
 		if err := c.control.CheckTransition(c.Name, *transition); err != nil {
 			return err
 		}
 		if !isPrimary {
+			c.control.Phase, c.control.Restart, c.control.LaterEpoch = replication.PhaseReady, replication.Restart{}, 0
 			c.control.Link.State, c.control.Routes = replication.LinkBroken, c.control.Routes.Reset(c.Name, transition.To.Epoch)
 		}
 		c.applyChange(replication.Change{Epoch: current.Epoch, Configuration: &transition.To})

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/base/quote"
-	"github.com/zorvanne/cutover/kv"
 )
 
 // maxListedCount bounds the items that one message names.
@@ -22,11 +21,6 @@ func formatList(items []string) string {
 
 func formatMoveCommand(group string) string {
 	return "cutover " + Step{Action: ActionMove, Group: group}.String()
-}
-
-// formatRecoverCommand returns the command that makes primary the site's primary.
-func formatRecoverCommand(primary kv.ClusterName) string {
-	return "cutover " + Step{Action: ActionRecover, Primary: primary}.String()
 }
 
 // commandPattern matches a command's name. For a move it also matches the rest, which is a client's text.

@@ -123,6 +123,7 @@ func (t *tick) findHealthProblem() (problem string, isKnown bool) {
 		return "", false
 	case operation.Baseline == nil: // An adoption added the bake, or the log had format 2.
 		t.recordBaseline()
+		t.next.LacksBaseline = true
 		if operation.hasTask(taskBake) {
 			t.recordPendingBake(operation.Tasks[operation.TaskIndex].Group)
 		}

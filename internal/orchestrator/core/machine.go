@@ -59,6 +59,8 @@ type Output struct {
 	Decision *Decision
 	// Commands follow from Input.State alone, never from Decision, so they may be sent at once.
 	Commands []Command
+	// Watermark is to be proposed to the log too.
+	Watermark *SiteWatermark
 	// Progress describes the running operation. Its ID is empty if there is none.
 	Progress Progress
 }
@@ -86,6 +88,9 @@ type Machine struct {
 	sharedStallAt time.Time
 	// ballot is that of the adoption in progress.
 	ballot replication.Ballot
+	// observed is the latest watermark, which the log may still lack.
+	observed            Watermark
+	watermarkProposedAt time.Time
 
 	rates        rateTracker
 	task         taskMemory
@@ -133,6 +138,7 @@ func (m *Machine) Tick(input Input) Output {
 		return Output{}
 	}
 	t := m.beginTick(input)
+	t.advanceWatermark()
 	t.fenceOutdatedClusters()
 	t.sendLastStep()
 	t.sendTopology()

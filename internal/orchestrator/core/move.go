@@ -65,8 +65,12 @@ func (t *tick) runMove(group string, destination *clusterFacts) {
 		}
 		if isForward && t.record.Operation.hasTask(taskBake) {
 			// The present levels include the effect of the clients that an interrupted move has admitted.
-			if baseline, _ := t.record.findPendingBake(group); baseline != nil && !t.isRoutedTo(group, t.source) {
+			switch baseline, _ := t.record.findPendingBake(group); {
+			case t.isRoutedTo(group, t.source):
+			case baseline != nil:
 				t.next.Operation.Baseline = baseline
+			default:
+				t.next.LacksBaseline = true
 			}
 			t.recordPendingBake(group)
 		}
@@ -254,6 +258,7 @@ func (t *tick) insertUnplannedGroups() {
 			tasks = append(tasks, Task{Kind: taskMoveBack, Group: group})
 		}
 	}
+	t.next.LacksBaseline = false // The source is the primary again, and has every planned group.
 	operation.Tasks = slices.Concat(operation.Tasks[:operation.TaskIndex+1], tasks, operation.Tasks[operation.TaskIndex+1:])
 	t.finishTask("")
 }

@@ -213,9 +213,7 @@ func (t *tick) advanceOperation() {
 		t.resetTaskMemory(task)
 	}
 	if task.Kind == taskTakeover {
-		if !t.holdOverride(operation.Step.Primary) {
-			t.runTakeover(operation.Step.Primary)
-		}
+		t.runTakeover(operation.Step)
 		return
 	}
 	if t.needsAdoption() {
@@ -240,7 +238,7 @@ func (t *tick) advanceOperation() {
 	if t.updateMoveTasks() {
 		return
 	}
-	if failed := t.checkFinishedMoves(); failed != nil {
+	if failed := cmp.Or(t.checkFinishedMoves(), t.checkBaselineIsKnown(task)); failed != nil {
 		t.blockTask(failed)
 		return
 	}
@@ -404,7 +402,7 @@ func (t *tick) reportActivity(format string, arguments ...any) {
 	t.output.Progress.Message = fmt.Sprintf(format, arguments...)
 }
 
-func (t *tick) reportPause() { t.reportActivity("paused by the operator; next: cutover resume") }
+func (t *tick) reportPause() { t.reportActivity("the site is paused; next: cutover resume") }
 
 // reportCount adds a count to the progress, with an estimate after one second of it.
 func (t *tick) reportCount(done, total int64, unit string) {

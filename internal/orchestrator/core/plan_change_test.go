@@ -16,7 +16,7 @@ func TestStandaloneOverrideRefusesATargetThatRetiredAsAnAsyncStandby(t *testing.
 	control.Configuration = replication.Configuration{Epoch: 7, Primary: s.source.Name, Mode: replication.ModeAsync}
 	s.source.down = true
 	s.pollNodes(s.now, time.Second, true)
-	if _, _, err := NewStandaloneTakeover(s.now, s.Site, s.views, s.target.Name); err == nil || !strings.Contains(err.Error(), "another migration") {
+	if _, err := s.overrideStandalone(s.target.Name, ""); err == nil || !strings.Contains(err.Error(), "another migration") {
 		t.Errorf("the override returned %v, expected a refusal that names the other migration", err)
 	}
 }

@@ -55,7 +55,7 @@ func (f *siteFacts) checkQuarantine() *refusal {
 		return refuseTemporarily(commandStatus, "the primary %s is not yet known to hold revisions %s of cluster %s", f.primary.Name, revisions, f.standby.Name)
 	}
 	next := fmt.Sprintf("cutover recover --discard %s, which erases them; or %s, which continues from them and quarantines cluster %s",
-		revisions, formatRecoverCommand(f.standby.Name), f.primary.Name)
+		revisions, f.formatRecoverCommand(f.standby), f.primary.Name)
 	return refusePermanently(next, "cluster %s is quarantined: it holds the changes of revisions %s, which the primary %s lacks", f.standby.Name, revisions, f.primary.Name)
 }
 

@@ -223,7 +223,7 @@ func TestEmptyLogAdoptsTheClusters(t *testing.T) {
 	s := newSimulation(t, 1)
 	for _, step := range []string{"seed", "move all", "promote", "rollback all", "run", "retire", "retire"} {
 		s.eraseLog()
-		s.runSteps(step)
+		s.runSteps("resume", step)
 	}
 	s.expectTransitions("attach promote rollback promote retire")
 	s.checkWrites()

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -107,64 +108,66 @@ func (t *tick) resumeStandby() {
 	}
 }
 
-// resumePrimary lets an async or standalone primary continue from whatever its disks hold, unless a better
-// copy is at hand. It waits for none, since no other copy is certain to be complete.
+// resumePrimary lets an async or standalone primary continue, unless its disks are known to be old.
+// It then fences the primary, which could otherwise resume unaided, and the operator decides.
 func (t *tick) resumePrimary() {
 	// After a restart, a pending seed may have been opened already, with another image.
 	canContinue := func(status *replication.Status) bool {
 		return t.isExpectedPrimary(t.primary, status) && (!status.Control.IsUnproven() || !t.isSeedPending())
 	}
-	isInDoubt := func(status *replication.Status) bool { return status.Control.IsUnproven() || !canContinue(status) }
 	latest := t.primary.latest
 	switch {
-	case !t.primary.isHealthy() || t.isPending(replication.Takeover) || !t.holdsCopy(t.primary, latest) || t.isRetired() && t.primary.getEpoch() > t.configuration.Epoch:
-	case isInDoubt(latest) && t.awaitsComparison(t.primary, latest, t.standby.latest):
-	case isInDoubt(latest) && t.standby.isHealthy() && t.isStandbyAhead(latest, t.standby.latest):
-		primary, standby := t.probeCluster(t.primary, t.record.Ballot), t.probeCluster(t.standby, t.record.Ballot)
-		if primary != nil && standby != nil && isInDoubt(primary) && t.isStandbyAhead(primary, standby) && t.revokeAuthority(t.primary, primary) {
-			t.decideTakeover(t.standby, fmt.Sprintf("cluster %s is back at revision %d, as after a restore, and cluster %s holds its history up to revision %d",
-				t.primary.Name, primary.GetCopy().History.Position.Revision, t.standby.Name, standby.GetCopy().History.Position.Revision))
-		}
-	case t.awaitsStandby():
+	case !t.primary.isHealthy() || !t.holdsCopy(t.primary, latest) || t.isPrimaryInLaterMigration():
+	case t.awaitsComparison(t.primary, latest, t.standby.latest) && !t.lacksWatermark(latest) && (latest.Control.IsUnproven() || !canContinue(latest)):
+	case t.describePrimaryLoss(latest, t.standby.latest) != "":
+		t.fencePrimaryAfterLoss()
+	case t.isPending(replication.Takeover):
 	case !canContinue(latest):
-		if status := t.probeCluster(t.primary, t.record.Ballot); status != nil && t.holdsCopy(t.primary, status) && !canContinue(status) {
-			t.decideTakeover(t.primary, fmt.Sprintf("cluster %s is %s at epoch %d, expected the primary of epoch %d",
-				t.primary.Name, describePhase(status), status.Control.Configuration.Epoch, t.configuration.Epoch))
+		status := t.probeCluster(t.primary, t.record.Ballot)
+		if status != nil && t.holdsCopy(t.primary, status) && !canContinue(status) && t.describePrimaryLoss(status, t.standby.latest) == "" {
+			t.decideTakeover(t.primary, fmt.Sprintf("cluster %s is %s at epoch %d, and needs a new epoch",
+				t.primary.Name, describePhase(status), status.Control.Configuration.Epoch))
 		}
 	case latest.Control.IsUnproven():
 		t.sendResume(t.primary)
 	}
 }
 
-// awaitsStandby reports whether the primary is back at a state in which it had no authority of its own.
-// The standby may hold writes that were acknowledged in sync mode since, so it must be compared first.
-func (f *siteFacts) awaitsStandby() bool {
-	control := &f.primary.latest.Control
-	isSole := control.Configuration.Primary == f.primary.Name && control.Configuration.Mode != replication.ModeSync
-	return !f.standby.isHealthy() && !f.isStandalone() && f.record.Applied && !control.IsUsable() && !isSole
+// isPrimaryInLaterMigration reports whether the target has passed the epoch of its retire.
+func (f *siteFacts) isPrimaryInLaterMigration() bool {
+	return f.isRetired() && f.primary.getEpoch() > f.configuration.Epoch
+}
+
+// fencePrimaryAfterLoss fences the primary once probes confirm what the polled statuses show.
+func (t *tick) fencePrimaryAfterLoss() {
+	if !t.primary.latest.Control.ClaimsAuthority(t.primary.Name) {
+		return
+	}
+	primary, standby := t.probeCluster(t.primary, t.record.Ballot), t.probeCluster(t.standby, t.record.Ballot)
+	if primary != nil && t.describePrimaryLoss(primary, cmp.Or(standby, &replication.Status{})) != "" {
+		t.revokeAuthority(t.primary, primary)
+	}
 }
 
 // chooseCopy compares the clusters if neither is certain to hold every acknowledged write, and continues on the more complete one.
 func (t *tick) chooseCopy() {
-	isUnusable := func(cluster *clusterFacts, status *replication.Status) bool {
-		return !status.Control.IsUsable() || t.isForeign(cluster, status)
-	}
-	if !t.source.isHealthy() || !t.target.isHealthy() || t.isSourceSufficient() || !isUnusable(t.source, t.source.latest) && !isUnusable(t.target, t.target.latest) {
+	if !t.needsChoice() {
 		return
 	}
 	source, target := t.probeCluster(t.source, t.record.Ballot), t.probeCluster(t.target, t.record.Ballot)
 	if source == nil || target == nil || t.awaitsComparison(t.source, source, target) {
 		return
 	}
-	decided := t.record.Transition.To
-	isConfirmable := !t.record.Applied && (source.Control.Configuration == decided && decided.Primary == t.source.Name || target.Control.Configuration == decided && decided.Primary == t.target.Name)
 	reason := fmt.Sprintf("cluster %s is %s at revision %d, and cluster %s is %s at revision %d", t.source.Name, describePhase(source),
 		source.GetCopy().History.Position.Revision, t.target.Name, describePhase(target), target.GetCopy().History.Position.Revision)
 	switch chosen := t.compareCopies(source, target); {
-	case isConfirmable || chosen == nil || !isUnusable(t.source, source) && (!isUnusable(t.target, target) || source.Control.ClaimsAuthority(t.source.Name)):
+	case t.isConfirmable(source, target) || chosen == nil ||
+		t.isUsable(t.source, source) && (t.isUsable(t.target, target) || source.Control.ClaimsAuthority(t.source.Name)):
 		// The polled statuses are about to show what applies instead.
 	case t.isPending(replication.Reattach) && t.isExpectedPrimary(t.target, target) && !target.Control.IsUnproven():
 		t.resumeStandby()
+	case t.describeSyncLoss(chosen, source, target) != "":
+		// The operator decides; see checkHistory.
 	case chosen == t.target && t.record.Applied && t.isExpectedPrimary(t.target, target):
 		t.detachSource(reason)
 		t.next.Transition.Compared = target.GetCopy().History.Position
@@ -174,6 +177,25 @@ func (t *tick) chooseCopy() {
 			t.next.Transition.Compared = source.GetCopy().History.Position
 		}
 	}
+}
+
+func (f *siteFacts) isUsable(cluster *clusterFacts, status *replication.Status) bool {
+	return status.Control.IsUsable() && !f.isForeign(cluster, status)
+}
+
+// needsChoice reports whether both clusters answer, one has restarted or lost its copy, and no forced rollback applies.
+func (f *siteFacts) needsChoice() bool {
+	return f.source.isHealthy() && f.target.isHealthy() && !f.isSourceSufficient() &&
+		(!f.isUsable(f.source, f.source.latest) || !f.isUsable(f.target, f.target.latest))
+}
+
+// isConfirmable reports whether the status of the decided primary shows the pending transition.
+func (f *siteFacts) isConfirmable(source, target *replication.Status) bool {
+	status := source
+	if f.record.Transition.To.Primary == f.target.Name {
+		status = target
+	}
+	return !f.record.Applied && status.Control.Configuration == f.record.Transition.To
 }
 
 // isSourceSufficient reports whether the source is certain to hold every acknowledged write, so that a forced rollback can use it.

@@ -46,7 +46,7 @@ func TestRestoredLogDoesNotAdoptALaterMigration(t *testing.T) {
 			status.Control.Link.State, status.Control.Link.Members = replication.LinkFollowing, []replication.Member{{Name: "new"}, {Name: "third"}}
 		}
 		s.runFor(time.Second)
-		s.state = backup.applyRestart()
+		s.state = backup.applyRestart(false)
 		s.replaceLeader()
 		s.runFor(5 * time.Second)
 		if record := s.getRecord(); record.Transition != backup.Sites[s.Name].Record.Transition || !record.IsUnproven {

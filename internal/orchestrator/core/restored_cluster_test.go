@@ -17,7 +17,7 @@ func TestStandaloneOverrideRefusesAnEarlierPlan(t *testing.T) {
 	control.Configuration = replication.Configuration{Epoch: 6, Primary: "third", Mode: replication.ModeSync}
 	s.pollNodes(s.now, 0, true)
 	for _, cluster := range []*fakeCluster{s.source, s.target} {
-		if _, _, err := NewStandaloneTakeover(s.now, s.Site, s.views, cluster.Name); err == nil || !strings.Contains(err.Error(), "later migration") {
+		if _, err := s.overrideStandalone(cluster.Name, ""); err == nil || !strings.Contains(err.Error(), "later migration") {
 			t.Errorf("the override of cluster %s returned %v, expected a refusal that names the later migration", cluster.Name, err)
 		}
 	}
@@ -71,8 +71,8 @@ func TestRestartedOrchestratorFencesAnOverriddenAsyncPrimary(t *testing.T) {
 	s.runSteps("seed")
 	s.source.hidden, s.linkDown = true, true
 	s.runFor(2 * time.Second)
-	s.state, _ = s.state.Apply(Entry{Submission: &Submission{ID: "a", Plan: s.plan, Sites: []string{s.Name}, Step: Step{Action: ActionRecover, Primary: "new"}}})
-	s.expectOutcome("a", OutcomeDone)
+	id := s.submitStep("recover --primary new --destroyed old")
+	s.expectOutcome(id, OutcomeDone)
 	s.source.hidden, s.target.hidden, s.views = false, true, Observation{}
 	s.restoreLog(s.state)
 	s.runFor(time.Second)
@@ -106,10 +106,11 @@ func TestOverrideAcceptsASourceFromBeforeThePreviousRetire(t *testing.T) {
 	control := &s.source.control
 	control.Configuration = replication.Configuration{Epoch: 3, Primary: s.source.Name, Mode: replication.ModeSync}
 	control.Restart.ID, control.Link.State = 1, replication.LinkFollowing
+	s.source.lastContact = s.now.Add(-time.Minute)
 	control.Link.Members = []replication.Member{{Name: "other"}, {Name: s.source.Name}}
 	for _, isLinkTarget := range []bool{true, false} {
 		s.pollNodes(s.now, 0, true)
-		if _, _, err := NewStandaloneTakeover(s.now, s.Site, s.views, s.source.Name); (err == nil) != isLinkTarget {
+		if _, err := s.overrideStandalone(s.source.Name, "other"); (err == nil) != isLinkTarget {
 			t.Errorf("with isLinkTarget %t, the override returned %v", isLinkTarget, err)
 		}
 		failed := newSiteFacts(s.Site, s.plan.Settings, Record{}, s.views).checkAdoption()
@@ -127,7 +128,7 @@ func TestStandaloneOverrideRefusesAnEarlierPlanWithReusedNames(t *testing.T) {
 	control.Phase, control.LaterEpoch = replication.PhaseFenced, 7
 	control.Configuration = replication.Configuration{Epoch: 6, Primary: s.source.Name, Mode: replication.ModeSync}
 	s.pollNodes(s.now, 0, true)
-	if _, _, err := NewStandaloneTakeover(s.now, s.Site, s.views, s.target.Name); err == nil || !strings.Contains(err.Error(), "another migration") {
+	if _, err := s.overrideStandalone(s.target.Name, ""); err == nil || !strings.Contains(err.Error(), "another migration") {
 		t.Errorf("the override returned %v, expected a refusal that names the other migration", err)
 	}
 }
@@ -137,10 +138,10 @@ func TestOrchestratorThatRestartsDuringATakeoverFencesTheFormerPrimary(t *testin
 	s.runSteps("seed")
 	s.source.hidden, s.linkDown = true, true
 	s.runFor(2 * time.Second)
-	s.state, _ = s.state.Apply(Entry{Submission: &Submission{ID: "a", Plan: s.plan, Sites: []string{s.Name}, Step: Step{Action: ActionRecover, Primary: "new"}}})
+	id := s.submitStep("recover --primary new --destroyed old")
 	s.runUntil("the takeover is decided", func() bool { return s.getRecord().Transition.Kind == replication.Takeover && !s.getRecord().Applied })
 	pending := s.state
-	s.expectOutcome("a", OutcomeDone)
+	s.expectOutcome(id, OutcomeDone)
 	s.source.hidden, s.target.hidden, s.views = false, true, Observation{}
 	s.restoreLog(pending)
 	s.runFor(time.Second)

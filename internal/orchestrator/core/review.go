@@ -32,6 +32,12 @@ func (s SiteState) hasOtherEndpoints(planned plan.Site) bool {
 func (s State) ReviewSubmission(now time.Time, submission Submission, observations map[string]Observation) map[string]string {
 	next, _ := s.Apply(Entry{Submission: &submission}) // ListSitesToReview lists no site after an error.
 	refusals := map[string]string{}
+	for _, name := range submission.Sites {
+		name = next.GetOperationSite(name, submission.ID)
+		if running := s.Sites[name].Record.Operation; running != nil && running.Step.isSameAs(submission.Step) && running.Step != submission.Step {
+			refusals[name] = describeRunningStep(running.Step)
+		}
+	}
 	for name, observation := range observations {
 		site := next.Sites[name]
 		if site.IsInactive {

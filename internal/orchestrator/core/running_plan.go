@@ -125,7 +125,7 @@ func (s State) replaceRenamedSites(site *SiteState, replacesPlan bool) (next Sta
 			successor := other.Record.newSuccessor()
 			successor.Operation, successor.IsEpochInherited = site.Record.Operation, successor.EarlierEpoch != 0
 			if !other.namesOtherClusters(site.Site) {
-				successor.PendingGroupBake = other.Record.PendingGroupBake
+				successor.PendingGroupBake, successor.LacksBaseline = other.Record.PendingGroupBake, other.Record.LacksBaseline
 				successor.HasPendingBake, successor.PendingBakeBaseline = other.Record.HasPendingBake, other.Record.PendingBakeBaseline
 			}
 			site.Record = successor

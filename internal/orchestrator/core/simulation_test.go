@@ -137,6 +137,9 @@ func (s *simulation) tickMachine(site *fakeSite) {
 	if decision := output.Decision; decision != nil {
 		s.scheduleDelivery(func() { s.commitDecision(*decision) })
 	}
+	if watermark := output.Watermark; watermark != nil {
+		s.scheduleDelivery(func() { s.state, _ = s.state.Apply(Entry{Watermark: watermark}) })
+	}
 	for _, command := range output.Commands {
 		s.checkCommandIsLogged(site, command)
 		s.commands = append(s.commands, command)
@@ -251,6 +254,10 @@ func (s *simulation) submitStep(text string) OperationID {
 	}
 	if argument == "--abandon-source" {
 		step.Group, step.AbandonsSource = "", true
+	}
+	if action == string(ActionRecover) {
+		primary, destroyed, _ := strings.Cut(strings.TrimPrefix(argument, "--primary "), " --destroyed ")
+		step.Group, step.Primary, step.Destroyed = "", kv.ClusterName(primary), kv.ClusterName(destroyed)
 	}
 	s.submissionCount++
 	submission := Submission{ID: OperationID(fmt.Sprint("operation-", s.submissionCount)), Plan: s.plan, Step: step, ReplacePlan: !s.keepsPlan}

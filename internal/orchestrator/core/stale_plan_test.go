@@ -22,7 +22,7 @@ func (s *simulation) planTarget(target *fakeCluster) (previous *fakeCluster) {
 }
 
 func (s *simulation) restoreLog(backup State) {
-	s.state, s.queue = backup.applyRestart(), map[int][]func(){}
+	s.state, s.queue = backup.applyRestart(false), map[int][]func(){}
 	s.replaceLeader()
 }
 
@@ -189,15 +189,18 @@ func TestLaterOverrideOutranksAnEarlierOne(t *testing.T) {
 		s := newSimulation(t, 1)
 		s.runSteps("run")
 		s.getCluster(role).control.Restart.ID, s.getCluster(1-role).down, s.views = 1, true, Observation{}
+		s.frozen = true
+		s.runFor(time.Second)
 		s.pollNodes(s.now, 0, true)
-		_, command, err := NewStandaloneTakeover(now, s.Site, s.views, s.getCluster(role).Name)
+		step := Step{Primary: s.getCluster(role).Name, Destroyed: s.getCluster(1 - role).Name}
+		override, err := NewStandaloneTakeover(now, s.Site, s.views, step)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if epoch := command.Transition.To.Epoch; epoch <= previous {
+		if epoch := override.Takeover.Transition.To.Epoch; epoch <= previous {
 			t.Errorf("the override has epoch %d, expected one above %d", epoch, previous)
 		}
-		now, previous = now.Add(MinOverrideInterval), command.Transition.To.Epoch
+		now, previous = now.Add(2*time.Second), override.Takeover.Transition.To.Epoch
 	}
 }
 

@@ -37,6 +37,8 @@ type SiteState struct {
 	Settings plan.Settings `json:"settings"`
 	Paused   bool          `json:"paused"`
 	Record   Record        `json:"record"`
+	// Watermark is no part of Record, so raising it makes no decision stale.
+	Watermark Watermark `json:"watermark,omitzero"`
 	// ImmediateStepCount is how many of the latest versions only paused or resumed the site.
 	ImmediateStepCount uint64 `json:"immediate_step_count,omitempty"`
 	// IsInactive is true if the site was renamed, or all of its steps were refused. Nothing is decided or sent for it.
@@ -84,6 +86,8 @@ type Record struct {
 	IsResumed bool `json:"is_resumed,omitempty"`
 	// IsUnproven is true from a restart of the orchestrator's quorum, whose disks may be old, until the next adoption.
 	IsUnproven bool `json:"is_unproven,omitempty"`
+	// IsCopied accompanies IsUnproven if the disks are known to be copies.
+	IsCopied bool `json:"is_copied,omitempty"`
 	// MayLackPlan is true from an adoption that found the log older than the clusters, until a step confirms or replaces its plan.
 	MayLackPlan bool `json:"may_lack_plan,omitempty"`
 	// Ballot accompanies every command. Each adoption raises it.
@@ -96,6 +100,8 @@ type Record struct {
 	PendingBakeBaseline *HealthLevels `json:"pending_bake_baseline,omitempty"`
 	// PendingGroupBake lists a group from the start of its move by a run, or the adoption of its move, until its bake passes or it moves back.
 	PendingGroupBake *GroupBake `json:"pending_group_bake,omitempty"`
+	// LacksBaseline is true once a bake has had a baseline from after its move or promote, until everything has moved back.
+	LacksBaseline bool `json:"lacks_baseline,omitempty"`
 	// MovedRoutes holds the route of each planned group after its latest finished move to the target.
 	MovedRoutes *replication.Routes `json:"moved_routes,omitempty"`
 	// LastRecovery describes the latest automatic action.
@@ -152,17 +158,21 @@ type Decision struct {
 	Message string  `json:"message,omitempty"`
 }
 
-// Entry is one entry of the log. Exactly one field other than Origin and Refusals is set.
+// Entry is one entry of the log. Exactly one field other than Origin, Refusals and IsFromCopies is set.
 type Entry struct {
 	Origin Origin `json:"origin,omitzero"`
 	// Claim is the first entry of a leader. Decisions of earlier terms fail after it.
 	Claim      Term        `json:"claim,omitempty"`
 	Submission *Submission `json:"submission,omitempty"`
 	Decision   *Decision   `json:"decision,omitempty"`
+	// A replica of v0.2.0 ignores Watermark. No other entry's effect depends on it.
+	Watermark *SiteWatermark `json:"watermark,omitempty"`
 	// Refusals holds, by site, why the leader refuses Submission; see ReviewSubmission.
 	Refusals map[string]string `json:"refusals,omitempty"`
 	// Restart records that the orchestrator's quorum has restarted, with too few running replicas to vouch for its disks.
 	Restart bool `json:"restart,omitempty"`
+	// IsFromCopies accompanies Restart if the quorum has started from copied directories.
+	IsFromCopies bool `json:"is_from_copies,omitempty"`
 }
 
 // ErrStaleDecision reports a decision whose term or version has been superseded.
@@ -175,20 +185,22 @@ func (s State) Apply(entry Entry) (State, error) {
 		return s.applySubmission(entry)
 	case entry.Decision != nil:
 		return s.applyDecision(*entry.Decision, entry.Origin)
+	case entry.Watermark != nil:
+		return s.applyWatermark(*entry.Watermark), nil
 	case entry.Restart:
-		return s.applyRestart(), nil
+		return s.applyRestart(entry.IsFromCopies), nil
 	}
 	s.Term = max(s.Term, entry.Claim)
 	return s, nil
 }
 
 // applyRestart makes every site unproven, unless it is retired: no decision can have followed that.
-func (s State) applyRestart() State {
+func (s State) applyRestart(isFromCopies bool) State {
 	for _, site := range s.Sites {
 		decided := site.Record.Transition.To
 		if isRetired := decided.Mode == replication.ModeStandalone && decided.Primary == site.Site.Target.Name; !isRetired || !site.Record.Applied {
 			site.Record.IsUnproven = true
-			site.Record.IsResumed = false
+			site.Record.IsResumed, site.Record.IsCopied = false, site.Record.IsCopied || isFromCopies
 			if running := site.Record.Operation; running != nil {
 				site.Record.Operation = new(*running)
 				site.Record.Operation.PredatesRestart = true
@@ -214,6 +226,7 @@ func (s State) applyDecision(decision Decision, origin Origin) (State, error) {
 		step := fmt.Sprintf("%s: epoch %d, primary %s, %s", decision.Kind, next.To.Epoch, next.To.Primary, next.To.Mode)
 		site.appendAudit(origin, step, OutcomeDecided, decision.Reason)
 	}
+	site.Watermark = site.getWatermarkAfter(decision)
 	running := site.Record.Operation
 	if decision.Outcome != "" {
 		site.endOperation(decision.Outcome, decision.Message)

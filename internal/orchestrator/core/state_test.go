@@ -64,7 +64,7 @@ func TestDecisionThatIgnoresPausesIsOrderedBeforeThem(t *testing.T) {
 			s.runSteps("seed")
 			adopted := s.getRecord()
 			adopted.StepSerial += 10
-			s.state = s.state.applyRestart()
+			s.state = s.state.applyRestart(false)
 			adoption := Decision{Term: s.state.Term, Site: s.Name, Version: s.state.Sites[s.Name].Version, Kind: DecisionAdopt, Record: adopted, Pauses: true, IgnoresPause: true}
 			if order == 0 {
 				s.commitDecision(adoption) // Its second delivery is then stale.

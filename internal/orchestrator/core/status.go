@@ -28,6 +28,8 @@ type SiteStatus struct {
 	IsRetired   bool `json:"is_retired"`
 	// WritesBlocked says why the primary does not acknowledge writes. It is empty if it does.
 	WritesBlocked string `json:"writes_blocked,omitempty"`
+	// LockDelay is for how long the primary still refuses locks after a lost history.
+	LockDelay time.Duration `json:"lock_delay_ns,omitempty"`
 	// Link is the state of the mirror, or Unknown. IsMirroring is true if it is known to seed or follow.
 	Link        string `json:"link"`
 	IsMirroring bool   `json:"is_mirroring"`
@@ -132,11 +134,12 @@ type Orchestration struct {
 	// Record has no Operation; Running describes it.
 	Record
 	// Site and Settings are the running plan.
-	Site     plan.Site     `json:"site"`
-	Settings plan.Settings `json:"settings"`
-	Paused   bool          `json:"paused"`
-	Running  *Progress     `json:"running,omitempty"`
-	Finished *Progress     `json:"finished,omitempty"`
+	Site      plan.Site     `json:"site"`
+	Settings  plan.Settings `json:"settings"`
+	Paused    bool          `json:"paused"`
+	Watermark Watermark     `json:"watermark,omitzero"`
+	Running   *Progress     `json:"running,omitempty"`
+	Finished  *Progress     `json:"finished,omitempty"`
 	// BeforeRefusal is the latest step that was not refused, if Finished was.
 	BeforeRefusal *Progress `json:"before_refusal,omitempty"`
 }
@@ -151,7 +154,7 @@ func (o *Orchestration) GetLastEffectiveStep() *Progress {
 
 // DescribeOrchestration returns the site's orchestration state. progress is the latest Output.Progress.
 func (s SiteState) DescribeOrchestration(progress Progress) *Orchestration {
-	orchestration := &Orchestration{Record: s.Record, Site: s.Site, Settings: s.Settings, Paused: s.Paused}
+	orchestration := &Orchestration{Record: s.Record, Site: s.Site, Settings: s.Settings, Paused: s.Paused, Watermark: s.Watermark}
 	orchestration.Operation = nil
 	if operation := s.Record.Operation; operation != nil {
 		if progress.ID != operation.ID {
@@ -210,6 +213,9 @@ func newStatusFacts(site plan.Site, settings plan.Settings, observation Observat
 	undecided := record
 	undecided.Transition = replication.Transition{}
 	f.siteFacts, f.applied = newSiteFacts(site, settings, record, observation), newSiteFacts(site, settings, undecided, observation)
+	if orchestrator.Orchestration != nil {
+		f.watermark = orchestrator.Orchestration.Watermark
+	}
 	if f.needsAdoption() {
 		f.siteFacts = f.applied
 	} else if record.Applied {
@@ -360,7 +366,7 @@ func (f *siteFacts) countUnacknowledgedRevisions() kv.Revision {
 func (f *siteFacts) suggestCommand(orchestration *Orchestration) string {
 	switch {
 	case f.isAsyncPrimaryLost():
-		return fmt.Sprintf("bring back cluster %s; only if it is lost for good, stop its nodes and run %s", f.primary.Name, describeOverride(f.standby))
+		return fmt.Sprintf("bring back cluster %s; only if it is lost for good, %s", f.primary.Name, f.describeOverride(f.standby))
 	case orchestration != nil && orchestration.Paused:
 		return "cutover resume"
 	case orchestration != nil && orchestration.Running != nil, f.checkPrimary() != nil:
@@ -376,7 +382,7 @@ func (f *siteFacts) suggestCommand(orchestration *Orchestration) string {
 		return failed.next
 	}
 	for _, group := range f.site.ListGroups() {
-		if !f.isRoutedTo(group, f.target) {
+		if !f.isRoutedTo(group, f.target) || f.source.sumClients(group).ActiveCount > 0 {
 			return formatMoveCommand(group)
 		}
 	}

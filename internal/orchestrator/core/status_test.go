@@ -212,7 +212,7 @@ func TestStatusAlertsToTheDatabaseSize(t *testing.T) {
 }
 
 func TestEachSuggestedCommandGetsTheSiteFlag(t *testing.T) {
-	next := formatRecoverCommand("a b") + ", which loses writes; or " + commandStatus
+	next := "cutover " + Step{Action: ActionRecover, Primary: "a b"}.String() + ", which loses writes; or " + commandStatus
 	if actual, expected := addSiteFlag(next, "eu"), "cutover recover --site eu --primary 'a b', which loses writes; or cutover status --site eu --watch"; actual != expected {
 		t.Errorf("got %q, expected %q", actual, expected)
 	}

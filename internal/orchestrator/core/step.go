@@ -1,10 +1,12 @@
 package core
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/base/quote"
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -39,6 +41,10 @@ type Step struct {
 	// ActionRecover either makes the cluster named Primary take over, or erases a quarantined standby that alone holds Discard.
 	Primary kv.ClusterName `json:"primary,omitempty"`
 	Discard RevisionRange  `json:"discard,omitzero"`
+	// With Primary, the operator may state that the cluster named Destroyed will not run again,
+	// and that no lease had a TTL above LongestTTL, which is replication.DefaultLongestTTL if 0.
+	Destroyed  kv.ClusterName `json:"destroyed,omitempty"`
+	LongestTTL time.Duration  `json:"longest_ttl_ns,omitempty"`
 	// AbandonedEtcdHosts has no effect. A stored log may hold it, and its replay compares steps.
 	AbandonedEtcdHosts string `json:"abandoned_etcd_hosts,omitempty"`
 	// AbandonsSource lets ActionRetire drop a source that does not answer, or cannot forward its clients.
@@ -48,6 +54,14 @@ type Step struct {
 // String returns the step as it is written on the command line.
 func (s Step) String() string {
 	switch {
+	case s.LongestTTL != 0:
+		suffix := " --longest-ttl " + s.LongestTTL.String()
+		s.LongestTTL = 0
+		return s.String() + suffix
+	case s.Destroyed != "":
+		suffix := " --destroyed " + quote.FormatShellWord(string(s.Destroyed))
+		s.Destroyed = ""
+		return s.String() + suffix
 	case s.AbandonsSource:
 		s.AbandonsSource = false
 		return s.String() + " --abandon-source"
@@ -63,6 +77,17 @@ func (s Step) String() string {
 		return string(s.Action) + " --retire"
 	}
 	return string(s.Action)
+}
+
+// isSameAs reports whether a submission of other repeats s. It ignores the operator's statements, as a replica of v0.2.0
+// does, so both apply an entry alike. ReviewSubmission refuses a repetition with other statements.
+func (s Step) isSameAs(other Step) bool {
+	s.Destroyed, s.LongestTTL = other.Destroyed, other.LongestTTL
+	return s == other
+}
+
+func (s Step) getLongestTTL() time.Duration {
+	return cmp.Or(s.LongestTTL, replication.DefaultLongestTTL)
 }
 
 // OperationID identifies one submission of a step. The client picks it at random.

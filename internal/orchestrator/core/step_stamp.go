@@ -11,7 +11,7 @@ import (
 func (s *SiteState) countStep(step Step, changesMode bool) {
 	isRepeated := false
 	if count := len(s.History); count > 0 && s.Record.Operation == nil && !step.isImmediate() {
-		isRepeated = s.History[count-1].Step == step && s.History[count-1].Outcome == OutcomeDone
+		isRepeated = s.History[count-1].Step.isSameAs(step) && s.History[count-1].Outcome == OutcomeDone
 	}
 	if s.Record.countsSteps() && (changesMode || !isRepeated && (step.isStopping() || step.isImmediate() || s.Record.StepSerial == 0)) {
 		s.Record.StepSerial++

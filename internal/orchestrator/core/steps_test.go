@@ -57,7 +57,7 @@ func TestGatesRefuseBeforeAnyEffect(t *testing.T) {
 			[]string{"move all", "promote"}, []string{"the way back does not work", "limit is 1s"}},
 		{"no target quorum", []string{"seed"}, func(s *simulation) { s.target.deadNodeCount = 3; s.runFor(time.Second) },
 			[]string{"move all", "promote", "seed", "preflight"}, []string{"new has 2 of 5 nodes ready and needs 3"}},
-		{"unverified", []string{"seed"}, func(s *simulation) { s.eraseLog(); s.target.failsScans = true },
+		{"unverified", []string{"seed"}, func(s *simulation) { s.eraseLog(); s.runSteps("resume"); s.target.failsScans = true },
 			[]string{"move all", "promote"}, []string{"seed 1 is unverified", "cutover verify"}},
 		{"unknown group", []string{"seed"}, nil, []string{"move biling", "rollback biling"}, []string{`"biling"`, "billing, routing"}},
 		{"foreign target", nil, func(s *simulation) {

@@ -48,10 +48,28 @@ func (s Submission) Validate() error {
 	if size := len(s.Step.Primary); size > maxArgumentBytes {
 		return fmt.Errorf("primary has %d bytes; the limit is %d", size, maxArgumentBytes)
 	}
+	if err := s.Step.ValidateStatements(); err != nil {
+		return err
+	}
 	if s.Step.Group == plan.AllGroups {
 		return nil
 	}
 	return kv.ValidateGroupName(s.Step.Group)
+}
+
+// ValidateStatements checks Destroyed and LongestTTL.
+func (s Step) ValidateStatements() error {
+	switch {
+	case s.Primary == "" && (s.Destroyed != "" || s.LongestTTL != 0):
+		return errors.New("destroyed and longest_ttl require a primary")
+	case len(s.Destroyed) > maxArgumentBytes:
+		return fmt.Errorf("destroyed has %d bytes; the limit is %d", len(s.Destroyed), maxArgumentBytes)
+	case s.Destroyed != "" && s.Destroyed == s.Primary:
+		return fmt.Errorf("cluster %q cannot be both the primary and destroyed", s.Primary)
+	case s.LongestTTL < 0:
+		return fmt.Errorf("longest_ttl is %s, expected a positive duration", s.LongestTTL)
+	}
+	return nil
 }
 
 // checkStructure is the part of Validate that applies to a logged submission.
@@ -195,7 +213,7 @@ func (s State) submit(submission Submission, index int, reason string) (State, S
 		site.Replaced = &IdleState{Site: stored.Site, Settings: stored.Settings, Record: stored.Record}
 	case running != nil && submission.Step.isImmediate() && !takesPlan:
 		// The running step continues, and may still be refused.
-	case running == nil || running.Step != submission.Step:
+	case running == nil || !running.Step.isSameAs(submission.Step):
 		site.Replaced = nil
 	}
 	for _, name := range s.ListActiveSites() {
@@ -206,6 +224,10 @@ func (s State) submit(submission Submission, index int, reason string) (State, S
 	site.Record.MayLackPlan = site.Record.MayLackPlan && submission.Step.isStopping()
 	site.countStep(submission.Step, site.Settings.AsyncReverseMirror != stored.Settings.AsyncReverseMirror)
 	site.startStep(submission, index)
+	if differences := stored.getPlan().ListDifferences(site.getPlan()); submission.Step.isImmediate() && len(differences) > 0 {
+		result := &site.History[len(site.History)-1] // startStep has appended it to a copy.
+		result.Message = fmt.Sprintf("replaced the plan (%s); %s", formatList(differences), result.Message)
+	}
 	if !submission.Step.isImmediate() {
 		operation := *site.Record.Operation
 		if operation.ID == submission.ID && index > 1 {
@@ -235,13 +257,17 @@ func (s SiteState) describeChanges(before SiteState) string {
 // checkStep says why the site cannot take step now, or returns "".
 func (s SiteState) checkStep(step Step) string {
 	switch running := s.Record.Operation; {
-	case step.isImmediate() || running != nil && running.Step == step:
+	case step.isImmediate() || running != nil && running.Step.isSameAs(step):
 	case running != nil && step.getPriority() <= running.Step.getPriority():
-		return fmt.Sprintf("%q is still running; next: cutover status --watch", running.Step)
+		return describeRunningStep(running.Step)
 	case s.Paused && step.isForward():
 		return "the site is paused; next: cutover resume"
 	}
 	return ""
+}
+
+func describeRunningStep(step Step) string {
+	return fmt.Sprintf("%q is still running; next: %s", step, commandStatus)
 }
 
 // startStep follows checkStep. index is that of the site in submission.
@@ -249,7 +275,7 @@ func (s *SiteState) startStep(submission Submission, index int) {
 	switch id, step, running := submission.ID, submission.Step, s.Record.Operation; {
 	case step.isImmediate():
 		s.appendHistory(id, step, OutcomeDone, s.setPaused(step.Action == ActionPause))
-	case running != nil && running.Step == step:
+	case running != nil && running.Step.isSameAs(step):
 		followed := *running
 		kept := running.Followers[max(0, len(running.Followers)+1-maxFollowerCount):]
 		followed.Followers = append(slices.Clip(kept), id)

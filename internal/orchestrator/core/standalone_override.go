@@ -1,0 +1,66 @@
+package core
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/internal/replication"
+)
+
+// StandaloneTakeover is the override for a site without an orchestrator.
+type StandaloneTakeover struct {
+	// Cluster executes Takeover, and leaves the migration as a standalone primary.
+	Cluster  Role
+	Takeover *replication.Command
+	// Fence, unless nil, must first have taken effect on the cluster Other; see CheckFenced.
+	Other Role
+	Fence *replication.Command
+}
+
+// CheckFenced returns nil if status, the answer to o.Fence, shows that the other cluster cannot become the primary.
+func (o *StandaloneTakeover) CheckFenced(status *replication.Status) error {
+	if control := &status.Control; control.Phase != replication.PhaseFenced || control.LaterEpoch < o.Fence.Fence.LaterEpoch {
+		return fmt.Errorf("cluster %s is %s at epoch %d, expected fenced", status.Cluster, describePhase(status), control.Configuration.Epoch)
+	}
+	return nil
+}
+
+// NewStandaloneTakeover returns the commands of step, an ActionRecover with a Primary that is unproven or fenced.
+// The result is nil if an earlier override has had that effect.
+func NewStandaloneTakeover(now time.Time, site plan.Site, observation Observation, step Step) (*StandaloneTakeover, error) {
+	f := newSiteFacts(site, plan.Settings{}, Record{}, observation)
+	cluster, failed := f.findCluster(step.Primary)
+	failed = cmp.Or(failed, cluster.checkHealth(), f.checkOverridePlan(cluster))
+	if failed != nil {
+		return nil, errors.New(failed.reason)
+	}
+	other, control := f.getOtherCluster(cluster), &cluster.latest.Control
+	switch {
+	case control.IsPrimary(cluster.Name) && control.Configuration.Mode == replication.ModeStandalone &&
+		cluster.getEpoch() > overrideEpochStep && cluster.getEpoch() > other.getEpoch():
+		return nil, nil
+	case !control.HoldsCopy() || control.IsUsable():
+		return nil, fmt.Errorf("cluster %s is %s, expected unproven or fenced", cluster.Name, describePhase(cluster.latest))
+	case other.latest.Control.IsPrimary(other.Name):
+		return nil, fmt.Errorf("cluster %s is running as the primary of epoch %d; stop its nodes first", other.Name, other.getEpoch())
+	}
+	if failed := f.checkStatement(cluster, step.Destroyed); failed != nil {
+		return nil, fmt.Errorf("%s --without-orchestrator", failed)
+	}
+	if failed := f.checkNoWitness(cluster, step.Destroyed); failed != nil {
+		return nil, fmt.Errorf("%s; %w", failed.reason, ErrOtherClusterMayRun)
+	}
+	transition := replication.Transition{
+		Kind: replication.Takeover, From: cluster.getEpoch(), LongestTTL: step.getLongestTTL(),
+		To: replication.Configuration{Epoch: f.getOverrideEpoch(now, cluster), Primary: cluster.Name},
+	}
+	override := &StandaloneTakeover{Cluster: cluster.role, Takeover: &replication.Command{Transition: &transition}, Other: other.role}
+	if other.isHealthy() && f.holdsCopy(other, other.latest) {
+		override.Fence = &replication.Command{Fence: other.latest.Control.NewFence()}
+		override.Fence.Fence.LaterEpoch = transition.To.Epoch
+	}
+	return override, nil
+}
