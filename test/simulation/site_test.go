@@ -33,6 +33,8 @@ type site struct {
 	leasesEnded bool
 	// allowsLoss permits faults that destroy the only copy of a write. Only after one may the operator use an override.
 	allowsLoss, isHealed bool
+	// needsOverride is true after a rollback to a source that had just lost its disks. Nothing is lost, but no party can prove that.
+	needsOverride bool
 	// upgradeTime is when every build supports the current feature version. Until then the clusters are at version 3.
 	upgradeTime time.Duration
 	// coverage counts decisions, faults and client outcomes by name.
@@ -118,7 +120,7 @@ func (s *site) requireProgress() {
 	if _, isKnown := s.orchestrator.state.Sites[siteName]; !isKnown {
 		s.orchestrator.submit(core.Step{Action: core.ActionResume}) // A wiped orchestrator learns the plan from any step.
 	}
-	if s.checker.hasLoss {
+	if s.checker.hasLoss || s.needsOverride {
 		s.followAlertsUntilQuiet()
 		if !s.source.committed.Control.HoldsCopy() && !s.target.committed.Control.HoldsCopy() {
 			return // The primary was wiped while its seed was erasing the standby.
