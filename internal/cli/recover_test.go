@@ -35,6 +35,7 @@ func TestRecoverPrimaryEndsTheWaitForALostCluster(t *testing.T) {
 	f.requireOutput(false, `clusters are source and target, not "other"`, "recover", "--primary=other", f.planFlag)
 	f.requireOutput(false, "cluster source has 0 of 5", "recover", "--primary=source", f.planFlag)
 	f.waitForOutput(true, "cluster target is the primary", "recover", "--primary=target", f.planFlag)
+	f.requireOutput(true, `locks +delayed for another`, "status", f.planFlag)
 	f.requireOutput(true, "^acknowledged", "kv", "get", "key", f.planFlag)
 	f.requireOutput(true, "", "kv", "put", "key", "later", f.planFlag)
 	f.requireOutput(true, "operator/default.*recover --primary target", "audit", f.planFlag)

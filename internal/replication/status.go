@@ -76,6 +76,9 @@ type Status struct {
 	// long write, such as a large delete, or 0 if that never happened. No stall is older than that.
 	BulkProgressAge time.Duration `field:"53" json:"bulk_progress_age_ns,omitempty"`
 
+	// LockDelay is what remains of the delay that ends at Control.LockDelayEnd.
+	LockDelay time.Duration `field:"38" json:"lock_delay_ns,omitempty"`
+
 	KeyCount   int64 `field:"18" json:"key_count"`
 	LeaseCount int64 `field:"19" json:"lease_count"`
 	// DataBytes is the size of the keys and their history, which a seed copies.

@@ -252,6 +252,7 @@ func DescribeSite(site plan.Site, settings plan.Settings, observation Observatio
 			status.Lag, status.LagRevisions = new(status.MinLag), new(f.countUnacknowledgedRevisions())
 		}
 	}
+	status.LockDelay = f.applied.primary.latest.LockDelay
 	status.Rollback, status.RollbackBlocked = f.describeRollback()
 	switch {
 	case f.isRetired():

@@ -117,7 +117,7 @@ func (h *Health) FillStatus(now time.Time, v *state.View, status *replication.St
 	status.Cluster, status.Control, status.Position, status.Digest = v.Name, v.Control, v.Position, v.Digest
 	status.Released, status.Acknowledged, status.Compaction = v.GetReleased(), v.GetPeerPosition(), v.GetCompaction()
 	status.Serving, status.Lag, status.PeerContactAge = h.isServing, h.GetLag(now), h.GetContactAge(now)
-	status.RetainedBytes = v.RetainedBytes
+	status.RetainedBytes, status.LockDelay = v.RetainedBytes, v.Control.GetRemainingLockDelay(v.LeaseClock)
 	if v.PinnedSeed != nil {
 		status.PinnedSeed = v.PinnedSeed.Header.Control.Link.SeedID
 	}

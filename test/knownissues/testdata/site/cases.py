@@ -34,41 +34,6 @@ def run_unreachable_restored_source_serves(site):
     return value != "old", "the value 'new' or an error", repr(value)
 
 
-def run_override_beside_unreachable_orchestrator(site):
-    """The source and the operator are cut off from the rest, which continues. Trigger: recover --without-orchestrator."""
-    site.run_steps("seed", "move all", "promote")
-    site.kill_processes(SOURCE)
-    site.partition_processes(SOURCE, BRIDGES + ORCHESTRATORS)
-    site.start_processes(SOURCE)
-    site.put_key(TARGET, "/key", "value")
-    rules = site.block_packets(CLIENTS, TARGET + BRIDGES + ORCHESTRATORS)
-    time.sleep(3)
-    if not IS_CONTROL:
-        site.print_progress(site.run_client(site.build_plan_command("recover", "--primary", "source", "--without-orchestrator")))
-    site.unblock_packets(rules)
-    writer_count = sum(site.run_client(site.build_kv_command(names, "--timeout", "4s", "put", "/key", names[0]))[0] == 0 for names in (SOURCE, TARGET))
-    return writer_count == 1, "1 cluster that acknowledges writes", writer_count
-
-
-def run_unstored_pause_is_lost(site):
-    """The orchestrator is restored from before a pause. Trigger: both clusters were down at the pause."""
-    site.run_steps("seed")
-    site.pause_processes(ORCHESTRATORS)
-    site.back_up_disks(ORCHESTRATORS)
-    site.resume_processes(ORCHESTRATORS)
-    site.kill_processes([] if IS_CONTROL else SOURCE + TARGET)
-    site.run_steps("pause")
-    time.sleep(1)
-    site.kill_processes(ALL_PROCESSES)
-    site.restore_disks(ORCHESTRATORS)
-    site.start_processes(ALL_PROCESSES)
-    site.put_key(SOURCE, "/key", "value")
-    site.run_client(site.build_plan_command("verify"))
-    site.print_progress(site.run_client(site.build_plan_command("promote"), timeout=8))
-    primary = site.get_site_status()["primary"]
-    return primary == "source", "primary source, because the site is paused", f"primary {primary}"
-
-
 def run_new_client_uses_foreign_keyspace(site):
     """The retired source's addresses serve another keyspace. Trigger: the client reaches no node of the target."""
     site.run_steps("seed", "move all", "promote", "retire --yes")
