@@ -9,10 +9,10 @@ import (
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state/lease"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // An overload delays the renewals of four leases. Three arrive at the end of the TTL, and the last one 3 s after them.
-// See journal/bug-overload-loses-live-lease.md.
 func TestLastDelayedRenewalOfAGroupFindsItsLease(t *testing.T) {
 	table := lease.NewTable(0)
 	for id := range kv.LeaseID(4) {
@@ -23,8 +23,10 @@ func TestLastDelayedRenewalOfAGroupFindsItsLease(t *testing.T) {
 		table.Renew(kv.LeaseRenewal{Lease: id, SendClock: 10 * time.Second})
 	}
 	table.SetClock(replication.LeaseTime(13 * time.Second))
-	for id := range table.DrainExpired(table.GetDeferral()) {
-		t.Skipf("expected failure: lease %d expired, because the deferral had ended", id)
+	hasExpired := false
+	for range table.DrainExpired(table.GetDeferral()) {
+		hasExpired = true
+		break
 	}
-	t.Fatal("the known issue no longer occurs")
+	testsupport.ExpectFailure(t, "bug-overload-loses-live-lease", hasExpired, "a lease expired, because the deferral had ended")
 }

@@ -3,4 +3,6 @@
 // expects the simulation to report the damage:
 //
 //	go test -tags mutation ./test/mutation
+//
+// Without the tag, it checks only that each mutation still matches the source.
 package mutation

@@ -1,8 +1,4 @@
-//go:build mutation
-
 package mutation
-
-import "testing"
 
 const collapse = "throughput collapses"
 
@@ -17,8 +13,4 @@ var overloadMutations = []mutation{
 	{"margin of the failure detector", "../client/internal/route/detector.go", "2*max(s.flow.Delay, s.observedDelay)", "0", "clients leave busy nodes"},
 	{"share of background work", "flow/headroom/share.go", "return ratio * ratio", "return max(ratio, 1)", "the copy starves the clients"},
 	{"leaving a slow node", "flow/admission/delay.go", "max(lateness, 2*sample.QueueDelay)", "lateness", "the slow node starves"},
-}
-
-func TestOverloadSimulationCatchesEveryMutation(t *testing.T) {
-	requireCaught(t, "../../client/internal/overload", overloadMutations)
 }
