@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,11 +12,9 @@ import (
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/network"
-	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/orchestrator"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
-	"github.com/zorvanne/cutover/internal/plan/certs"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -123,19 +120,10 @@ func (o *initOptions) initializeEndpoints(command *cobra.Command) error {
 	if err != nil {
 		return fmt.Errorf("--protocol: %w", err)
 	}
-	if len(o.endpoints) == 0 {
-		return errors.New("--endpoints is empty; expected host:port of the cluster's nodes")
-	}
-	for _, endpoint := range o.endpoints {
-		if _, _, err := net.SplitHostPort(endpoint); err != nil {
-			return fmt.Errorf("--endpoints: %w; expected host:port", err)
-		}
-	}
-	policy, err := loadPolicy(command, "", certs.AnyOperator)
+	dial, err := newEndpointsDialer(command, o.endpoints)
 	if err != nil {
 		return err
 	}
-	dial := policy.Credentials.WrapDialer(network.DialTCP, security.Identity{Role: security.RoleNode})
 	return o.initializeCluster(command, cluster.Address{Format: format, Endpoints: o.endpoints}, dial)
 }
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net"
 	"slices"
@@ -67,6 +68,9 @@ func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net
 	member := etcdapi.Member{
 		Cluster: string(site.Source.Name), Name: bridge.Name, ClientURLs: []string{security.GetURL(listener, bridge.Gateway)},
 		SiteURLs: append(security.ListURLs(listener, site.ListGateways()...), sourceURLs...),
+		WriteSnapshot: func(ctx context.Context, output io.Writer) error {
+			return cluster.WriteBackup(ctx, output, source, target)
+		},
 		IsRetired: func(siteURL string) bool {
 			return slices.Contains(sourceURLs, siteURL) && mayBeRetired(site, target.GetView(), service.pool[0].GetStatus())
 		},

@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"iter"
 	"sync"
@@ -160,31 +162,49 @@ func (n *Node) writeBackup(ctx context.Context, output io.Writer) error {
 func (n *Node) captureReleased(ctx context.Context) (_ *state.Image, capturedAt time.Time, err error) {
 	ctx, cancel := context.WithTimeout(ctx, backupCaptureTimeout)
 	defer cancel()
-	newError := func(cause any) error {
-		return kv.NewError(kv.CodeUnavailable, "node %s cannot confirm that its copy is current: %v", n.config.Name, cause)
+	newError := func(cause error) error {
+		return kv.NewError(kv.CodeUnavailable, "node %s cannot confirm that its copy is current; try a gateway or a node of the primary: %v", n.config.Name, cause)
 	}
-	// A standby may forward this read, so its own position is awaited too.
-	response, err := n.Do(ctx, &kv.Request{GetRevision: &kv.RevisionRequest{}})
-	if err == nil {
-		_, err = n.waitForRevision(ctx, response.Revision)
-	}
-	if err != nil {
+	origin := n.current.Load().Local.Origin
+	if err := n.waitUntilCurrent(ctx, origin); err != nil {
 		return nil, time.Time{}, newError(err)
 	}
 	n.mutex.Lock()
 	image, capturedAt := n.machine.Capture(), time.Now()
 	n.mutex.Unlock()
-	position := image.Header.Position
-	if !image.Header.Control.IsUsable() || position.Revision < response.Revision {
-		err = errRoleChanged
-	} else {
-		err = n.waitUntilReleased(ctx, state.Result{Sequence: position.Sequence, Origin: image.Local.Origin})
+	err = errRoleChanged
+	if image.Header.Control.IsUsable() {
+		err = n.waitUntilReleased(ctx, state.Result{Sequence: image.Header.Position.Sequence, Origin: origin})
 	}
 	if err != nil {
 		image.Release()
 		return nil, time.Time{}, newError(err)
 	}
 	return image, capturedAt, nil
+}
+
+// waitUntilCurrent is the wait of a linearizable read of the copy from origin, which is never forwarded.
+func (n *Node) waitUntilCurrent(ctx context.Context, origin replication.SeedID) error {
+	if control := &n.current.Load().Control; !control.IsUsable() {
+		return fmt.Errorf("cluster %s is %s, or has just restarted", n.config.Cluster, control.Phase)
+	}
+	if err := n.raft.ReadBarrier(ctx); err != nil || n.current.Load().IsAuthoritative() {
+		return err
+	}
+	round, _ := n.confirmations.join()
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-round.done:
+	}
+	if round.err != nil {
+		return round.err
+	}
+	sequence, isShared := n.current.Load().GetReadSequence(round.result)
+	if !isShared {
+		return errors.New("it does not follow the other cluster")
+	}
+	return n.waitUntilReleased(ctx, state.Result{Sequence: sequence, Origin: origin})
 }
 
 // backupPace limits a backup's bytes as those of a seed, and its work as that of a Scan.

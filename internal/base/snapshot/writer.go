@@ -117,3 +117,10 @@ func addEvents(w *treeWriter, contents *Contents) (lastRevision kv.Revision, err
 	})
 	return lastRevision, err
 }
+
+// ReadFileSize returns the size of the output of Write that begins with prefix.
+func ReadFileSize(prefix []byte) (int64, error) {
+	var first meta
+	_, err := binary.Decode(prefix[min(pageHeaderBytes, len(prefix)):], littleEndian, &first)
+	return int64(first.PageCount)*int64(first.PageBytes) + sha256.Size, err
+}

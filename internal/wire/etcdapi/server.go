@@ -5,6 +5,7 @@ package etcdapi
 import (
 	"cmp"
 	"context"
+	"io"
 	"net"
 	"net/url"
 	"slices"
@@ -57,6 +58,8 @@ type Member struct {
 	GetName func(siteURL string) string
 	// GetStatus must not block.
 	GetStatus func() MemberStatus
+	// WriteSnapshot, if set, writes a backup to output.
+	WriteSnapshot func(ctx context.Context, output io.Writer) error
 	// ProgressNotifyInterval is the period of progress_notify; 0 means 10 minutes, as in etcd.
 	ProgressNotifyInterval time.Duration
 }

@@ -22,6 +22,8 @@ const (
 	MethodScan
 	// MethodInit is MethodExecute for the only command that an operator may send.
 	MethodInit
+	MethodReadBackup
+	MethodRestore
 	// MethodCount exceeds every method.
 	MethodCount
 )
@@ -66,6 +68,8 @@ var methods = [MethodCount]methodSpecification{
 	MethodStageSeed:    {"StageSeed", bulkLimits, false},
 	MethodScan:         {"Scan", controlLimits, false},
 	MethodInit:         {"Init", controlLimits, true},
+	MethodReadBackup:   {"ReadBackup", controlLimits, false},
+	MethodRestore:      {"Restore", bulkLimits, false},
 }
 
 // IsKnown reports whether m is a method of this build. The other methods of Method require that.

@@ -59,12 +59,19 @@ var handlers = [mux.MethodCount]handler{
 	mux.MethodReadSeed:     bindMethod(getEndpoint, replication.Endpoint.ReadSeed),
 	mux.MethodStageSeed:    bindMethod(getEndpoint, replication.Endpoint.StageSeed),
 	mux.MethodScan:         bindMethod(getEndpoint, replication.Endpoint.Scan),
+	mux.MethodReadBackup:   bindMethod(getArchiver, replication.Archiver.ReadBackup),
+	mux.MethodRestore:      bindMethod(getArchiver, replication.Archiver.Restore),
 	mux.MethodInit:         bindMethod(getEndpoint, executeInit),
 }
 
 func getService(backend *Backend) kv.Service { return backend.Service }
 
 func getEndpoint(backend *Backend) replication.Endpoint { return backend.Endpoint }
+
+func getArchiver(backend *Backend) replication.Archiver {
+	archiver, _ := backend.Endpoint.(replication.Archiver)
+	return archiver
+}
 
 func getStatusSource(backend *Backend) statusSource {
 	if backend.Status != nil {

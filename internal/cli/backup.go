@@ -1,0 +1,160 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zorvanne/cutover/internal/backup"
+	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/cluster"
+	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/network/security"
+	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/internal/plan/certs"
+)
+
+const firstPollInterval = 5 * time.Millisecond
+
+// clusterOptions names the clusters of a site by a plan, or one cluster by its endpoints.
+type clusterOptions struct {
+	*planOptions
+	endpoints []string
+	protocol  codec.Format
+}
+
+func addClusterFlags(command *cobra.Command) *clusterOptions {
+	options := &clusterOptions{planOptions: addPlanFlags(command)}
+	command.Flags().StringSliceVar(&options.endpoints, "endpoints", nil, "comma-separated `addresses` of one cluster's nodes, instead of --plan")
+	command.Flags().Var(&options.protocol, "protocol", "protocol of --endpoints")
+	command.MarkFlagsMutuallyExclusive("endpoints", "plan")
+	command.MarkFlagsMutuallyExclusive("endpoints", "site")
+	command.MarkFlagsRequiredTogether("endpoints", "protocol")
+	return options
+}
+
+// loadSite returns the site and its dialer. With --endpoints the plan is nil, and the site has only a source without a name.
+func (o *clusterOptions) loadSite(command *cobra.Command) (*plan.Plan, plan.Site, network.DialFunc, error) {
+	if command.Flags().Changed("endpoints") {
+		dial, err := newEndpointsDialer(command, o.endpoints)
+		return nil, plan.Site{Source: plan.Cluster{Version: o.protocol, Endpoints: o.endpoints}}, dial, err
+	}
+	migration, sites, err := o.loadSites(false)
+	if err != nil {
+		return nil, plan.Site{}, nil, err
+	}
+	dial, err := newOperatorDialer(command, migration)
+	return migration, sites[0], dial, err
+}
+
+// newEndpointsDialer checks the value of --endpoints, and returns the dialer with which an operator reaches those nodes.
+func newEndpointsDialer(command *cobra.Command, endpoints []string) (network.DialFunc, error) {
+	if len(endpoints) == 0 {
+		return nil, errors.New("--endpoints is empty; expected host:port of the cluster's nodes")
+	}
+	for _, endpoint := range endpoints {
+		if _, _, err := net.SplitHostPort(endpoint); err != nil {
+			return nil, fmt.Errorf("--endpoints: %w; expected host:port", err)
+		}
+	}
+	policy, err := loadPolicy(command, "", certs.AnyOperator)
+	return policy.Credentials.WrapDialer(network.DialTCP, security.Identity{Role: security.RoleNode}), err
+}
+
+// startClients returns a running client of each cluster, once every node has answered a poll or failed to.
+func startClients(ctx context.Context, dial network.DialFunc, clusters ...plan.Cluster) (clients []*cluster.Client, stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	for _, planned := range clusters {
+		client := cluster.New(cluster.Address{Format: planned.Version, Endpoints: planned.Endpoints}, dial)
+		clients = append(clients, client)
+		group.Go(func() { client.Run(ctx) })
+	}
+	isUnpolled := func(node cluster.NodeView) bool { return node.Status == nil && node.Err == nil }
+	for _, client := range clients {
+		for slices.ContainsFunc(client.GetView().Nodes, isUnpolled) && ctx.Err() == nil {
+			wakeup.Sleep(ctx, firstPollInterval)
+		}
+	}
+	return clients, func() {
+		cancel()
+		group.Wait()
+	}
+}
+
+func newBackupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Save a consistent snapshot of a live site",
+		Long: `Save a consistent snapshot of a live site, in etcd's snapshot format. It holds every write that
+was acknowledged before the command began. FILE appears, with mode 0600, only once it is verified.
+
+"cutover restore" and "cutover import" load it, and so does "etcdutl snapshot restore".`,
+		Example: "  cutover backup site-1.db --plan plan.yaml\n  cutover backup site-1.db --endpoints 127.0.0.1:2379 --protocol v1",
+		Args:    cobra.ExactArgs(1),
+	}
+	options := addClusterFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		_, site, dial, err := options.loadSite(command)
+		if err != nil {
+			return err
+		}
+		clients, stop := startClients(command.Context(), dial, site.Source, site.Target)
+		defer stop()
+		summary, err := backup.Save(arguments[0], func(output io.Writer) error { return cluster.WriteBackup(command.Context(), output, clients...) })
+		if err != nil {
+			return fmt.Errorf("backup failed, and %s is unchanged: %w", arguments[0], err)
+		}
+		return printSummary(command.OutOrStdout(), arguments[0], summary, options.asJSON)
+	}
+	command.AddCommand(newBackupVerifyCommand())
+	return command
+}
+
+func newBackupVerifyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "verify FILE",
+		Short:   "Check and describe a backup, or a snapshot of etcd 3.4 to 3.7, without a cluster",
+		Example: "  cutover backup verify site-1.db",
+		Args:    cobra.ExactArgs(1),
+	}
+	asJSON := command.Flags().Bool("json", false, "print the result as JSON")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		archive, err := backup.Open(arguments[0])
+		if err != nil {
+			return err
+		}
+		defer archive.Close()
+		return printSummary(command.OutOrStdout(), arguments[0], archive.Summary, *asJSON)
+	}
+	return command
+}
+
+func printSummary(output io.Writer, path string, summary backup.Summary, asJSON bool) error {
+	if asJSON {
+		return printIndentedJSON(output, summary)
+	}
+	printLine(output, "%s is intact: %d bytes", path, summary.FileBytes)
+	if summary.Cluster == "" {
+		printLine(output, "origin    stock etcd")
+	} else {
+		printLine(output, "origin    cluster %s, keyspace %d, epoch %d, at %s",
+			summary.Cluster, summary.Keyspace, summary.Epoch, summary.TakenAt.Format(time.RFC3339))
+	}
+	printLine(output, "revision  %d, compacted at %d", summary.Revision, summary.Compaction)
+	printLine(output, "keys      %d, of which %d have a lease", summary.KeyCount, summary.LeasedKeyCount)
+	printLine(output, "leases    %d, with TTLs up to %d s", summary.LeaseCount, summary.LongestTTLSeconds)
+	if len(summary.Alarms) > 0 {
+		printLine(output, "alarms    %s, which a restore or import drops", strings.Join(summary.Alarms, ", "))
+	}
+	return nil
+}

@@ -1,0 +1,192 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zorvanne/cutover/internal/backup"
+	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/orchestrator"
+	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// recordedEpochTimeout bounds the question to an orchestrator, which a restore does not need.
+const recordedEpochTimeout = time.Second
+
+type restoreOptions struct {
+	*clusterOptions
+	backup.Options
+	cluster, destroyed, directory string
+	isSoleCluster                 bool
+	timeout                       time.Duration
+}
+
+// restoreResult is the output of --json.
+type restoreResult struct {
+	Cluster  kv.ClusterName    `json:"cluster"`
+	Keyspace kv.KeyspaceID     `json:"keyspace"`
+	Epoch    replication.Epoch `json:"epoch"`
+	Revision kv.Revision       `json:"revision"`
+	Backup   backup.Summary    `json:"backup"`
+}
+
+func addRestoreFlags(command *cobra.Command) *restoreOptions {
+	options := &restoreOptions{clusterOptions: addClusterFlags(command)}
+	flags := command.Flags()
+	flags.StringVar(&options.cluster, "cluster", "", "`name` of the plan's empty cluster to load")
+	flags.StringVar(&options.destroyed, "destroyed", "", "state that the site's other cluster, with this `name`, will never run with its data again")
+	flags.TimeVar(&options.BackupTime, "backup-time", time.Time{}, []string{time.RFC3339},
+		"when the backup was taken, in RFC 3339, if it records no time or a wrong one; an earlier `time` is safe")
+	flags.DurationVar(&options.timeout, "timeout", 10*time.Second, "timeout for the clusters' first answers")
+	command.MarkFlagsOneRequired("cluster", "endpoints")
+	command.MarkFlagsMutuallyExclusive("endpoints", "cluster")
+	command.MarkFlagsMutuallyExclusive("endpoints", "destroyed")
+	command.RunE = options.runRestore
+	return options
+}
+
+func newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore {FILE | --from-data-dir DIRECTORY}",
+		Short: "Load a backup into an empty cluster, and lose every later write",
+		Long: `Load a backup, a snapshot of etcd 3.4 to 3.7, or a stopped node's data directory into a running
+empty cluster of any size and version. That cluster becomes the site's standalone primary.
+
+Every write since the backup is lost. Revisions continue above all that were assigned, and the
+history is compacted. Every lease is revoked, and locks wait for twice --longest-ttl.
+
+It is refused unless the site's other cluster answers, is not the primary and holds nothing that
+the backup lacks, or is named in --destroyed. An interrupted restore can be repeated.`,
+		Example: "  cutover restore site-1.db --plan plan.yaml --cluster old\n" +
+			"  cutover restore --from-data-dir copy/n1 --endpoints 127.0.0.1:2379 --protocol v1 --sole-cluster",
+		Args: cobra.MaximumNArgs(1),
+	}
+	options := addRestoreFlags(command)
+	flags := command.Flags()
+	flags.StringVar(&options.directory, "from-data-dir", "", "load this data `directory` of a stopped node, instead of FILE")
+	flags.DurationVar(&options.LongestTTL, "longest-ttl", replication.DefaultLongestTTL, "the longest TTL of any lease, in the backup or since")
+	flags.BoolVar(&options.isSoleCluster, "sole-cluster", false, "with --endpoints, state that no other cluster of this keyspace runs or will return")
+	command.MarkFlagsRequiredTogether("endpoints", "sole-cluster")
+	return command
+}
+
+func newImportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import FILE",
+		Short: "Load the last snapshot of a stopped cluster, with its revisions, history and leases",
+		Long: `Load a snapshot of etcd 3.4 to 3.7, or a backup, into a running empty cluster of any size and
+version. Revisions, history and leases are kept, and each lease has its full TTL again.
+
+The command is your statement that nothing was written after the snapshot, and that its cluster
+will not serve again. Otherwise revisions would be reused, and a lock could have two holders:
+use "cutover restore" then.`,
+		Example: "  cutover import etcd.db --endpoints 127.0.0.1:2379 --protocol v1",
+		Args:    cobra.ExactArgs(1),
+	}
+	options := addRestoreFlags(command)
+	options.IsImport, options.isSoleCluster = true, true
+	return command
+}
+
+func (o *restoreOptions) runRestore(command *cobra.Command, arguments []string) error {
+	switch {
+	case (len(arguments) == 1) == (o.directory != ""):
+		return errors.New("expected either FILE or --from-data-dir")
+	case o.timeout <= 0:
+		return fmt.Errorf("--timeout is %v; it must be positive", o.timeout)
+	case !o.IsImport && o.LongestTTL <= 0:
+		return fmt.Errorf("--longest-ttl is %v; it must be positive", o.LongestTTL)
+	}
+	ctx := command.Context()
+	migration, site, dial, err := o.loadSite(command)
+	if err != nil {
+		return err
+	}
+	own, other, err := o.chooseClusters(site)
+	if err != nil {
+		return err
+	}
+	var archive *backup.Archive
+	if o.directory != "" {
+		archive, err = backup.OpenDirectory(ctx, o.directory)
+	} else {
+		archive, err = backup.Open(arguments[0])
+	}
+	if err != nil {
+		return fmt.Errorf("%s refused: %w; %w", command.Name(), err, backup.ErrRefused)
+	}
+	defer archive.Close()
+	if migration != nil {
+		o.RecordedEpoch = getRecordedEpoch(ctx, migration, site.Name, dial)
+	}
+	clients, stop := startClients(ctx, dial, own, other)
+	defer stop()
+	status, err := backup.Restore(ctx, archive, o.Options, backup.Site{Own: clients[0], Other: clients[1], AnswerTimeout: o.timeout})
+	if errors.Is(err, backup.ErrRefused) {
+		return fmt.Errorf("%s refused: %w", command.Name(), err)
+	} else if err != nil {
+		return fmt.Errorf("%s was interrupted, and can be repeated: %w", command.Name(), err)
+	}
+	return o.printResult(command, restoreResult{
+		status.Cluster, status.Control.Link.Keyspace, status.Control.Configuration.Epoch, status.Position.Revision, archive.Summary,
+	})
+}
+
+// chooseClusters completes o.Options from site.
+func (o *restoreOptions) chooseClusters(site plan.Site) (own, other plan.Cluster, err error) {
+	own, other = site.Source, site.Target
+	o.IsTarget = site.Name != "" && o.cluster == string(site.Target.Name)
+	if o.IsTarget {
+		own, other = other, own
+	}
+	switch {
+	case site.Name == "" && !o.isSoleCluster:
+		return own, other, errors.New("--endpoints needs --sole-cluster; with another cluster, use --plan")
+	case o.cluster != string(own.Name):
+		return own, other, fmt.Errorf("--cluster is %q, but the site's clusters are %s and %s", o.cluster, own.Name, other.Name)
+	case o.destroyed != "" && o.destroyed != string(other.Name):
+		return own, other, fmt.Errorf("--destroyed is %q, but the site's other cluster is %s", o.destroyed, other.Name)
+	}
+	o.Cluster, o.Other, o.IsOtherDestroyed = own.Name, other.Name, o.destroyed != ""
+	return own, other, nil
+}
+
+// getRecordedEpoch returns the highest epoch that the orchestrator knows for a site, or 0 without an answer.
+func getRecordedEpoch(ctx context.Context, migration *plan.Plan, siteName string, dial network.DialFunc) (epoch replication.Epoch) {
+	ctx, cancel := context.WithTimeout(ctx, recordedEpochTimeout)
+	defer cancel()
+	client := orchestrator.NewClient(migration, dial)
+	defer client.Close()
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return 0
+	}
+	for _, site := range status.Sites {
+		if known := site.Orchestration; site.Name == siteName && known != nil {
+			epoch = max(known.Transition.To.Epoch, known.EarlierEpoch)
+		}
+	}
+	return epoch
+}
+
+func (o *restoreOptions) printResult(command *cobra.Command, result restoreResult) error {
+	output, summary := command.OutOrStdout(), &result.Backup
+	if o.asJSON {
+		return printIndentedJSON(output, result)
+	}
+	printLine(output, "cluster %s is the standalone primary of keyspace %d, at epoch %d and revision %d",
+		result.Cluster, result.Keyspace, result.Epoch, result.Revision)
+	if o.IsImport {
+		printLine(output, "imported %d keys and %d leases", summary.KeyCount, summary.LeaseCount)
+		return nil
+	}
+	printLine(output, "restored %d keys of revision %d, and revoked %d leases with %d keys; puts with a lease are refused for %v",
+		summary.KeyCount-summary.LeasedKeyCount, summary.Revision, summary.LeaseCount, summary.LeasedKeyCount, replication.GetLockDelay(o.LongestTTL))
+	return nil
+}

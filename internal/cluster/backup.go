@@ -1,0 +1,61 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/zorvanne/cutover/internal/base/version"
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// GetArchiver returns the node at index in Address.Endpoints.
+func (c *Client) GetArchiver(index int) replication.Archiver { return c.nodes[index] }
+
+// WriteBackup writes a backup to output, from a node of the primary among clusters, which must be running.
+// It spares the leader, and tries another node only while it has written nothing.
+func WriteBackup(ctx context.Context, output io.Writer, clusters ...*Client) error {
+	type candidate struct {
+		source replication.BackupSource
+		status *replication.Status
+	}
+	var candidates []candidate
+	var failures []error
+	for _, client := range clusters {
+		for index, node := range client.GetView().Nodes {
+			switch status := node.Status; {
+			case status == nil || node.Err != nil:
+				failures = append(failures, fmt.Errorf("%s: %w", node.Address, cmp.Or(node.Err, errNotDialed)))
+			case status.BuildVersion < version.Version4:
+				failures = append(failures, fmt.Errorf("%s runs a release without backups; upgrade it", node.Address))
+			case !status.Control.IsUsable() || status.Recovering:
+				failures = append(failures, fmt.Errorf("%s has no current copy: cluster %s is %s", node.Address, status.Cluster, status.Control.Phase))
+			default:
+				candidates = append(candidates, candidate{client.nodes[index], status})
+			}
+		}
+	}
+	getRank := func(c candidate) int {
+		return slices.Index([]bool{c.status.Control.IsPrimary(c.status.Cluster) && !c.status.IsLeader, c.status.Control.IsPrimary(c.status.Cluster), true}, true)
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(b.status.Control.Configuration.Epoch, a.status.Control.Configuration.Epoch), cmp.Compare(getRank(a), getRank(b)))
+	})
+	for _, next := range candidates {
+		// A cluster of an earlier epoch may be an old copy that takes itself for the primary.
+		if next.status.Control.Configuration.Epoch < candidates[0].status.Control.Configuration.Epoch {
+			break
+		}
+		byteCount, err := wire.CopyBackup(ctx, output, next.source)
+		if err == nil || byteCount > 0 || ctx.Err() != nil {
+			return err
+		}
+		failures = append(failures, err)
+	}
+	return kv.NewError(kv.CodeUnavailable, "no node could write a backup:\n%v", errors.Join(failures...))
+}
