@@ -149,6 +149,9 @@ func writeSiteSummary(table io.Writer, site core.SiteStatus) {
 		writes += "; BLOCKED: " + site.WritesBlocked
 	}
 	printLine(table, "  writes\t%s", writes)
+	if site.Restore.UnixMicroseconds != 0 {
+		printLine(table, "  restore\tthe keyspace %s", core.DescribeRestore(site.Restore))
+	}
 	if site.LockDelay > 0 {
 		printLine(table, "  locks\tdelayed for another %s, because writes may have been lost", max(time.Second, site.LockDelay.Round(time.Second)))
 	}

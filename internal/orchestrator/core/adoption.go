@@ -13,7 +13,7 @@ const olderLogMessage = "the orchestrator's log is older than the clusters, so t
 // needsAdoption reports whether the log may be older than the clusters. Nothing is decided or sent meanwhile.
 func (f *siteFacts) needsAdoption() bool {
 	decided := f.record.Transition.To.Epoch
-	if decided == 0 || f.record.IsUnproven || f.getRecordedEpoch() > decided {
+	if decided == 0 || f.record.IsUnproven || f.getRecordedEpoch() > decided || f.findUnadoptedRestore() != nil {
 		return true
 	}
 	if f.isRetired() && f.record.Applied {
@@ -193,6 +193,12 @@ func (t *tick) adoptConfiguration(newest replication.Configuration, source, targ
 	t.endAdoption()
 	t.decide(DecisionAdopt, "the clusters are at epoch %d (%s, %s)", newest.Epoch, newest.Primary, newest.Mode)
 	lacksStep, lacksEpoch := t.adoptLastStep(source, target, t.source.latest, t.target.latest), decided.Epoch != 0 && newest.Epoch > decided.Epoch
+	restored := t.findUnadoptedRestore()
+	if restored != nil && restored.latest.Control.Configuration == newest {
+		t.recordRestore(restored)
+		t.pauseAfterLostLog()
+		return
+	}
 	if lacksEpoch && !t.record.isPlanConfirmed() {
 		t.next.MayLackPlan = true
 	}

@@ -78,7 +78,7 @@ func (t *tick) runReturnAuthority() {
 			return
 		}
 		t.startTransition(nil, replication.Rollback, t.source, replication.ModeAsync)
-	case t.measureCondition("target unhealthy", t.task.serial) >= extendedStallTimeout:
+	case t.measureDuration(t.getTaskTimer(timerUnhealthyTarget)) >= extendedStallTimeout:
 		t.startTask()
 		t.forceRollback(epoch, operatorReason+", and "+t.target.checkHealth().reason)
 	default:

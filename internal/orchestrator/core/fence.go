@@ -7,12 +7,12 @@ import (
 // fenceOutdatedClusters sends the fences that need no comparison of the clusters.
 func (t *tick) fenceOutdatedClusters() {
 	for _, cluster := range []*clusterFacts{t.source, t.target} {
-		isRetiring := cluster == t.source && t.isSourceUnawareOfRetire()
-		if !isRetiring && !t.predatesMigration(cluster) && !t.isReplacedAsyncPrimary(cluster) {
+		hasLeftSite := cluster == t.source && t.isSourceUnawareOfRetire() || t.precedesRestore(cluster)
+		if !hasLeftSite && !t.predatesMigration(cluster) && !t.isReplacedAsyncPrimary(cluster) {
 			continue
 		}
 		fence := cluster.latest.Control.NewFence()
-		if isRetiring {
+		if hasLeftSite {
 			fence.LaterEpoch = t.configuration.Epoch
 		}
 		t.executeCommand(&t.fenceSenders[cluster.role], 0, repeatInterval, cluster, replication.Command{Fence: fence})

@@ -159,7 +159,7 @@ func (t *tick) pauseIfUnhealthy(group string) bool {
 	if problem == "" {
 		return !isKnown
 	}
-	paused := t.measureCondition("unhealthy", t.task.serial)
+	paused := t.measureDuration(t.getTaskTimer(timerFailedHealthGate))
 	t.reportActivity("paused for %s of %s because %s", paused.Round(time.Second), *t.settings.Gates.RollbackAfter, problem)
 	if paused < *t.settings.Gates.RollbackAfter {
 		return true
@@ -286,7 +286,7 @@ func (t *tick) runBake(group string) {
 	if t.pauseIfUnhealthy(group) {
 		return
 	}
-	remaining := *t.settings.BakeTime - t.measureCondition("bake", t.task.serial)
+	remaining := *t.settings.BakeTime - t.measureDuration(t.getTaskTimer(timerBake))
 	if remaining > 0 {
 		change := "the promote"
 		if group != "" {

@@ -25,7 +25,8 @@ func (t *tick) maintainLink() {
 		return
 	}
 	if reason := t.findReseedReason(); reason != "" {
-		if t.measureCondition("needs a seed", uint64(t.primary.getLink().SeedID)) >= reseedDelay && t.checkSeed() == nil {
+		waited := t.measureDuration(timerKey{kind: timerSeedNeeded, value: uint64(t.primary.getLink().SeedID)})
+		if waited >= reseedDelay && t.checkSeed() == nil {
 			t.decideSeed(reason)
 		}
 		return
@@ -57,7 +58,7 @@ func (t *tick) maintainMode() {
 	case !t.isDetached() || !t.isVerified():
 	case isAsyncPlanned:
 		t.decideTransition(replication.Reattach, epoch, t.target, replication.ModeSync, "a rollback starts from sync mode")
-	case t.measureCondition("source follows", 0) >= reattachDelay:
+	case t.measureDuration(timerKey{kind: timerSourceFollows}) >= reattachDelay:
 		t.decideTransition(replication.Reattach, epoch, t.target, replication.ModeSync,
 			fmt.Sprintf("cluster %s has followed with low lag for %s", t.source.Name, reattachDelay))
 	}
@@ -72,7 +73,7 @@ func (t *tick) verifyAutomatically() {
 		if !verdict.passed {
 			t.next.LastRecovery = verdict.message
 		}
-	case t.measureCondition("verification failed", 0) >= reverifyDelay:
+	case t.measureDuration(timerKey{kind: timerFailedVerification}) >= reverifyDelay:
 		t.verification = nil
 	}
 }

@@ -2,7 +2,6 @@ package core
 
 import (
 	"fmt"
-	"maps"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/replication"
@@ -147,7 +146,7 @@ func (m *Machine) Tick(input Input) Output {
 			break
 		}
 	}
-	maps.DeleteFunc(m.timers, func(_ timerKey, entry timer) bool { return !entry.measured.Equal(t.now) })
+	t.stopUnusedTimers()
 	t.requireBakeAfterPromote()
 	t.proposeDecision()
 	return t.output
@@ -211,78 +210,4 @@ func (t *tick) proposeDecision() {
 	t.proposal = proposal{version: t.durable.Version, kind: t.decision.Kind, time: t.now}
 	t.decision.Term, t.decision.Site, t.decision.Version, t.decision.Record = t.term, t.durable.Site.Name, t.durable.Version, t.next
 	t.output.Decision = &t.decision
-}
-
-// timerKey names a condition. A change of value restarts its timer.
-type timerKey struct {
-	name  string
-	value uint64
-}
-
-type timer struct{ started, measured time.Time }
-
-// measureCondition returns for how long it has been called with these arguments in every tick.
-func (t *tick) measureCondition(name string, value uint64) time.Duration {
-	key := timerKey{name, value}
-	entry, running := t.timers[key]
-	if !running {
-		entry.started = t.now
-	}
-	entry.measured = t.now
-	t.timers[key] = entry
-	return t.now.Sub(entry.started)
-}
-
-// sender limits the rate at which one kind of command is repeated.
-type sender struct {
-	// subject identifies the command's content. A new subject is sent at once.
-	subject   uint64
-	id        CommandID
-	inFlight  bool
-	sent      time.Time
-	answered  time.Time
-	lastError error
-}
-
-func (s *sender) receiveResult(result Result, now time.Time) {
-	if s.inFlight && result.ID == s.id {
-		s.inFlight, s.answered, s.lastError = false, now, result.Err
-	}
-}
-
-// isQuiet reports whether the effect of the latest command has had time to show in the statuses.
-func (s *sender) isQuiet(now time.Time) bool {
-	if s.inFlight {
-		return now.Sub(s.sent) > 2*resendInterval
-	}
-	return now.Sub(s.answered) > repeatInterval
-}
-
-// describeError returns the latest error as a suffix for a message, or "".
-func (s *sender) describeError() string {
-	if s.lastError == nil {
-		return ""
-	}
-	return fmt.Sprintf(" (last answer: %v)", s.lastError)
-}
-
-func (t *tick) sendCommand(command Command) CommandID {
-	t.lastCommandID++
-	command.ID = t.lastCommandID
-	t.output.Commands = append(t.output.Commands, command)
-	return command.ID
-}
-
-// executeCommand sends command unless one with the same subject was sent less than interval ago.
-func (t *tick) executeCommand(s *sender, subject uint64, interval time.Duration, cluster *clusterFacts, command replication.Command) {
-	if s.subject != subject {
-		*s = sender{subject: subject}
-	}
-	if s.inFlight {
-		interval = resendInterval
-	}
-	if t.now.Sub(s.sent) >= interval {
-		command.Ballot, command.LastStep = max(command.Ballot, t.record.Ballot), t.durable.getStepStamp()
-		s.id, s.inFlight, s.sent = t.sendCommand(Command{Cluster: cluster.role, Execute: &command}), true, t.now
-	}
 }

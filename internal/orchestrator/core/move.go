@@ -172,7 +172,7 @@ func (t *tick) deferDrain() {
 func (t *tick) waitForDrain(group string, origin *clusterFacts) {
 	remaining := origin.sumClients(group).ActiveCount
 	t.reportActivity("group %q is fenced; waiting for %d responsive clients to leave cluster %s", group, remaining, origin.Name)
-	if t.measureCondition("drain", t.task.serial) >= drainTimeout {
+	if t.measureDuration(t.getTaskTimer(timerDrain)) >= drainTimeout {
 		t.endOperation(OutcomeInterrupted, fmt.Sprintf("%d responsive clients of group %q are still on cluster %s %s after the fence, expected none; check that they can reach cluster %s; next: %s",
 			remaining, group, origin.Name, drainTimeout, t.getOtherCluster(origin).Name, commandStatus))
 	}
@@ -195,7 +195,7 @@ func (t *tick) advanceRoute(group string, origin, destination *clusterFacts) {
 		if update.Admitted <= route.Admitted && route.MovingTo != "" {
 			return
 		}
-	case hasDrained(origin, route) || t.measureCondition("fence", t.task.serial) >= *t.settings.Pace.FenceTimeout:
+	case !t.isWithin(t.getTaskTimer(timerFullAdmission), !hasDrained(origin, route), *t.settings.Pace.FenceTimeout):
 		update.Fence = true
 	default:
 		return

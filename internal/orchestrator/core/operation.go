@@ -373,7 +373,7 @@ func (t *tick) blockTask(failed *refusal) {
 	}
 	task := operation.Tasks[operation.TaskIndex]
 	switch {
-	case !failed.permanent && t.measureCondition("gate", t.task.serial) < timeout:
+	case t.isWithin(t.getTaskTimer(timerBlockedTask), !failed.permanent, timeout):
 		t.reportActivity("%s: waiting because %s", task, failed.reason)
 	case operation.HasEffect:
 		t.endOperation(OutcomeInterrupted, strings.TrimPrefix(fmt.Sprintf("%s; stopped at %q: %s", operation.Failure, task, failed), "; "))

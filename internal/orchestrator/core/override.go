@@ -9,23 +9,13 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-const (
-	// overrideEpochStep exceeds the epochs that a log may have forgotten, so that an override outranks an unreachable cluster.
-	overrideEpochStep = 100
-	// An override's epoch is at least the seconds since overrideEpochOrigin, the start of 2026, so it also outranks an earlier
-	// override that nobody reports. maxClockEpoch keeps the group epochs that derive from it below replication.MaxReportedEpoch.
-	overrideEpochOrigin = 1_767_225_600
-	maxClockEpoch       = 1_000_000_000
-	// refutationPeriod is for how long nobody may contradict --destroyed. A new leader has polled every node by then.
-	refutationPeriod = time.Second
-)
+// refutationPeriod is for how long nobody may contradict --destroyed. A new leader has polled every node by then.
+const refutationPeriod = time.Second
 
 // getOverrideEpoch returns the epoch of a takeover that is decided without knowing the site's current one.
-// The source's are even and the target's odd, so two of them never tie.
 func (f *siteFacts) getOverrideEpoch(now time.Time, cluster *clusterFacts) replication.Epoch {
 	highest := max(f.record.Transition.To.Epoch, f.source.getEpoch(), f.target.getEpoch(), f.getRecordedEpoch())
-	epoch := max(highest+overrideEpochStep, replication.Epoch(min(max(now.Unix()-overrideEpochOrigin, 0), maxClockEpoch)))
-	return epoch + (epoch+replication.Epoch(cluster.role))%2
+	return replication.GetOverrideEpoch(now, highest, replication.Epoch(cluster.role))
 }
 
 // checkOverridePlan fails if a takeover by cluster could reach, or outrank, a cluster that the plan does not describe.
@@ -77,7 +67,7 @@ func (t *tick) runTakeover(step Step) {
 		t.blockTask(failed)
 		return
 	}
-	if step.Destroyed != "" && t.measureCondition("statement", t.task.serial) < refutationPeriod {
+	if t.isWithin(t.getTaskTimer(timerUnrefutedStatement), step.Destroyed != "", refutationPeriod) {
 		t.reportActivity("confirming that cluster %s does not answer", step.Destroyed)
 		return
 	}

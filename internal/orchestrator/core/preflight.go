@@ -170,7 +170,7 @@ func (f *siteFacts) describeEffect(task Task) string {
 func (t *tick) runPreflight() {
 	// A site's first step also starts its polling, so a node without an answer may be healthy.
 	isUnpolled := func(view NodeView) bool { return view.Status == nil && view.Err == nil }
-	if slices.ContainsFunc(slices.Concat(t.source.views, t.target.views), isUnpolled) && t.measureCondition("first poll", t.task.serial) < gateTimeout {
+	if t.isWithin(t.getTaskTimer(timerFirstPoll), slices.ContainsFunc(slices.Concat(t.source.views, t.target.views), isUnpolled), gateTimeout) {
 		t.reportActivity("preflight: waiting for each node's first answer")
 		return
 	}

@@ -73,7 +73,7 @@ func (t *tick) quarantineFork() {
 	switch {
 	case !found || t.needsAdoption() || !t.record.Applied || t.checkClusters() != nil:
 	case t.standby.getPhase() == replication.PhaseReady:
-		if t.measureCondition("fork", 0) < reseedDelay {
+		if t.measureDuration(timerKey{kind: timerFork}) < reseedDelay {
 			return
 		}
 		if primary := t.probeCluster(t.primary, t.record.Ballot); primary != nil && primary.GetCompareCommand(t.standby.latest) == nil {

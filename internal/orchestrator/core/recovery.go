@@ -37,18 +37,18 @@ func (t *tick) isElecting(cluster *clusterFacts) bool {
 		return cluster.hasQuorum()
 	}
 	if !cluster.isLeaderObserved() {
-		return t.measureCondition("unobserved leader of "+string(cluster.Name), cluster.term) < unobservedLeaderSettlePeriod
+		return t.measureDuration(timerKey{kind: timerUnobservedLeader, subject: string(cluster.Name), value: cluster.term}) < unobservedLeaderSettlePeriod
 	}
-	return t.measureCondition("leader of "+string(cluster.Name), cluster.term) < electionSettlePeriod
+	return t.measureDuration(timerKey{kind: timerLeader, subject: string(cluster.Name), value: cluster.term}) < electionSettlePeriod
 }
 
 // detectRewind reports whether cluster stays behind what it acknowledged to the other one,
 // as after a restore from a backup. The other has dropped those changes, so only a seed repairs it.
 func (t *tick) detectRewind(cluster *clusterFacts) bool {
 	other, position := t.getOtherCluster(cluster), cluster.latest.Position.Sequence
-	return cluster.isHealthy() && cluster.getPhase() == replication.PhaseReady && other.getLink().State == replication.LinkFollowing &&
-		cluster.getLink().SeedID == other.getLink().SeedID && position < other.latest.Acknowledged.Sequence &&
-		t.measureCondition("rewound "+string(cluster.Name), uint64(position)) >= confirmationPeriod
+	isBehind := cluster.isHealthy() && cluster.getPhase() == replication.PhaseReady && other.getLink().State == replication.LinkFollowing &&
+		cluster.getLink().SeedID == other.getLink().SeedID && position < other.latest.Acknowledged.Sequence
+	return t.hasLasted(timerKey{kind: timerRewind, subject: string(cluster.Name), value: uint64(position)}, isBehind, confirmationPeriod)
 }
 
 // getStallTimeout returns the time without progress after which a recovery is due; see journal/busy-is-not-dead.md.
@@ -76,10 +76,10 @@ func (f *siteFacts) isTargetOverloaded() bool {
 }
 
 // isOverdue reports whether stall, the time without progress, calls for recovery.
-func (t *tick) isOverdue(name string, stall time.Duration) bool {
+func (t *tick) isOverdue(kind timerKind, stall time.Duration) bool {
 	stall = t.discountStall(stall)
 	timeout := t.getStallTimeout(stall)
-	if stall < timeout-confirmationPeriod || t.measureCondition(name, 0) < confirmationPeriod {
+	if !t.hasLasted(timerKey{kind: kind}, stall >= timeout-confirmationPeriod, confirmationPeriod) {
 		return false
 	}
 	return stall >= timeout && (!t.electing || stall >= extendedStallTimeout)
@@ -90,10 +90,10 @@ func (t *tick) isOverdue(name string, stall time.Duration) bool {
 //
 // A client's timeout ends its write's wait. The log write goes on, and a hung apply loop also answers no Confirm.
 func (t *tick) measureWriteStall(cluster *clusterFacts) time.Duration {
-	unchanged := t.measureCondition("released position of "+string(cluster.Name), uint64(cluster.latest.Released.Sequence))
+	unchanged := t.measureDuration(timerKey{kind: timerReleasedPosition, subject: string(cluster.Name), value: uint64(cluster.latest.Released.Sequence)})
 	waited := cluster.getWriteLatency()
 	if waited >= diskStallAge {
-		retried := t.measureCondition("waiting writes of "+string(cluster.Name), 0)
+		retried := t.measureDuration(timerKey{kind: timerWaitingWrites, subject: string(cluster.Name)})
 		waited = max(waited, min(retried, t.getOtherCluster(cluster).getContactAge()))
 	}
 	if stall := t.discountStall(min(unchanged, max(waited, cluster.getLogWriteAge()))); stall >= extendedStallTimeout {
@@ -127,16 +127,16 @@ func (t *tick) recoverPromote() {
 		if !t.isSourceSufficient() {
 			return
 		}
-		if waited := t.measureCondition("unsealed promote", uint64(epoch)); t.discountStall(waited) >= extendedStallTimeout {
+		if waited := t.measureDuration(timerKey{kind: timerUnsealedPromote, value: uint64(epoch)}); t.discountStall(waited) >= extendedStallTimeout {
 			t.forceRollback(epoch, fmt.Sprintf("cluster %s did not execute the promote in %s%s", t.source.Name, roundDuration(waited), t.transitionSender.describeError()))
 		}
 		return
 	}
 	stall := max(t.source.getContactAge(), t.measureWriteStall(t.source))
 	if t.target.hasQuorum() {
-		stall = max(stall, t.measureCondition("sealed promote", uint64(epoch)))
+		stall = max(stall, t.measureDuration(timerKey{kind: timerSealedPromote, value: uint64(epoch)}))
 	}
-	if t.canForceRollback(epoch) && t.isOverdue("promote", stall) {
+	if t.canForceRollback(epoch) && t.isOverdue(timerOverduePromote, stall) {
 		t.forceRollback(epoch, fmt.Sprintf("cluster %s did not take over in %s", t.target.Name, roundDuration(stall)))
 	}
 }
@@ -149,10 +149,10 @@ func (t *tick) recoverRollback() {
 		return
 	}
 	stall := t.source.getContactAge()
-	if waited := t.measureCondition("pending rollback", uint64(syncEpoch)); t.target.hasQuorum() || waited >= extendedStallTimeout {
+	if waited := t.measureDuration(timerKey{kind: timerPendingRollback, value: uint64(syncEpoch)}); t.target.hasQuorum() || waited >= extendedStallTimeout {
 		stall = max(stall, waited)
 	}
-	if t.isOverdue("rollback", stall) {
+	if t.isOverdue(timerOverdueRollback, stall) {
 		t.forceRollback(syncEpoch, fmt.Sprintf("the rollback made no progress for %s%s", roundDuration(stall), t.transitionSender.describeError()))
 	}
 }
@@ -161,14 +161,14 @@ func (t *tick) recoverSyncMode() {
 	epoch := t.configuration.Epoch
 	canForce := t.canForceRollback(epoch)
 	if !t.target.isHealthy() {
-		if age := t.source.getContactAge(); canForce && t.isOverdue("target lost", age) {
+		if age := t.source.getContactAge(); canForce && t.isOverdue(timerOverdueTarget, age) {
 			t.forceRollback(epoch, fmt.Sprintf("cluster %s has not answered %s for %s", t.target.Name, t.source.Name, roundDuration(age)))
 		}
 		return
 	}
 	if t.checkPrimary() != nil {
 		// It restarted, perhaps on empty or old disks, and answers the source's probes although it serves nothing.
-		if canForce && t.measureCondition("target without its data", 0) >= confirmationPeriod {
+		if t.hasLasted(timerKey{kind: timerUnusableTarget}, canForce, confirmationPeriod) {
 			t.forceRollback(epoch, fmt.Sprintf("cluster %s is %s at epoch %d, expected the primary of epoch %d", t.target.Name, describePhase(t.target.latest), t.target.getEpoch(), epoch))
 		}
 		return
@@ -180,7 +180,7 @@ func (t *tick) recoverSyncMode() {
 		t.forceRollback(epoch, fmt.Sprintf("cluster %s has completed no write for %s", t.target.Name, roundDuration(writeStall)))
 		return
 	}
-	if !t.isOverdue("confirmations", stall) {
+	if !t.isOverdue(timerOverdueConfirmations, stall) {
 		if canForce && t.isSourceNeeded() && t.isSourceCutOff() {
 			t.forceRollback(epoch, fmt.Sprintf("cluster %s has not reached %s for %s, and is still needed", t.source.Name, t.target.Name, roundDuration(t.source.getContactAge())))
 		}
@@ -201,11 +201,11 @@ func (t *tick) recoverSyncMode() {
 // isSourceCutOff reports whether the source's own calls to the target are overdue. It then serves no client, even if it confirms every change.
 // While a bridge answers it, the cause may be load.
 func (t *tick) isSourceCutOff() bool {
-	if silence := t.source.getRelaySilence(); silence >= replication.DelayFactor*t.source.getDelay() && t.isOverdue("source's relays", silence) {
+	if silence := t.source.getRelaySilence(); silence >= replication.DelayFactor*t.source.getDelay() && t.isOverdue(timerOverdueRelays, silence) {
 		return true
 	}
 	age := t.discountBulkWrite(t.source.getContactAge())
-	return age >= overloadStallTimeout && t.isOverdue("source's contact", age)
+	return age >= overloadStallTimeout && t.isOverdue(timerOverdueContact, age)
 }
 
 func (t *tick) detachSource(reason string) {

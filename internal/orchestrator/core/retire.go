@@ -36,7 +36,7 @@ func (t *tick) runRetire() {
 		t.reportActivity("waiting up to %s because %s", clientFailoverDuration, uncounted)
 		return
 	}
-	if gate == nil && t.measureCondition("retire gate", t.task.serial) < retireGateDuration {
+	if t.isWithin(t.getTaskTimer(timerRetireGate), gate == nil, retireGateDuration) {
 		t.reportActivity("confirming that no client depends on cluster %s", t.source.Name)
 		return
 	}
@@ -48,11 +48,11 @@ func (t *tick) waitForRetiredSource() {
 	idleCount := t.source.countIdleSessions()
 	forwardingCount, readyCount := t.countForwardingNodes()
 	switch {
-	case t.isSourceUnawareOfRetire() && t.measureCondition("retire fence", t.task.serial) < retireRecordTimeout:
+	case t.isWithin(t.getTaskTimer(timerRetireFence), t.isSourceUnawareOfRetire(), retireRecordTimeout):
 		t.reportActivity("waiting for cluster %s to record its retire", t.source.Name)
-	case forwardingCount < readyCount && t.measureCondition("retire forwarding", t.task.serial) < retireRecordTimeout:
+	case t.isWithin(t.getTaskTimer(timerRetireForwarding), forwardingCount < readyCount, retireRecordTimeout):
 		t.reportActivity("waiting for %d nodes of cluster %s to forward their clients", readyCount-forwardingCount, t.source.Name)
-	case idleCount > 0 && t.measureCondition("idle sessions", t.task.serial) < idleCloseTimeout:
+	case t.isWithin(t.getTaskTimer(timerIdleSessions), idleCount > 0, idleCloseTimeout):
 		t.reportActivity("waiting for %d clients to close their idle sessions on cluster %s", idleCount, t.source.Name)
 	default:
 		t.finishTask("%s", t.describeRetiredSource())

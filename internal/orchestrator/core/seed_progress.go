@@ -61,7 +61,7 @@ func (t *tick) waitForSeed(failed *refusal) {
 	if t.checkContact() == nil {
 		progress.sequence = t.standby.latest.Position.Sequence
 	}
-	if t.measureCondition("seed progress", progress.highWaterMark+uint64(progress.sequence)) >= seedStallTimeout {
+	if t.measureDuration(timerKey{kind: timerSeedProgress, value: progress.highWaterMark + uint64(progress.sequence)}) >= seedStallTimeout {
 		t.endOperation(OutcomeInterrupted, fmt.Sprintf("seed %d made no progress for %s: %s%s; check that a bridge is running; next: %s",
 			seed, seedStallTimeout, failed.reason, t.linkSender.describeError(), commandSeed))
 		return

@@ -40,7 +40,7 @@ func NewStandaloneTakeover(now time.Time, site plan.Site, observation Observatio
 	other, control := f.getOtherCluster(cluster), &cluster.latest.Control
 	switch {
 	case control.IsPrimary(cluster.Name) && control.Configuration.Mode == replication.ModeStandalone &&
-		cluster.getEpoch() > overrideEpochStep && cluster.getEpoch() > other.getEpoch():
+		cluster.getEpoch() > replication.OverrideEpochStep && cluster.getEpoch() > other.getEpoch():
 		return nil, nil
 	case !control.HoldsCopy() || control.IsUsable():
 		return nil, fmt.Errorf("cluster %s is %s, expected unproven or fenced", cluster.Name, describePhase(cluster.latest))

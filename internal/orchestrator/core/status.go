@@ -30,6 +30,8 @@ type SiteStatus struct {
 	WritesBlocked string `json:"writes_blocked,omitempty"`
 	// LockDelay is for how long the primary still refuses locks after a lost history.
 	LockDelay time.Duration `json:"lock_delay_ns,omitempty"`
+	// Restore is the keyspace's latest restore or import, or zero.
+	Restore replication.RestoreRecord `json:"restore,omitzero"`
 	// Link is the state of the mirror, or Unknown. IsMirroring is true if it is known to seed or follow.
 	Link        string `json:"link"`
 	IsMirroring bool   `json:"is_mirroring"`
@@ -252,7 +254,7 @@ func DescribeSite(site plan.Site, settings plan.Settings, observation Observatio
 			status.Lag, status.LagRevisions = new(status.MinLag), new(f.countUnacknowledgedRevisions())
 		}
 	}
-	status.LockDelay = f.applied.primary.latest.LockDelay
+	status.LockDelay, status.Restore = f.applied.primary.latest.LockDelay, f.applied.primary.latest.Control.Restore
 	status.Rollback, status.RollbackBlocked = f.describeRollback()
 	switch {
 	case f.isRetired():

@@ -95,7 +95,7 @@ func (t *tick) detectUncountedNodes(cluster *clusterFacts) []uncountedNode {
 		})
 		node := uncountedNode{NodeView: view}
 		if !isRunning {
-			node.downtime = t.measureCondition("downtime of "+view.Address, 0)
+			node.downtime = t.measureDuration(timerKey{kind: timerNodeDowntime, subject: view.Address})
 		}
 		if node.downtime < clientFailoverDuration {
 			nodes = append(nodes, node)

@@ -1,0 +1,57 @@
+package core
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/replication"
+)
+
+// `cutover restore` makes a new instance of either cluster the standalone primary, at an epoch above all others.
+// That ends the migration: a restored source can be seeded from again, and a restored target counts as retired.
+
+// isRestored reports whether the cluster is the primary that a restore has made, and has had no standby since.
+func (c *clusterFacts) isRestored() bool {
+	control := &c.latest.Control
+	return control.Restore.UnixMicroseconds != 0 && control.ClaimsAuthority(c.Name) &&
+		control.Configuration.Mode == replication.ModeStandalone && len(control.Link.Members) == 0
+}
+
+// findUnadoptedRestore returns the cluster whose restore follows the decided epoch, or nil.
+func (f *siteFacts) findUnadoptedRestore() *clusterFacts {
+	for _, cluster := range []*clusterFacts{f.source, f.target} {
+		isNewest := cluster.getEpoch() > max(f.record.Transition.To.Epoch, f.getOtherCluster(cluster).getEpoch())
+		if isNewest && cluster.isRestored() && !f.isForeign(cluster, cluster.latest) {
+			return cluster
+		}
+	}
+	return nil
+}
+
+// precedesRestore reports whether cluster could still serve a history that the primary's restore has ended.
+// Once it is fenced, it is quarantined if it holds more than the backup.
+func (f *siteFacts) precedesRestore(cluster *clusterFacts) bool {
+	return cluster == f.standby && f.primary.isRestored() && !f.needsAdoption() && cluster.getPhase() == replication.PhaseReady &&
+		!f.isForeign(cluster, cluster.latest) && cluster.getEpoch() < f.configuration.Epoch
+}
+
+// recordRestore describes the restore of cluster in the adoption that t has decided, and ends the step that it has overtaken.
+func (t *tick) recordRestore(cluster *clusterFacts) {
+	t.decide(DecisionAdopt, "cluster %s %s", cluster.Name, DescribeRestore(cluster.latest.Control.Restore))
+	t.next.LastRecovery = fmt.Sprintf("restore at epoch %d: %s", cluster.getEpoch(), t.decision.Reason)
+	t.next.PendingGroupBake, t.next.LacksBaseline = nil, false
+	t.clearPendingBake("")
+	if operation := t.record.Operation; operation != nil && (operation.HasEffect || operation.PredatesRestart) {
+		t.endOperation(OutcomeInterrupted, t.decision.Reason+", which ends the migration; next: cutover status")
+	}
+}
+
+// DescribeRestore returns the rest of a sentence whose subject is the restored cluster or keyspace.
+func DescribeRestore(restore replication.RestoreRecord) string {
+	verb := "restored"
+	if restore.IsImport {
+		verb = "imported"
+	}
+	startedAt := time.UnixMicro(restore.UnixMicroseconds).UTC().Format(time.RFC3339)
+	return fmt.Sprintf("was %s at %s from a backup of revision %d", verb, startedAt, restore.BackupRevision)
+}
