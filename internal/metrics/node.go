@@ -10,7 +10,15 @@ import (
 type Node struct{ *replication.Status }
 
 // checkReady does not require Serving: an empty standby serves no client, and is ready to be seeded.
-func (n Node) checkReady() error { return checkRaftMember(n.Leader, n.Recovering || n.IsLagging) }
+func (n Node) checkReady() error {
+	switch forwarding := n.Forwarding; {
+	case forwarding == nil || !forwarding.IsRetired:
+		return checkRaftMember(n.Leader, n.Recovering || n.IsLagging)
+	case !forwarding.IsReady:
+		return fmt.Errorf("the node is retired, and reaches no gateway: %q", forwarding.Problem)
+	}
+	return nil
+}
 
 // checkSpace is apart from checkReady, because a full database still serves reads, watches and the deletes that free it.
 func (n Node) checkSpace() error {

@@ -55,7 +55,7 @@ func TestEachRoleReachesOnlyItsMethods(t *testing.T) {
 	permitted := map[string]string{
 		"client/east/app": "session",
 		"gateway/east/g1": "session",
-		"node/east/old":   "Confirm Forward",
+		"node/east/old":   "Confirm Forward GetStatus session",
 		"orchestrator":    "Execute GetStatus Scan",
 		"operator/alice":  "GetStatus Init",
 		"monitor/alerts":  "GetStatus",

@@ -32,13 +32,25 @@ def run_watcher(client):
         time.sleep(0.02)
 
 
+def acquire_lock(client, lease):
+    """Lock.acquire of python-etcd3 0.12 fails with the tenacity that Debian has, so this follows its recipe."""
+    while True:
+        events, cancel_watch = client.watch("python-lock")
+        is_acquired = client.put_if_not_exists("python-lock", "", lease=lease)
+        if not is_acquired:
+            next(event for event in events if isinstance(event, etcd3.events.DeleteEvent))
+        cancel_watch()
+        if is_acquired:
+            return
+
+
 def run_contender(client):
-    lock = client.lock("python-lock", ttl=10)
-    assert lock.acquire(timeout=TIMEOUT_SECONDS), "the lock was not acquired"
+    lease = client.lease(TIMEOUT_SECONDS)
+    acquire_lock(client, lease)
     assert client.put_if_not_exists("python-holder", str(os.getpid())), "the lock has another holder"
     time.sleep(0.05)
     client.delete("python-holder")
-    assert lock.release(), "the lock was lost"
+    lease.revoke()
 
 
 host, port = random.choice(sys.argv[2:]).split(":")

@@ -11,11 +11,12 @@ import (
 )
 
 // permittedMethods lists what each role may call. A bridge, which carries the changes and the
-// gateway's clients, may call everything. Which roles may connect at all is up to the listener.
+// gateway's clients, may call everything. Which roles may connect at all is up to the listener:
+// a node reaches only relays, and the gateways to which it forwards its clients.
 var permittedMethods = map[security.Role][]mux.Method{
 	security.RoleClient:       {mux.MethodDo, mux.MethodRenew},
 	security.RoleGateway:      {mux.MethodDo, mux.MethodRenew},
-	security.RoleNode:         {mux.MethodForward, mux.MethodForwardRenew, mux.MethodConfirm},
+	security.RoleNode:         {mux.MethodForward, mux.MethodForwardRenew, mux.MethodConfirm, mux.MethodDo, mux.MethodRenew, mux.MethodGetStatus},
 	security.RoleOrchestrator: {mux.MethodGetStatus, mux.MethodExecute, mux.MethodScan},
 	security.RoleOperator:     {mux.MethodGetStatus, mux.MethodInit, mux.MethodReadBackup, mux.MethodRestore},
 	security.RoleMonitor:      {mux.MethodGetStatus},
