@@ -42,6 +42,9 @@ Three runs in the state machine alone, on three cores of a busy machine with 0.7
 A constant-time form would store the clock of the last jump, and take the later of each deadline and that reading plus the TTL. It was not built:
 it splits a lease's deadline between the digest and the index, and a forced rollback takes about a second anyway.
 
+**A wrong guess:** that the change was local to the lease table. Deadlines are part of the digest, and the description of a restarted copy relied on a jump keeping it.
+The simulation found a healthy copy quarantined (seed 422). A restart now stores the digest from before its jump.
+
 ## The takeover raises the feature version
 
 A site whose other cluster is dead cannot finish a rolling upgrade, and that is just when an override is needed. At feature version 3 the new field

@@ -133,6 +133,9 @@ type Restart struct {
 	// FirstUncertain, unless 0, is the first uncertain revision that a standby assigned before its handover.
 	// It is set from feature version 3 on, for the Gap of a later Takeover.
 	FirstUncertain kv.Revision `field:"5" json:"first_uncertain,omitempty"`
+	// Digest is that of Position, if HasDigest. Before feature version 4 a jump keeps the digest, and neither is set.
+	Digest    Digest `field:"48" json:"digest,omitempty"`
+	HasDigest bool   `field:"49" json:"has_digest,omitempty"`
 }
 
 // Ballot orders the lives of the orchestrator's log. A cluster refuses the commands
@@ -192,7 +195,10 @@ func (c *Control) GetHistory(end Fingerprint) History {
 func (c *Control) GetCopy(end Fingerprint, released Position) Copy {
 	history := c.GetHistory(end)
 	if c.IsUnproven() {
-		history.Position = c.Restart.Position // A jump keeps the digest.
+		history.Position = c.Restart.Position
+		if c.Restart.HasDigest {
+			history.Digest = c.Restart.Digest
+		}
 		branchID := history.getBranchID()
 		for len(history.Lineage) > 0 && history.Lineage.GetCurrent().Base.Sequence >= history.Position.Sequence {
 			branchID, history.Lineage = history.Lineage.GetCurrent().Parent, history.Lineage[:len(history.Lineage)-1]

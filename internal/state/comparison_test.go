@@ -170,3 +170,16 @@ func TestTakeoverKeepsMirroredRevisionsUncertain(t *testing.T) {
 		})
 	}
 }
+
+func TestUnprovenCopyHasTheDigestFromBeforeItsJumps(t *testing.T) {
+	// The first restart of outdated data jumps at version 3, and the second at version 4.
+	for _, s := range []*testSite{newSiteAtCurrentVersion(t), newTestSite(t)} {
+		s.source.requireApply(s.newGrant())
+		s.source.advanceLeaseClock(time.Second)
+		expected := s.source.getView().Digest
+		for range 2 {
+			s.source.requireApply(state.Command{Restart: &state.RestartCommand{}, Upgrade: s.source.getView().GetRestartUpgrade(), UnixMicroseconds: 1e9})
+			requireEqual(t, "the copy's digest", s.source.getStatus().GetCopy().History.Digest, expected)
+		}
+	}
+}

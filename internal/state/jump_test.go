@@ -71,7 +71,7 @@ func TestCompactionInsideGapKeepsItsDistance(t *testing.T) {
 	for distance, expected := range map[kv.Revision]kv.Revision{
 		2: 2 * jumpTime, 3: jumpTime + 4, 7: jumpTime, 8: 10, 16: 2, 17: 1, 18: 0, 10_000: 0,
 	} {
-		s := newCurrentSite(t)
+		s := newSiteAtCurrentVersion(t)
 		for index, putCount := range []int{10, 5, 2} {
 			if index > 0 {
 				s.source.JumpRevision(int64(index) * jumpTime)

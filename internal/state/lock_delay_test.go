@@ -4,18 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state"
 	"github.com/zorvanne/cutover/internal/state/lease"
 	"github.com/zorvanne/cutover/kv"
 )
-
-func newCurrentSite(t *testing.T) *testSite {
-	s := newTestSite(t)
-	s.source.requireApply(state.Command{Upgrade: &state.Upgrade{Version: version.Current, SeedID: 1}})
-	return s
-}
 
 func newLeasedPut(key string) kv.Op {
 	return kv.Op{Put: &kv.PutRequest{Key: []byte(key), Lease: leaseID}}
@@ -34,7 +27,7 @@ func (s *testSite) takeOver(cluster *testCluster, longestTTL time.Duration) {
 
 func TestLossyTakeoverEndsEveryLeaseAndDelaysLocks(t *testing.T) {
 	const longestTTL = 10 * time.Second
-	s := newCurrentSite(t)
+	s := newSiteAtCurrentVersion(t)
 	s.source.requireApply(s.newGrant())
 	s.source.requireApply(s.newLockRequest())
 	s.source.mirrorTo(s.target)
@@ -58,7 +51,7 @@ func TestLossyTakeoverEndsEveryLeaseAndDelaysLocks(t *testing.T) {
 }
 
 func TestShorterLockDelayDoesNotEndAnEarlierOne(t *testing.T) {
-	s := newCurrentSite(t)
+	s := newSiteAtCurrentVersion(t)
 	s.takeOver(s.source, time.Minute)
 	s.takeOver(s.source, time.Second)
 	s.source.advanceLeaseClock(replication.GetLockDelay(time.Minute))
@@ -67,7 +60,7 @@ func TestShorterLockDelayDoesNotEndAnEarlierOne(t *testing.T) {
 }
 
 func TestLockDelayContinuesThroughASeedAndAPromote(t *testing.T) {
-	s := newCurrentSite(t)
+	s := newSiteAtCurrentVersion(t)
 	s.takeOver(s.source, time.Second)
 	s.source.requireApply(state.Command{Control: &replication.Command{OpenLink: s.newSeedCommand(2)}})
 	s.target.loadImage(s.source.getView().PinnedSeed)
@@ -79,7 +72,7 @@ func TestLockDelayContinuesThroughASeedAndAPromote(t *testing.T) {
 }
 
 func TestLosslessTakeoverKeepsLeasesAndDelaysNoLock(t *testing.T) {
-	s := newCurrentSite(t)
+	s := newSiteAtCurrentVersion(t)
 	s.source.requireApply(s.newGrant())
 	s.source.mirrorTo(s.target)
 	s.takeOver(s.target, 0)
@@ -88,7 +81,7 @@ func TestLosslessTakeoverKeepsLeasesAndDelaysNoLock(t *testing.T) {
 
 func TestJumpGivesALeaseItsWholeTTLOnBothClusters(t *testing.T) {
 	const ttl = lease.MinTTLSeconds * time.Second
-	s := newCurrentSite(t)
+	s := newSiteAtCurrentVersion(t)
 	requireEqual(t, "the granted TTL", s.source.requireApply(s.newGrant()).Response.Leases[0].TTLSeconds, lease.MinTTLSeconds)
 	s.source.advanceLeaseClock(ttl)
 	s.source.JumpRevision(jumpTime)

@@ -35,6 +35,9 @@ func (m *Machine) applyRestart(logged *Command) {
 			restart.Branch, restart.HasBranch = m.control.Lineage.GetCurrent().ID, true
 		}
 	}
+	if !restart.HasDigest && m.control.GetFeatureVersion() >= version.Version4 {
+		restart.Digest, restart.HasDigest = m.getDigest(), true
+	}
 	restart.ID = max(restart.ID+1, replication.RestartID(unixMicroseconds))
 	if m.control.ClaimsAuthority(m.name) {
 		m.jumpRevision(unixMicroseconds, false, command.FirstUncertain)
