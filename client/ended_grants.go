@@ -40,7 +40,6 @@ func (c *Client) supersedeGrant(request *kv.Request, response *kv.Response) {
 	case response != nil:
 		c.endedGrants.recordGrant(id, response.Leases[0].GrantID)
 	default:
-		// Before feature version 3 the grant has GrantID 0, and so has the confirmed one.
 		retained := grantIDs[max(1, len(grantIDs)-maxUnresolvedGrantCount+1):]
 		c.endedGrants.recordGrant(id, slices.Concat(grantIDs[:1], retained, []kv.GrantID{replication.ComputeGrantID(request.ID)})...)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/client/internal/leaseinfo"
+	"github.com/zorvanne/cutover/internal/base/bootclock"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -31,7 +32,8 @@ type Lease struct {
 	deadline time.Time
 	renewAt  time.Time
 	renewing bool
-	// clockSample is that of the last confirmed grant or renewal.
+	// sentAt and clockSample are those of the last confirmed grant or renewal.
+	sentAt      bootclock.Reading
 	clockSample kv.LeaseClockSample
 	// isSuperseded is true if the client may since have been granted the id again.
 	isSuperseded bool
@@ -72,7 +74,7 @@ func (c *Client) GrantWithID(ctx context.Context, id kv.LeaseID, ttl time.Durati
 func (l *Lease) hasExpiredUnused(ctx context.Context) bool {
 	l.client.mutex.Lock()
 	defer l.client.mutex.Unlock()
-	if deadline := l.deadline; l.checkValidity(time.Now()) != nil {
+	if deadline := l.deadline; l.checkValidity(bootclock.Now()) != nil {
 		for l.err == nil && l.deadline.Equal(deadline) && ctx.Err() == nil {
 			_ = l.changed.wait(ctx, &l.client.mutex)
 		}
@@ -81,7 +83,7 @@ func (l *Lease) hasExpiredUnused(ctx context.Context) bool {
 }
 
 func (c *Client) grantOnce(ctx context.Context, id kv.LeaseID, ttl time.Duration) (*Lease, error) {
-	sentAt := time.Now()
+	sentAt := bootclock.Now()
 	response, err := c.Do(ctx, &kv.Request{Grant: &kv.GrantRequest{ID: id, TTLSeconds: int64((ttl-1)/time.Second) + 1}})
 	if err != nil {
 		return nil, err
@@ -90,7 +92,7 @@ func (c *Client) grantOnce(ctx context.Context, id kv.LeaseID, ttl time.Duration
 	l := &Lease{client: c, id: granted.ID, grantID: granted.GrantID, ttl: time.Duration(granted.TTLSeconds) * time.Second, grantRevision: response.Revision}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	l.extendValidity(response, sentAt, time.Now())
+	l.extendValidity(response, sentAt, bootclock.Now())
 	if previous := c.leases[l.id]; previous != nil {
 		previous.end(newLeaseGoneError(l.id))
 	}
@@ -165,7 +167,7 @@ func (l *Lease) GetDeadline() time.Time {
 func (l *Lease) Err() error {
 	l.client.mutex.Lock()
 	defer l.client.mutex.Unlock()
-	return l.checkValidity(time.Now())
+	return l.checkValidity(bootclock.Now())
 }
 
 // GetValidity returns a context that ends when Err stops being nil, with Err as
@@ -175,7 +177,7 @@ func (l *Lease) GetValidity() context.Context {
 	defer l.client.mutex.Unlock()
 	if l.validity == nil {
 		l.validity, l.endValidity = context.WithCancelCause(context.Background())
-		if l.checkValidity(time.Now()) == nil {
+		if l.checkValidity(bootclock.Now()) == nil {
 			l.lapseTimer = time.AfterFunc(time.Until(l.deadline), func() { _ = l.Err() })
 		}
 	}
@@ -205,7 +207,7 @@ func (l *Lease) Done() <-chan struct{} { return l.GetLifetime().Done() }
 func (l *Lease) WaitValid(ctx context.Context) error {
 	l.client.mutex.Lock()
 	defer l.client.mutex.Unlock()
-	for l.err == nil && l.checkValidity(time.Now()) != nil {
+	for l.err == nil && l.checkValidity(bootclock.Now()) != nil {
 		if err := l.changed.wait(ctx, &l.client.mutex); err != nil {
 			return err
 		}
@@ -221,11 +223,11 @@ func (l *Lease) Abandon() {
 }
 
 // checkValidity returns the value of Err, and ends the validity context unless that is nil.
-func (l *Lease) checkValidity(now time.Time) error {
+func (l *Lease) checkValidity(now bootclock.Reading) error {
 	err := l.err
-	// The age falls if the wall clock steps back, but a context that has ended stays so until a renewal.
+	// The age has a small reading error, but a context that has ended stays so until a renewal.
 	hasValidityEnded := l.validity != nil && l.validity.Err() != nil
-	if err == nil && (hasValidityEnded || l.clockSample.GetAge(now) >= l.deadline.Sub(l.clockSample.SentAt)) {
+	if err == nil && (hasValidityEnded || now.Sub(l.sentAt) >= l.getValidityDuration()) {
 		err = ErrLeaseLapsed
 	}
 	if err != nil && l.validity != nil {
@@ -235,15 +237,16 @@ func (l *Lease) checkValidity(now time.Time) error {
 }
 
 // extendValidity applies a grant or renewal that was sent at sentAt and that response confirms at now.
-func (l *Lease) extendValidity(response *kv.Response, sentAt, now time.Time) {
+func (l *Lease) extendValidity(response *kv.Response, sentAt, now bootclock.Reading) {
 	hadLapsed := l.checkValidity(now) != nil
-	l.clockSample = kv.LeaseClockSample{Reading: response.LeaseClock, SentAt: sentAt}
-	l.deadline = sentAt.Add(l.getValidityDuration())
-	l.renewAt = sentAt.Add(l.getRenewalPeriod())
+	l.clockSample = kv.LeaseClockSample{Reading: response.LeaseClock, SentAt: sentAt.Time}
+	l.sentAt = sentAt
+	l.deadline = sentAt.Time.Add(l.getValidityDuration())
+	l.renewAt = sentAt.Time.Add(l.getRenewalPeriod())
 	if hadLapsed {
 		l.validity = nil
 	} else if l.validity != nil {
-		l.lapseTimer.Reset(l.deadline.Sub(now))
+		l.lapseTimer.Reset(l.deadline.Sub(now.Time))
 	}
 	l.changed.broadcast()
 }

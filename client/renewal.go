@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zorvanne/cutover/client/internal/leaseinfo"
+	"github.com/zorvanne/cutover/internal/base/bootclock"
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -121,9 +121,9 @@ func getTimeUntilLapse(due []*Lease) time.Duration {
 	return shortest.getValidityDuration() - shortest.getRenewalPeriod()
 }
 
-// matchesGrant reports whether stored, from the reply to a renewal, is l.
+// matchesGrant reports whether stored, from the reply to a renewal, is l. A missing lease has TTL 0.
 func (l *Lease) matchesGrant(stored kv.Lease) bool {
-	return leaseinfo.MatchesGrant(stored, l.grantID, l.ttl)
+	return stored.TTLSeconds != 0 && stored.GrantID == l.grantID
 }
 
 // executeCallerRenewal is Do for a renewal. The reply says nothing of a Lease that is granted during the call.
@@ -160,7 +160,7 @@ func (c *Client) renewLeases() {
 	ids := make([]kv.LeaseID, len(due))
 	var traces []func(Renewal)
 	// sentAt precedes the traces, so the validity never exceeds what a trace implies.
-	sentAt := time.Now()
+	sentAt := bootclock.Now()
 	for i, l := range due {
 		ids[i] = l.id
 		if c.config.TraceRenewal != nil {
@@ -175,7 +175,7 @@ func (c *Client) renewLeases() {
 	}
 	completedAt := time.Now()
 	getResult := func(index int) Renewal {
-		result := Renewal{Lease: ids[index], SentAt: sentAt, CompletedAt: completedAt, Err: err}
+		result := Renewal{Lease: ids[index], SentAt: sentAt.Time, CompletedAt: completedAt, Err: err}
 		if err == nil {
 			result.Revision = response.Revision
 			if !due[index].matchesGrant(response.Leases[index]) {
@@ -199,7 +199,7 @@ func (c *Client) renewLeases() {
 	if !isStalled {
 		c.endRenewalStall()
 	}
-	now := time.Now()
+	now := bootclock.Now()
 	for i, l := range due {
 		l.renewing = false
 		switch result := getResult(i); {
@@ -211,7 +211,7 @@ func (c *Client) renewLeases() {
 			l.end(result.Err)
 			continue
 		default:
-			l.renewAt = sentAt.Add(min(l.getRenewalPeriod()/2, minRenewalTimeout))
+			l.renewAt = sentAt.Time.Add(min(l.getRenewalPeriod()/2, minRenewalTimeout))
 			if isStalled {
 				c.addStalledLease(l)
 			}

@@ -64,7 +64,7 @@ type Request struct {
 	MaxReplyBytes int64 `field:"15"`
 	// Timeout, if positive, is how much longer the sender waits. A node then stops working on the request.
 	Timeout time.Duration `field:"21"`
-	// From feature version 3, a put in Op fails with CodeLeaseNotFound if it names the ID of ExpectedLease and that lease has another GrantID.
+	// A put in Op fails with CodeLeaseNotFound if it names the ID of ExpectedLease and that lease has another GrantID.
 	ExpectedLease *LeaseGrant `field:"22"`
 }
 

@@ -1,6 +1,6 @@
 // Package concurrency provides locks and elections. They use etcd's key recipe,
 // so they contend correctly with etcd's own concurrency package: each contender
-// writes the key NAME/LEASE, and the key with the lowest create revision wins.
+// writes a key that begins with NAME/LEASE, and the key with the lowest create revision wins.
 package concurrency
 
 import (
@@ -18,7 +18,7 @@ import (
 var (
 	// ErrLocked means that TryLock found a holder or a waiter.
 	ErrLocked = errors.New("lock is held by another contender")
-	// ErrNotHeld means that the lock or leadership was not acquired, was released, or its key was deleted.
+	// ErrNotHeld means that the lock or leadership was not acquired, was released, or has lost its key or its position.
 	ErrNotHeld = errors.New("lock or leadership is not held")
 )
 
@@ -31,6 +31,8 @@ type claim struct {
 	client *client.Client
 	name   string
 	prefix kv.KeyRange
+	// firstKey is used unless another contender with the same lease has it.
+	firstKey string
 
 	mutex sync.Mutex
 	// acquired is nil before an acquisition and after its release.
@@ -44,16 +46,16 @@ type claim struct {
 	endHold context.CancelCauseFunc
 }
 
-func newClaim(lease *client.Lease, name string) *claim {
-	return &claim{lease: lease, client: lease.GetClient(), name: name, prefix: kv.Prefix(name + "/")}
+func newClaim(lease *client.Lease, name, firstKey string) *claim {
+	return &claim{lease: lease, client: lease.GetClient(), name: name, prefix: kv.Prefix(name + "/"), firstKey: firstKey}
 }
 
-// getAcquisition returns the key and the token of the current acquisition, or NAME/LEASE and 0.
+// getAcquisition returns the key and the token of the current acquisition, or firstKey and 0.
 func (c *claim) getAcquisition() (key kv.KeyRange, token kv.Revision) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.acquired == nil {
-		return kv.SingleKey(formatKey(c.lease, c.name, 0)), 0
+		return kv.SingleKey(c.firstKey), 0
 	}
 	return c.acquired.key, c.acquired.token
 }
@@ -66,8 +68,8 @@ func (c *claim) FencingToken() kv.Revision {
 	return token
 }
 
-// GetKey returns the contender's key, NAME/LEASE. During an acquisition that had to
-// queue beside another contender with the same lease, the key has a suffix.
+// GetKey returns the contender's key: NAME/LEASE for a lock, and NAME/LEASE-TAG for an election, where TAG is drawn
+// once for each Lease. During an acquisition that had to queue beside another with the same lease, the key has a suffix.
 func (c *claim) GetKey() string {
 	key, _ := c.getAcquisition()
 	return string(key.Key)
@@ -86,7 +88,8 @@ func (c *claim) GetGuard() kv.Compare {
 
 // Lost returns a channel that is closed when the current acquisition ends: on release;
 // when the lease's validity lapses, which is before any other contender can win; or when
-// the client learns that the key was deleted or lost in a restore. It is closed already if nothing is held.
+// the client learns that the key was deleted, or that a restore has lost it or revived an older one.
+// It is closed already if nothing is held.
 func (c *claim) Lost() <-chan struct{} { return c.getHold().Done() }
 
 // Err returns nil while the acquisition is valid, and otherwise ErrNotHeld or the
@@ -108,7 +111,7 @@ func (c *claim) getHold() context.Context {
 	return c.held
 }
 
-// beginHold records an acquisition. The key of e existed at revision, and validity is the lease's from a time at which it did.
+// beginHold records an acquisition. The key of e was the oldest at revision, and validity is the lease's from a time at which it did.
 // It returns false until the previous one is released, even if that is lost: its holder would take the new guard and key for its own.
 func (c *claim) beginHold(validity context.Context, e *entry, revision kv.Revision) (hasBegun bool) {
 	c.mutex.Lock()
@@ -119,10 +122,14 @@ func (c *claim) beginHold(validity context.Context, e *entry, revision kv.Revisi
 	held, endHold := context.WithCancelCause(validity)
 	c.acquired, c.released, c.held, c.endHold = e, make(chan struct{}), held, endHold
 	go func() {
-		c.waitForKeyLoss(held, e, revision)
+		isDisplaced := c.waitForLoss(held, e, revision)
 		// A lease that has lapsed during a pause of this process is the more exact cause.
 		_ = c.lease.Err()
 		endHold(ErrNotHeld)
+		if isDisplaced {
+			// The guard holds for as long as the key exists.
+			e.executeUntilResolved(e.buildDelete(compareCreateRevision(e.key, e.token)))
+		}
 	}()
 	return true
 }
@@ -143,27 +150,27 @@ func (c *claim) waitForRelease(ctx context.Context, onlyIfLost bool) error {
 	}
 }
 
-// waitForKeyLoss returns once the key of e, which existed at revision, is gone, or ctx has ended.
-// A restore that loses the key sends no event, but it ends the watch as compacted.
-func (c *claim) waitForKeyLoss(ctx context.Context, e *entry, revision kv.Revision) {
+// waitForLoss returns once the key of e, which was the oldest at revision, is gone or displaced by an older one, or ctx
+// has ended. In a history that includes revision, only a deletion can end the hold. Any other history sends no event,
+// but ends the watch as compacted, because revision is then inside the gap of a revision jump.
+func (c *claim) waitForLoss(ctx context.Context, e *entry, revision kv.Revision) (isDisplaced bool) {
 	for ctx.Err() == nil {
 		err := receiveEvent(ctx, c.client, e.key, client.WatchOptions{StartRevision: revision + 1, SkipPuts: true})
-		if err == nil {
-			return
+		if err == nil || !errors.Is(err, kv.ErrCompacted) && !wakeup.Sleep(ctx, keyCheckInterval) {
+			return false
 		}
-		if !errors.Is(err, kv.ErrCompacted) && !wakeup.Sleep(ctx, keyCheckInterval) {
-			return
-		}
-		stored, readRevision, err := c.client.Get(ctx, string(e.key.Key), client.KeysOnly())
-		switch {
+		switch result, readRevision, err := c.readPredecessor(ctx, e); {
 		case err != nil:
 			wakeup.Sleep(ctx, keyCheckInterval)
-		case stored == nil || stored.CreateRevision != e.token:
-			return
+		case !result.Succeeded:
+			return false
+		case len(result.Results[0].Range.KVs) > 0:
+			return true
 		default:
 			revision = readRevision
 		}
 	}
+	return false
 }
 
 // recordReportedLoss lets the next acquisition release the one that guard belongs to.

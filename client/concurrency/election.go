@@ -16,28 +16,36 @@ var ErrNoLeader = errors.New("election has no leader")
 // Election is one candidate in a leader election. It is a lock whose holder publishes a value.
 // Each leadership, even a lost one, needs a Resign before the same Election can win again.
 // A Campaign that starts after Proclaim has returned ErrNotHeld performs that Resign itself.
+// Proclaim and Resign act on the latest Campaign that has won, so goroutines that campaign independently use Acquire.
 type Election struct {
 	*claim
 }
 
 // NewElection returns a candidate for the election called name.
-func NewElection(lease *client.Lease, name string) *Election { return &Election{newClaim(lease, name)} }
+func NewElection(lease *client.Lease, name string) *Election {
+	// The value is the application's, so only the key can have the tag.
+	return &Election{newClaim(lease, name, formatStockKey(lease, name)+"-"+getTag(lease))}
+}
 
 // Campaign waits until this candidate is the leader, with value, and returns its fencing token.
 func (e *Election) Campaign(ctx context.Context, value []byte) (kv.Revision, error) {
 	// The write can outlive this call, so it needs its own copy.
-	return e.acquireHold(ctx, entryValue{data: bytes.Clone(value)})
+	return e.acquireHold(ctx, bytes.Clone(value))
 }
 
 // Proclaim replaces the leader's value. It returns ErrNotHeld if this candidate is not the leader.
 func (e *Election) Proclaim(ctx context.Context, value []byte) (kv.Revision, error) {
-	guard := e.GetGuard()
-	result, revision, err := e.client.Txn(ctx, &kv.TxnRequest{
+	return e.replaceValue(ctx, value)
+}
+
+func (c *claim) replaceValue(ctx context.Context, value []byte) (kv.Revision, error) {
+	guard := c.GetGuard()
+	result, revision, err := c.client.Txn(ctx, &kv.TxnRequest{
 		If:   []kv.Compare{guard},
-		Then: []kv.Op{{Put: &kv.PutRequest{Key: guard.Keys.Key, Value: value, Lease: e.lease.GetID()}}},
+		Then: []kv.Op{{Put: &kv.PutRequest{Key: guard.Keys.Key, Value: value, Lease: c.lease.GetID()}}},
 	})
 	if err == nil && !result.Succeeded {
-		e.recordReportedLoss(guard)
+		c.recordReportedLoss(guard)
 		err = ErrNotHeld
 	}
 	return revision, err

@@ -1,13 +1,13 @@
 package concurrency
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/zorvanne/cutover/client"
 	"github.com/zorvanne/cutover/client/internal/leaseinfo"
@@ -15,8 +15,12 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// entry is one key in the queue of contenders. From reserveEntry to release no other acquisition with the same Lease uses
-// that key. A stock client that shares the lease may, and so may the holder of a later lease with its ID.
+// retryDelay precedes the repetition of a transaction that the store could not execute or resolve.
+const retryDelay = 50 * time.Millisecond
+
+// entry is one key in the queue of contenders. From reserveKey to release no other acquisition with the same Lease uses
+// that key. Each key that a Lease writes has its tag: in the value for a lock, and in the name for an election.
+// So the store itself tells it from the key of a stock client that shares the lease, or of a later lease with its ID.
 type entry struct {
 	lease *client.Lease
 	key   kv.KeyRange
@@ -37,24 +41,24 @@ type entryID struct {
 	key   string
 }
 
-// entryValue is the initial value of an entry's key. If isUnique, no other acquisition writes data.
-type entryValue struct {
-	data     []byte
-	isUnique bool
-}
-
 var errForeignKey = errors.New("another user of the lease ID has written the key")
 
 // reservedEntries maps an entryID to its *entry.
 var reservedEntries sync.Map
 
-// formatKey returns etcd's key NAME/LEASE for index 0, and NAME/LEASE-INDEX for the lease's further contenders.
-func formatKey(lease *client.Lease, name string, index int) string {
-	key := fmt.Sprintf("%s/%x", name, int64(lease.GetID()))
-	if index > 0 {
-		key = fmt.Sprintf("%s-%d", key, index)
+func getTag(lease *client.Lease) string { return leaseinfo.Get(lease.GetLifetime()).Tag }
+
+// formatStockKey returns etcd's key NAME/LEASE.
+func formatStockKey(lease *client.Lease, name string) string {
+	return fmt.Sprintf("%s/%x", name, int64(lease.GetID()))
+}
+
+// formatKey returns firstKey for index 0, and adds -INDEX for the lease's further contenders.
+func (c *claim) formatKey(index int) string {
+	if index == 0 {
+		return c.firstKey
 	}
-	return key
+	return fmt.Sprintf("%s-%d", c.firstKey, index)
 }
 
 // reserveKey returns a new entry for key, or the one that uses it already.
@@ -76,10 +80,10 @@ func reserveKey(lease *client.Lease, key string) (_ *entry, isReserved bool) {
 
 // reserveEntry reserves the first key from firstIndex on that no contender uses. It waits for one that is being deleted,
 // so repeated attempts during an outage do not accumulate transactions in the background.
-func reserveEntry(ctx context.Context, lease *client.Lease, name string, firstIndex int) (*entry, error) {
-	lifetime := lease.GetLifetime()
+func (c *claim) reserveEntry(ctx context.Context, firstIndex int) (*entry, error) {
+	lifetime := c.lease.GetLifetime()
 	for index := firstIndex; ctx.Err() == nil && lifetime.Err() == nil; {
-		switch e, isReserved := reserveKey(lease, formatKey(lease, name, index)); {
+		switch e, isReserved := reserveKey(c.lease, c.formatKey(index)); {
 		case isReserved:
 			e.index = index
 			return e, nil
@@ -98,29 +102,28 @@ func reserveEntry(ctx context.Context, lease *client.Lease, name string, firstIn
 	return nil, ctx.Err()
 }
 
-// createKey writes the key if absent has none, and then executes extra. If that fails, it releases e.
+// createKey writes the key if absent has none. If that fails, it releases e. The last result is the oldest key of queue.
 // ctx ends only the repetition after an unknown outcome; a transaction always runs to completion.
-func (e *entry) createKey(ctx context.Context, absent kv.KeyRange, value entryValue, extra []kv.Op) txnOutcome {
+func (e *entry) createKey(ctx context.Context, absent, queue kv.KeyRange, value []byte) txnOutcome {
+	readOldest := kv.Op{Range: &kv.RangeRequest{Keys: queue, SortBy: kv.FieldCreateRevision, Limit: 1, KeysOnly: true, SkipCount: true}}
 	txn := &kv.TxnRequest{
 		If:   []kv.Compare{compareCreateRevision(absent, 0)},
-		Then: append([]kv.Op{{Put: &kv.PutRequest{Key: e.key.Key, Value: value.data, Lease: e.lease.GetID()}}}, extra...),
-		Else: []kv.Op{{Range: &kv.RangeRequest{Keys: e.key, CountOnly: true}}},
+		Then: []kv.Op{{Put: &kv.PutRequest{Key: e.key.Key, Value: value, Lease: e.lease.GetID()}}, readOldest},
+		Else: []kv.Op{e.buildCount(), readOldest},
 	}
 	for {
-		floor := e.lease.GetClient().GetFloor()
 		outcome := e.executeTxn(txn)
 		if outcome.hasSucceeded() {
 			e.token = outcome.revision
-			getTokenHistory(e.lease).recordToken(e.key.Key, e.token)
 			return outcome
 		}
 		// An existing key is never adopted: after a restore, its create revision may be the token of a lost history.
 		shouldRepeat := false
 		if errors.Is(outcome.err, kv.ErrUnknownOutcome) {
-			err := e.deleteOwnerlessKey(&unresolvedPut{value, floor})
+			err := e.deleteOwnKey()
 			shouldRepeat = err == nil || errors.Is(err, errForeignKey)
 		} else if outcome.err == nil && outcome.result.Results[0].Range.Count > 0 {
-			err := e.deleteOwnerlessKey(nil)
+			err := e.deleteOwnKey()
 			shouldRepeat, outcome.isKeyForeign = err == nil, errors.Is(err, errForeignKey)
 		}
 		if !shouldRepeat || ctx.Err() != nil {
@@ -131,8 +134,8 @@ func (e *entry) createKey(ctx context.Context, absent kv.KeyRange, value entryVa
 }
 
 // enterQueue is createKey. If ctx ends first, it continues in the background and deletes the key again.
-func (e *entry) enterQueue(ctx context.Context, absent kv.KeyRange, value entryValue, extra ...kv.Op) txnOutcome {
-	pending := startInBackground(func() txnOutcome { return e.createKey(ctx, absent, value, extra) })
+func (e *entry) enterQueue(ctx context.Context, absent, queue kv.KeyRange, value []byte) txnOutcome {
+	pending := startInBackground(func() txnOutcome { return e.createKey(ctx, absent, queue, value) })
 	outcome, isReceived := waitForOutcome(ctx, pending)
 	if !isReceived {
 		e.isLeaving.Store(true)
@@ -148,10 +151,12 @@ func (e *entry) enterQueue(ctx context.Context, absent kv.KeyRange, value entryV
 // deleteKey deletes the key that createKey wrote, and releases e.
 func (e *entry) deleteKey() txnOutcome {
 	defer e.release()
-	outcome := e.executeTxn(e.buildDelete(e.token))
+	txn := e.buildDelete(compareCreateRevision(e.key, e.token))
 	// A restore that has lost this key may have revived an earlier one.
-	if errors.Is(outcome.err, kv.ErrUnknownOutcome) || outcome.err == nil && !outcome.result.Succeeded {
-		_ = e.deleteOwnerlessKey(nil)
+	txn.Else = []kv.Op{{Txn: e.buildDelete(e.buildOwnershipCompare())}}
+	outcome := e.executeTxn(txn)
+	if errors.Is(outcome.err, kv.ErrUnknownOutcome) {
+		e.executeUntilResolved(txn)
 	}
 	return outcome
 }
@@ -163,95 +168,68 @@ func (e *entry) leaveQueue(ctx context.Context) txnOutcome {
 	return outcome
 }
 
-// unresolvedPut is a put with an unknown outcome, which was sent after the revision floor.
-type unresolvedPut struct {
-	entryValue
-	floor kv.Revision
-}
-
-// deleteOwnerlessKey deletes the key if this Lease has written it, or may have with put, which can be nil.
-// Otherwise it returns errForeignKey. It gives up if the lease ends, which deletes the key too.
-func (e *entry) deleteOwnerlessKey(put *unresolvedPut) error {
-	lifetime := e.lease.GetLifetime()
-	for {
-		stored, _, err := e.lease.GetClient().Get(lifetime, string(e.key.Key))
-		if err != nil || stored == nil {
-			return err
-		}
-		history := getTokenHistory(e.lease)
-		matchesPut := put != nil && stored.CreateRevision > put.floor && bytes.Equal(stored.Value, put.data)
-		if !matchesPut && stored.CreateRevision > history.getLastToken(e.key.Key) {
-			return errForeignKey
-		}
-		if !matchesPut || !put.isUnique {
-			if err := e.confirmGrant(); err != nil {
-				return err
-			}
-		}
-		history.recordToken(e.key.Key, stored.CreateRevision)
-		if err := e.executeTxn(e.buildDelete(stored.CreateRevision)).err; !errors.Is(err, kv.ErrUnknownOutcome) {
-			return err
-		}
+// buildOwnershipCompare returns a compare that holds if the key exists and this Lease has written it.
+func (e *entry) buildOwnershipCompare() kv.Compare {
+	tag := getTag(e.lease)
+	if strings.Contains(string(e.key.Key), tag) {
+		return kv.Compare{Keys: e.key, Field: kv.FieldCreateRevision, Operator: kv.Greater}
 	}
+	return kv.Compare{Keys: e.key, Field: kv.FieldValue, Operator: kv.Equal, Value: []byte(tag)}
 }
 
-// deleteRevivedKey deletes stored if lease has written it and no contender uses it, and reports whether it is gone.
+// deleteOwnKey deletes the key if this Lease has written it. It returns errForeignKey if another writer's remains.
+func (e *entry) deleteOwnKey() error {
+	txn := e.buildDelete(e.buildOwnershipCompare())
+	txn.Else = []kv.Op{e.buildCount()}
+	outcome := e.executeUntilResolved(txn)
+	if outcome.err == nil && !outcome.result.Succeeded && outcome.result.Results[0].Range.Count > 0 {
+		return errForeignKey
+	}
+	return outcome.err
+}
+
+// deleteRevivedKey deletes key if the lease has written it and no contender uses it, and reports whether it is gone.
 // If ctx ends first, it continues in the background.
-func deleteRevivedKey(ctx context.Context, lease *client.Lease, stored kv.KeyValue) (isGone bool) {
-	if stored.CreateRevision > getTokenHistory(lease).getLastToken(stored.Key) {
+func (c *claim) deleteRevivedKey(ctx context.Context, key []byte) (isGone bool) {
+	suffix, hasLease := strings.CutPrefix(string(key), formatStockKey(c.lease, c.name))
+	if !hasLease || suffix != "" && suffix[0] != '-' {
 		return false
 	}
-	e, isReserved := reserveKey(lease, string(stored.Key))
+	e, isReserved := reserveKey(c.lease, string(key))
 	if !isReserved {
 		return false
 	}
 	e.isLeaving.Store(true)
 	outcome, _ := waitForOutcome(ctx, startInBackground(func() txnOutcome {
 		defer e.release()
-		return txnOutcome{err: e.deleteOwnerlessKey(nil)}
+		return txnOutcome{err: e.deleteOwnKey()}
 	}))
 	return outcome.err == nil
 }
 
-// confirmGrant returns nil if the store still has the lease, so that no later one with its ID can have written the key.
-func (e *entry) confirmGrant() error {
-	lifetime, renewal := e.lease.GetLifetime(), &kv.Request{Renew: &kv.RenewRequest{IDs: []kv.LeaseID{e.lease.GetID()}}}
-	// A renewal that arrives late would keep the lease after its holder has exited.
-	if e.isGrantStored(lifetime) {
-		return context.Cause(lifetime)
-	}
-	for {
-		// A reply that describes another grant ends lifetime.
-		if _, err := e.lease.GetClient().Do(lifetime, renewal); err == nil || !wakeup.Sleep(lifetime, keyCheckInterval) {
-			return context.Cause(lifetime)
-		}
-	}
+func (e *entry) buildCount() kv.Op {
+	return kv.Op{Range: &kv.RangeRequest{Keys: e.key, CountOnly: true}}
 }
 
-// isGrantStored reads the lease, which does not restart its TTL. It returns false if lifetime ends first.
-func (e *entry) isGrantStored(lifetime context.Context) bool {
-	inspection := &kv.Request{InspectLease: &kv.InspectLeaseRequest{ID: e.lease.GetID()}}
-	for {
-		if response, err := e.lease.GetClient().Do(lifetime, inspection); err == nil {
-			return slices.ContainsFunc(response.Leases, func(stored kv.Lease) bool {
-				return leaseinfo.MatchesGrant(stored, leaseinfo.GetGrantID(lifetime), e.lease.GetTTL())
-			})
-		}
-		if !wakeup.Sleep(lifetime, keyCheckInterval) {
-			return false
-		}
-	}
+func (e *entry) buildDelete(condition kv.Compare) *kv.TxnRequest {
+	return &kv.TxnRequest{If: []kv.Compare{condition}, Then: []kv.Op{{Delete: &kv.DeleteRequest{Keys: e.key}}}}
 }
 
-func (e *entry) buildDelete(token kv.Revision) *kv.TxnRequest {
-	return &kv.TxnRequest{If: []kv.Compare{compareCreateRevision(e.key, token)}, Then: []kv.Op{{Delete: &kv.DeleteRequest{Keys: e.key}}}}
+// executeUntilResolved repeats a deletion after each unknown outcome. It gives up if the lease ends, which deletes the key too.
+func (e *entry) executeUntilResolved(deletion *kv.TxnRequest) txnOutcome {
+	for {
+		outcome := e.executeTxn(deletion)
+		if !errors.Is(outcome.err, kv.ErrUnknownOutcome) || !wakeup.Sleep(e.lease.GetLifetime(), retryDelay) {
+			return outcome
+		}
+	}
 }
 
 // executeTxn retries until the client is closed, because a key that nobody owns
 // would block every contender for as long as its lease is renewed.
 func (e *entry) executeTxn(txn *kv.TxnRequest) txnOutcome {
 	// A key that is attached to a later lease with the same ID would outlast this one.
-	expected := &kv.LeaseGrant{ID: e.lease.GetID(), GrantID: leaseinfo.GetGrantID(e.lease.GetLifetime())}
+	expected := &kv.LeaseGrant{ID: e.lease.GetID(), GrantID: leaseinfo.Get(e.lease.GetLifetime()).GrantID}
 	response, err := e.lease.GetClient().Do(context.Background(), &kv.Request{Op: kv.Op{Txn: txn}, ExpectedLease: expected})
 	if err != nil {
 		return txnOutcome{err: err}
@@ -269,6 +247,9 @@ type txnOutcome struct {
 }
 
 func (o txnOutcome) hasSucceeded() bool { return o.err == nil && o.result.Succeeded }
+
+// getOldestKey returns that of the queue after a transaction of createKey that has no error.
+func (o txnOutcome) getOldestKey() kv.KeyValue { return o.result.Results[1].Range.KVs[0] }
 
 func startInBackground(execute func() txnOutcome) <-chan txnOutcome {
 	pending := make(chan txnOutcome, 1)

@@ -3,6 +3,7 @@ package concurrency_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -190,25 +191,6 @@ func TestUnknownOutcomeSparesAConcurrentUserOfTheLeaseID(t *testing.T) {
 	}
 }
 
-func TestUnknownOutcomeSparesAConcurrentCandidateWithTheLeaseID(t *testing.T) {
-	for _, foreignValue := range []string{"other", "equal"} {
-		t.Run(foreignValue+" value", func(t *testing.T) {
-			f := newFixture(t)
-			lease := f.grantLease(time.Hour)
-			election, foreignToken := concurrency.NewElection(lease, "name"), f.site.GetRevision()+1
-			f.replaceNextRequest(buildPut(election.GetKey(), foreignValue, lease))
-			go func() { _, _ = election.Campaign(f.ctx, []byte("equal")) }()
-			clienttest.WaitUntil(t, "Campaign has written", func() bool { return f.site.GetRevision() > foreignToken })
-			leader, _, err := concurrency.GetLeader(f.ctx, lease.GetClient(), "name")
-			if isReplaced, isKnownIssue := leader.CreateRevision != foreignToken, foreignValue == "equal"; isReplaced != isKnownIssue {
-				t.Errorf("GetLeader returned token %d and %v; the other candidate's token is %d", leader.CreateRevision, err, foreignToken)
-			} else if isKnownIssue {
-				t.Skip("expected failure: Campaign has deleted the other candidate's key; see journal/bug-lock-deletes-foreign-key.md")
-			}
-		})
-	}
-}
-
 func TestUnknownOutcomeSparesTheCandidateOfALaterLease(t *testing.T) {
 	f := newFixture(t)
 	lease := f.grantLease(time.Hour)
@@ -216,7 +198,7 @@ func TestUnknownOutcomeSparesTheCandidateOfALaterLease(t *testing.T) {
 	f.replaceNextRequest(
 		&kv.Request{Revoke: &kv.RevokeRequest{ID: lease.GetID()}},
 		&kv.Request{Grant: &kv.GrantRequest{ID: lease.GetID(), TTLSeconds: 3600}},
-		buildPut(election.GetKey(), "equal", lease),
+		buildPut(formatStockKey(lease), "equal", lease),
 	)
 	if _, err := election.Campaign(f.ctx, []byte("equal")); !errors.Is(err, kv.ErrLeaseNotFound) || f.site.GetRevision() != foreignToken {
 		t.Errorf("Campaign returned %v at revision %d, expected ErrLeaseNotFound at %d", err, f.site.GetRevision(), foreignToken)
@@ -356,25 +338,84 @@ func TestCampaignAfterAFailedProclaimWinsAgain(t *testing.T) {
 	}
 }
 
-// This test is expected to fail, and then skips; see journal/bug-campaign-after-loss-blocks.md.
-func TestFormerLeadersResignSparesASharedElection(t *testing.T) {
+func TestUnknownOutcomeSparesAStockCandidateWithTheSameLeaseAndValue(t *testing.T) {
 	f := newFixture(t)
-	election := concurrency.NewElection(f.grantLease(time.Hour), "name")
-	f.requireRevision(election.Campaign(f.ctx, nil))
-	f.site.Execute(&kv.Request{Op: kv.Op{Delete: &kv.DeleteRequest{Keys: kv.SingleKey(election.GetKey())}}})
-	if _, err := election.Proclaim(f.ctx, nil); !errors.Is(err, concurrency.ErrNotHeld) {
-		t.Fatalf("Proclaim returned %v, expected ErrNotHeld", err)
+	lease := f.grantLease(time.Hour)
+	stockToken := f.site.GetRevision() + 1
+	f.replaceNextRequest(buildPut(formatStockKey(lease), "equal", lease))
+	go func() { _, _ = concurrency.NewElection(lease, "name").Campaign(f.ctx, []byte("equal")) }()
+	clienttest.WaitUntil(t, "Campaign has written", func() bool { return f.site.GetRevision() > stockToken })
+	if leader, _, err := concurrency.GetLeader(f.ctx, lease.GetClient(), "name"); leader.CreateRevision != stockToken {
+		t.Errorf("GetLeader returned token %d and %v; the stock candidate's token is %d", leader.CreateRevision, err, stockToken)
 	}
-	result := make(chan error, 1)
-	go func() {
-		_, err := election.Campaign(f.ctx, nil)
-		result <- err
-	}()
-	if err := f.receiveError(result); err != nil {
-		t.Fatalf("the other goroutine's Campaign returned %v", err)
+}
+
+func formatStockKey(lease *client.Lease) string { return fmt.Sprintf("name/%x", int64(lease.GetID())) }
+
+func TestHoldEndsWhenARestoreRevivesItsPredecessor(t *testing.T) {
+	f := newFixture(t)
+	f.requireRevision(concurrency.NewLock(f.grantLease(time.Hour), "name").Lock(f.ctx))
+	lease := f.grantLease(time.Hour)
+	successor := concurrency.NewLock(lease, "name")
+	setLagging := func(isLagging bool) {
+		f.site.SetFaults(clienttest.Source, clienttest.Faults{Lagging: isLagging})
+		f.site.SetFaults(clienttest.Target, clienttest.Faults{Lagging: isLagging})
 	}
-	if _, err := election.Resign(f.ctx); err == nil && election.Err() != nil {
-		t.Skip("expected failure: the former leader's Resign has ended the other goroutine's leadership")
+	// In the history that is lost, the successor reads that its predecessor is gone.
+	setLagging(true)
+	f.site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute func() (*kv.Response, error)) (*kv.Response, error) {
+		response, err := execute()
+		if err == nil && request.Op.Txn != nil && !request.IsWrite() {
+			response.Result.Txn.Results[0].Range.KVs = nil
+		}
+		return response, err
+	})
+	f.requireRevision(successor.Lock(f.ctx))
+	guard := successor.GetGuard()
+	f.site.SetInterceptor(nil)
+	f.site.Put("other", "1")
+	f.site.Execute(&kv.Request{Compact: &kv.CompactRequest{Revision: f.site.Put("other", "2")}})
+	f.site.TrimHistory()
+	setLagging(false)
+	clienttest.WaitUntil(t, "the hold has ended", func() bool { return errors.Is(successor.Err(), concurrency.ErrNotHeld) })
+	clienttest.WaitUntil(t, "the guard fails", func() bool {
+		result, _, err := lease.GetClient().Txn(f.ctx, &kv.TxnRequest{If: []kv.Compare{guard}})
+		return err == nil && !result.Succeeded
+	})
+}
+
+func TestAcquisitionWaitsOutTheLockDelay(t *testing.T) {
+	f := newFixture(t)
+	lease := f.grantLease(time.Hour)
+	var refusalCount atomic.Int64
+	startDelay := func(delay time.Duration) {
+		refusalCount.Store(0)
+		end := time.Now().Add(delay)
+		f.site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute func() (*kv.Response, error)) (*kv.Response, error) {
+			if remaining := time.Until(end); remaining > 0 && request.IsWrite() {
+				refusalCount.Add(1)
+				return nil, &kv.Error{Code: kv.CodeLockDelay, Message: "lock delay", RetryAfter: remaining}
+			}
+			return execute()
+		})
 	}
-	t.Error("the new leadership is intact; remove the known issue")
+	lock := concurrency.NewLock(lease, "lock")
+	startDelay(time.Hour)
+	if _, err := lock.TryLock(f.ctx); !errors.Is(err, kv.ErrLockDelay) {
+		t.Errorf("TryLock returned %v, expected ErrLockDelay", err)
+	}
+	ctx, cancel := context.WithTimeout(f.ctx, time.Second)
+	defer cancel()
+	if _, err := lock.Lock(ctx); !errors.Is(err, context.DeadlineExceeded) || !errors.Is(err, kv.ErrLockDelay) {
+		t.Errorf("Lock returned %v, expected a timeout that names the lock delay", err)
+	}
+	campaign := func(ctx context.Context) (kv.Revision, error) {
+		return concurrency.NewElection(lease, "election").Campaign(ctx, nil)
+	}
+	for _, acquire := range []func(context.Context) (kv.Revision, error){lock.Lock, campaign} {
+		startDelay(500 * time.Millisecond)
+		if f.requireRevision(acquire(f.ctx)); refusalCount.Load() > 1 {
+			t.Errorf("the acquisition was refused %d times, expected it to wait for RetryAfter", refusalCount.Load())
+		}
+	}
 }

@@ -3,8 +3,6 @@ package concurrency
 import (
 	"cmp"
 	"context"
-	"math/rand/v2"
-	"strconv"
 
 	"github.com/zorvanne/cutover/client"
 	"github.com/zorvanne/cutover/kv"
@@ -18,38 +16,36 @@ type Lock struct {
 }
 
 // NewLock returns the lock called name, not yet acquired.
-func NewLock(lease *client.Lease, name string) *Lock { return &Lock{newClaim(lease, name)} }
-
-// Lock waits for the lock, in arrival order, and returns its fencing token.
-// The error matches kv.ErrLeaseNotFound if the lease ends first.
-func (l *Lock) Lock(ctx context.Context) (kv.Revision, error) {
-	return l.acquireHold(ctx, newLockValue())
+func NewLock(lease *client.Lease, name string) *Lock {
+	return &Lock{newClaim(lease, name, formatStockKey(lease, name))}
 }
 
-// newLockValue returns a value that identifies an acquisition's key after an unknown outcome.
-func newLockValue() entryValue {
-	return entryValue{data: strconv.AppendUint(nil, rand.Uint64(), 16), isUnique: true}
+// Lock waits for the lock, in arrival order, and returns its fencing token.
+// The error matches kv.ErrLeaseNotFound if the lease ends first. It waits out the lock delay of a restore.
+func (l *Lock) Lock(ctx context.Context) (kv.Revision, error) {
+	return l.acquireHold(ctx, []byte(getTag(l.lease)))
 }
 
 // TryLock acquires the lock if it has no holder and no waiter, with one transaction
 // that writes nothing on conflict. It returns the fencing token, or ErrLocked and the
 // revision of the conflict. If the lease's validity had lapsed when the reply arrived,
 // the lock is acquired but already lost: Err reports that, and Unlock frees it.
+// During the lock delay of a restore, the error matches kv.ErrLockDelay.
 func (l *Lock) TryLock(ctx context.Context) (kv.Revision, error) {
 	if l.FencingToken() != 0 && l.lease.GetLifetime().Err() == nil {
 		revision, err := l.client.GetRevision(ctx)
 		return revision, cmp.Or(err, ErrLocked)
 	}
-	e, err := reserveEntry(ctx, l.lease, l.name, 0)
+	e, err := l.reserveEntry(ctx, 0)
 	if err != nil {
 		return 0, err
 	}
-	created := e.enterQueue(ctx, l.prefix, newLockValue())
+	created := e.enterQueue(ctx, l.prefix, l.prefix, []byte(getTag(l.lease)))
 	if created.err != nil {
 		return 0, created.err
 	}
 	if !created.result.Succeeded {
-		if l.deleteRevivedHolder(ctx) {
+		if !created.isKeyForeign && l.deleteRevivedKey(ctx, created.getOldestKey().Key) {
 			return l.TryLock(ctx)
 		}
 		return created.revision, ErrLocked
@@ -60,15 +56,6 @@ func (l *Lock) TryLock(ctx context.Context) (kv.Revision, error) {
 		return created.revision, ErrLocked
 	}
 	return e.token, nil
-}
-
-// deleteRevivedHolder is deleteRevivedKey for the oldest key. Unless the lease has used a suffix, createKey has done that already.
-func (l *Lock) deleteRevivedHolder(ctx context.Context) (isGone bool) {
-	if getTokenHistory(l.lease).getLastToken([]byte(formatKey(l.lease, l.name, 1))) == 0 {
-		return false
-	}
-	holder, _, err := GetLeader(ctx, l.client, l.name)
-	return err == nil && deleteRevivedKey(ctx, l.lease, holder)
 }
 
 // Unlock releases the lock and returns the revision of the release. If the key was already

@@ -4,13 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/zorvanne/cutover/client"
+	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
 
 // acquireHold joins the queue of contenders and waits until it is first. It returns the fencing token.
-func (c *claim) acquireHold(ctx context.Context, value entryValue) (kv.Revision, error) {
+func (c *claim) acquireHold(ctx context.Context, value []byte) (kv.Revision, error) {
 	lifetime := c.lease.GetLifetime()
 	waitCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -35,44 +37,53 @@ func (c *claim) acquireHold(ctx context.Context, value entryValue) (kv.Revision,
 }
 
 // joinWithFreeKey calls joinQueue with the first key that no other contender with the lease's ID uses.
-func (c *claim) joinWithFreeKey(ctx context.Context, value entryValue) (*entry, error) {
+// It waits out a lock delay.
+func (c *claim) joinWithFreeKey(ctx context.Context, value []byte) (*entry, error) {
 	for index := 0; ; {
-		e, err := reserveEntry(ctx, c.lease, c.name, index)
+		e, err := c.reserveEntry(ctx, index)
 		if err != nil {
 			return nil, err
 		}
-		if err = c.joinQueue(ctx, e, value); !errors.Is(err, errForeignKey) {
+		switch err := c.joinQueue(ctx, e, value); {
+		case errors.Is(err, errForeignKey):
+			index = e.index + 1
+		case !errors.Is(err, kv.ErrLockDelay):
 			return e, err
+		case !wakeup.Sleep(ctx, max(kv.ConvertError(err).RetryAfter, retryDelay)):
+			return nil, fmt.Errorf("%w: %w", ctx.Err(), err)
 		}
-		index = e.index + 1
 	}
 }
 
 // joinQueue creates the key of e and waits until it is first. After a failure it deletes the key.
-func (c *claim) joinQueue(ctx context.Context, e *entry, value entryValue) error {
-	readFirst := kv.Op{Range: &kv.RangeRequest{Keys: c.prefix, SortBy: kv.FieldCreateRevision, Limit: 1, KeysOnly: true, SkipCount: true}}
-	created := e.enterQueue(ctx, e.key, value, readFirst)
+func (c *claim) joinQueue(ctx context.Context, e *entry, value []byte) error {
+	created := e.enterQueue(ctx, e.key, c.prefix, value)
 	if created.isKeyForeign {
 		return errForeignKey
 	}
 	if !created.hasSucceeded() {
 		return cmp.Or(created.err, error(kv.NewError(kv.CodeLeaseNotFound, "key %q exists, and its lease ended before it could be replaced", e.key.Key)))
 	}
-	err := c.waitUntilFirst(ctx, e, created.result.Results[1].Range.KVs[0].CreateRevision == e.token)
+	err := c.waitUntilFirst(ctx, e, created.getOldestKey().CreateRevision == e.token)
 	if err != nil {
 		e.leaveQueue(ctx)
 	}
 	return err
 }
 
-// waitUntilFirst begins the hold once one revision has the contender's key and no older one, and the lease is valid.
-func (c *claim) waitUntilFirst(ctx context.Context, e *entry, isFirst bool) error {
-	readPredecessor := &kv.TxnRequest{
+// readPredecessor fails its compare if the key of e is gone. Otherwise its result has the next older key, if any.
+func (c *claim) readPredecessor(ctx context.Context, e *entry) (*kv.TxnResponse, kv.Revision, error) {
+	return c.client.Txn(ctx, &kv.TxnRequest{
 		If: []kv.Compare{compareCreateRevision(e.key, e.token)},
 		Then: []kv.Op{{Range: &kv.RangeRequest{
-			Keys: c.prefix, MaxCreateRevision: e.token - 1, SortBy: kv.FieldCreateRevision, Descending: true, Limit: 1, KeysOnly: true, SkipCount: true,
+			Keys: c.prefix, MaxCreateRevision: e.token - 1, SortBy: kv.FieldCreateRevision,
+			Descending: true, Limit: 1, KeysOnly: true, SkipCount: true,
 		}}},
-	}
+	})
+}
+
+// waitUntilFirst begins the hold once one revision has the contender's key and no older one, and the lease is valid.
+func (c *claim) waitUntilFirst(ctx context.Context, e *entry, isFirst bool) error {
 	for seenRevision := e.token; ; {
 		if isFirst {
 			if validity := c.lease.GetValidity(); c.lease.Err() == nil && validity.Err() == nil && c.beginHold(validity, e, seenRevision) {
@@ -85,7 +96,7 @@ func (c *claim) waitUntilFirst(ctx context.Context, e *entry, isFirst bool) erro
 				return err
 			}
 		}
-		result, revision, err := c.client.Txn(ctx, readPredecessor)
+		result, revision, err := c.readPredecessor(ctx, e)
 		if err != nil {
 			return err
 		}
@@ -94,7 +105,7 @@ func (c *claim) waitUntilFirst(ctx context.Context, e *entry, isFirst bool) erro
 		}
 		seenRevision = revision
 		predecessors := result.Results[0].Range.KVs
-		if isFirst = len(predecessors) == 0; isFirst || deleteRevivedKey(ctx, c.lease, predecessors[0]) {
+		if isFirst = len(predecessors) == 0; isFirst || c.deleteRevivedKey(ctx, predecessors[0].Key) {
 			continue
 		}
 		err = waitForEvent(ctx, c.client, kv.KeyRange{Key: predecessors[0].Key}, client.WatchOptions{StartRevision: revision + 1, SkipPuts: true})

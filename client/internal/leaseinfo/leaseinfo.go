@@ -3,25 +3,25 @@ package leaseinfo
 
 import (
 	"context"
-	"time"
+	"fmt"
+	"math/rand/v2"
 
 	"github.com/zorvanne/cutover/kv"
 )
 
-type grantIDKey struct{}
+// Info describes one client.Lease.
+type Info struct {
+	GrantID kv.GrantID
+	// Tag is random text that no other user of the lease's ID writes.
+	Tag string
+}
+
+type infoKey struct{}
 
 // NewContext returns the parent of the lifetime of a lease with grantID.
 func NewContext(grantID kv.GrantID) context.Context {
-	return context.WithValue(context.Background(), grantIDKey{}, grantID)
+	return context.WithValue(context.Background(), infoKey{}, Info{GrantID: grantID, Tag: fmt.Sprintf("%016x", rand.Uint64())})
 }
 
-// GetGrantID returns the GrantID of the lease with lifetime.
-func GetGrantID(lifetime context.Context) kv.GrantID {
-	return lifetime.Value(grantIDKey{}).(kv.GrantID)
-}
-
-// MatchesGrant reports whether stored, from a reply, is the lease that was granted with grantID and ttl. A missing lease has TTL 0.
-// Before feature version 3, only the TTL can reveal a later lease with the same ID.
-func MatchesGrant(stored kv.Lease, grantID kv.GrantID, ttl time.Duration) bool {
-	return stored.GrantID == grantID && time.Duration(stored.TTLSeconds)*time.Second == ttl
-}
+// Get returns the Info of the lease with lifetime.
+func Get(lifetime context.Context) Info { return lifetime.Value(infoKey{}).(Info) }
