@@ -84,13 +84,14 @@ type Status struct {
 	Serving bool
 	// Assignment names the cluster that the client's group should use.
 	Assignment kv.Assignment
-	// Keyspace identifies the data that the client found at its start. It uses no cluster that holds another.
+	// Keyspace is Config.Keyspace, or else the one that the client found at its start. It uses no cluster that holds another.
 	Keyspace kv.KeyspaceID
 }
 
 // New returns a client once it has a session on a node that holds data. It tries
 // every endpoint until ctx ends. ctx has no effect after New returns.
-// If the two clusters answer with different keyspaces, the error matches ErrKeyspaceMismatch.
+// The error matches ErrKeyspaceMismatch if the clusters answer with different keyspaces, or, with
+// Config.Keyspace, if one answers with another and none with that.
 func New(ctx context.Context, config Config) (*Client, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
@@ -114,6 +115,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 		endpointTotal += len(cluster.Endpoints)
 	}
 	c.router = route.New(endpointCounts, rand.Uint64())
+	c.router.PinKeyspace(config.Keyspace)
 
 	c.mutex.Lock()
 	c.stepTimer = time.AfterFunc(time.Hour, c.handleStepTimer)
@@ -123,6 +125,9 @@ func New(ctx context.Context, config Config) (*Client, error) {
 			err = c.sessionErr
 		} else if c.changed.wait(ctx, &c.mutex) != nil {
 			err = fmt.Errorf("no endpoint is serving: %w", c.explainWait(ctx.Err()))
+			if c.countForeignClusters() > 0 {
+				err = fmt.Errorf("%w: %w", ErrKeyspaceMismatch, err)
+			}
 		}
 	}
 	err = cmp.Or(c.startErr, err)

@@ -25,6 +25,9 @@ type Cluster struct {
 type Config struct {
 	// Clusters lists one cluster, or the source and the target of a migration, in any order.
 	Clusters []Cluster
+	// Keyspace is the id that "cutover init" and "cutover status" print. The client uses no cluster that holds another.
+	// With 0 it adopts the first that it sees, which may be that of a cluster that was erased and initialized again.
+	Keyspace kv.KeyspaceID
 	// Group names the client group, which is the unit that a migration moves. It is UTF-8 text of
 	// at most kv.MaxGroupNameBytes, other than kv.AllGroups. Empty means kv.DefaultGroup.
 	Group string

@@ -9,7 +9,7 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// ErrKeyspaceMismatch is returned by New if the configured clusters hold different keyspaces.
+// ErrKeyspaceMismatch is returned by New if the configured clusters hold different keyspaces, or not Config.Keyspace.
 var ErrKeyspaceMismatch = errors.New("the endpoints hold different keyspaces")
 
 // clusterRefusal is why the client does not use a cluster that answers.
@@ -32,9 +32,14 @@ func (c *Client) checkNotice(s *session, notice kv.Notice) error {
 		}
 		return nil
 	}
-	refusal.err = fmt.Errorf("%w: cluster %s at %s holds keyspace %d, but the client found keyspace %d on %s",
-		ErrKeyspaceMismatch, notice.Cluster, s.address, notice.Keyspace, c.router.GetKeyspace(), c.keyspaceOrigin)
-	if !c.router.HasStarted() {
+	expected := fmt.Sprintf("the client found keyspace %d on %s", c.router.GetKeyspace(), c.keyspaceOrigin)
+	if c.config.Keyspace != 0 {
+		expected = fmt.Sprintf("the configuration pins keyspace %d", c.config.Keyspace)
+	}
+	refusal.err = fmt.Errorf("%w: cluster %s at %s holds keyspace %d, but %s",
+		ErrKeyspaceMismatch, notice.Cluster, s.address, notice.Keyspace, expected)
+	// With a pin, the other cluster may still be the right one.
+	if !c.router.HasStarted() && (c.config.Keyspace == 0 || c.countForeignClusters() == len(c.config.Clusters)) {
 		c.startErr = refusal.err
 	} else if refusal.loggedKeyspace != notice.Keyspace {
 		refusal.loggedKeyspace = notice.Keyspace
@@ -43,4 +48,13 @@ func (c *Client) checkNotice(s *session, notice kv.Notice) error {
 		c.goroutines.Go(func() { logger.Error("refusing a cluster that holds another keyspace", "error", err) })
 	}
 	return refusal.err
+}
+
+func (c *Client) countForeignClusters() (clusterCount int) {
+	for _, refusal := range c.refusals {
+		if errors.Is(refusal.err, ErrKeyspaceMismatch) {
+			clusterCount++
+		}
+	}
+	return clusterCount
 }

@@ -151,3 +151,29 @@ func TestStartOnEmptyClustersNamesInit(t *testing.T) {
 	_, err := client.New(ctx, site.GetConfig())
 	requireText(t, err, "cutover init")
 }
+
+func TestPinnedClientUsesOnlyItsKeyspace(t *testing.T) {
+	t.Parallel()
+	site := clienttest.StartSite(t)
+	config := site.GetConfig()
+	config.Keyspace, config.Logger = clienttest.Keyspace, slog.New(slog.DiscardHandler)
+	requestCount := countRequests(site, clienttest.Source)
+	site.SetFaults(clienttest.Source, clienttest.Faults{Foreign: true})
+
+	if status := clienttest.StartClient(t, config).GetStatus(); status.ClusterIndex != clienttest.Target {
+		t.Errorf("the client has status %+v, expected it to use the target", status)
+	}
+	site.SetFaults(clienttest.Target, clienttest.Faults{Foreign: true})
+	ctx := clienttest.NewContext(t)
+	if _, err := client.New(ctx, config); !errors.Is(err, client.ErrKeyspaceMismatch) || ctx.Err() != nil {
+		t.Errorf("New returned %v with two foreign clusters, expected ErrKeyspaceMismatch at once", err)
+	}
+	for _, node := range site.Nodes[clienttest.Target] {
+		node.Kill()
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	if _, err := client.New(ctx, config); !errors.Is(err, client.ErrKeyspaceMismatch) || requestCount.Load() != 0 {
+		t.Errorf("New returned %v after %d requests with an unreachable target, expected ErrKeyspaceMismatch after none", err, requestCount.Load())
+	}
+}

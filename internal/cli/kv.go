@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -25,6 +26,7 @@ type kvFlags struct {
 	endpoints []string
 	protocol  string
 	group     string
+	keyspace  uint64
 	timeout   time.Duration
 	json      bool
 }
@@ -48,6 +50,7 @@ func newKVCommand() *cobra.Command {
 	set.StringSliceVar(&flags.endpoints, "endpoints", nil, "comma-separated `ADDRESSES` of one cluster, instead of --plan")
 	set.StringVar(&flags.protocol, "protocol", "", "protocol of --endpoints: v1 or v2")
 	set.StringVar(&flags.group, "group", "", "client group to route with (default: the site's first group)")
+	set.Uint64Var(&flags.keyspace, "keyspace", 0, "use no cluster whose keyspace has another `ID` (default: the site's keyspace in the plan)")
 	set.DurationVar(&flags.timeout, "timeout", 10*time.Second, "timeout for connecting and for each request")
 	set.BoolVar(&flags.json, "json", false, "print one JSON object a line")
 	addIdentityFlag(set)
@@ -56,7 +59,7 @@ func newKVCommand() *cobra.Command {
 }
 
 func (f *kvFlags) buildConfig(command *cobra.Command) (client.Config, error) {
-	config := client.Config{Group: f.group}
+	config := client.Config{Group: f.group, Keyspace: kv.KeyspaceID(f.keyspace)}
 	switch {
 	case f.timeout <= 0:
 		return config, fmt.Errorf("--timeout is %v; it must be positive", f.timeout)
@@ -81,6 +84,7 @@ func (f *kvFlags) buildConfig(command *cobra.Command) (client.Config, error) {
 	for _, cluster := range []plan.Cluster{site.Source, site.Target} {
 		config.Clusters = append(config.Clusters, client.Cluster{Protocol: cluster.Version.String(), Endpoints: cluster.Endpoints, Name: cluster.Name})
 	}
+	config.Keyspace = cmp.Or(config.Keyspace, site.Keyspace)
 	if config.Group == "" && len(site.Groups) > 0 {
 		config.Group = site.Groups[0]
 	}

@@ -3,36 +3,51 @@ package cli
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/zorvanne/cutover/client"
+	"github.com/zorvanne/cutover/internal/base/bootclock"
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 )
 
-// A stopped `kv lock` cannot report that its lease has lapsed, so it sends each deadline to
-// the supervisor in advance, through a pipe, as a reading of the system's monotonic clock.
+// A stopped `kv lock` cannot report that its lease is about to lapse, so it sends
+// the times of the signals to the supervisor in advance, through a pipe.
 
-const deadlinePollInterval = 50 * time.Millisecond
+const (
+	// deadlinePollInterval is below the 100 ms or more by which a lease's deadline precedes its expiry.
+	// The times are polled because Go's timers do not count a suspend.
+	deadlinePollInterval = 20 * time.Millisecond
+	// SIGTERM precedes the deadline by at most this fraction of the TTL. With a TTL of 5 s, a renewal may then take 2 s.
+	terminationDelayDivisor = 5
+)
 
-func readMonotonicClock() time.Duration {
-	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // It fails only for an invalid clock or address.
-	return time.Duration(now.Nano())
+var errLeaseEnding = errors.New("no renewal of the lock's lease was confirmed in time, so the command was terminated")
+
+// signalSchedule holds the readings of bootclock.GetUptime at which a command is signalled, unless its lease is renewed.
+type signalSchedule struct{ TerminateAt, KillAt time.Duration }
+
+// newSignalSchedule leaves SIGKILL at the lease's deadline, before which no other holder can begin.
+func newSignalSchedule(lease *client.Lease) signalSchedule {
+	killAt := bootclock.GetUptime() + time.Until(lease.GetDeadline())
+	return signalSchedule{TerminateAt: killAt - min(lockTerminationDelay, lease.GetTTL()/terminationDelayDivisor), KillAt: killAt}
 }
 
-// sendDeadlines writes each new result of getDeadline to pipe, and closes that when ctx ends.
-func sendDeadlines(ctx context.Context, pipe io.WriteCloser, getDeadline func() time.Time) {
+// sendSchedules writes the schedule to pipe after each renewal of lease, and closes that when ctx ends.
+func sendSchedules(ctx context.Context, pipe io.WriteCloser, lease *client.Lease) {
 	defer pipe.Close()
 	var sent time.Time
 	for {
-		if deadline := getDeadline(); !deadline.Equal(sent) {
-			if sent = deadline; binary.Write(pipe, binary.NativeEndian, readMonotonicClock()+time.Until(deadline)) != nil {
+		if deadline := lease.GetDeadline(); !deadline.Equal(sent) {
+			sent = deadline
+			if binary.Write(pipe, binary.NativeEndian, newSignalSchedule(lease)) != nil {
 				return
 			}
 		}
@@ -42,27 +57,43 @@ func sendDeadlines(ctx context.Context, pipe io.WriteCloser, getDeadline func() 
 	}
 }
 
-// followDeadlines returns a context that ends with client.ErrLeaseLapsed at the latest deadline from the pipe with the given descriptor.
-func followDeadlines(ctx context.Context, descriptorText string) (context.Context, error) {
+// followSchedules reads the pipe with the given descriptor. It returns a context that ends
+// with errLeaseEnding at the latest TerminateAt, and a function that reports whether KillAt has passed.
+func followSchedules(ctx context.Context, descriptorText string) (_ context.Context, isKillDue func() bool, _ error) {
 	descriptor, err := strconv.Atoi(descriptorText)
 	if err != nil {
-		return nil, fmt.Errorf("parse the deadline descriptor: %w", err)
+		return nil, nil, fmt.Errorf("parse the deadline descriptor: %w", err)
 	}
 	unix.CloseOnExec(descriptor)
 	pipe := os.NewFile(uintptr(descriptor), "deadline pipe")
-	var deadline time.Duration
-	if err := binary.Read(pipe, binary.NativeEndian, &deadline); err != nil {
-		return nil, fmt.Errorf("read the lease's deadline: %w", err)
+	var latest atomic.Pointer[signalSchedule]
+	readSchedule := func() error {
+		schedule := new(signalSchedule)
+		err := binary.Read(pipe, binary.NativeEndian, schedule)
+		if err == nil {
+			latest.Store(schedule)
+		}
+		return err
 	}
-	if deadline <= readMonotonicClock() {
-		return nil, client.ErrLeaseLapsed
+	if err := readSchedule(); err != nil {
+		return nil, nil, fmt.Errorf("read the lease's deadline: %w", err)
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	timer := time.AfterFunc(deadline-readMonotonicClock(), func() { cancel(client.ErrLeaseLapsed) })
+	isTerminationDue := func() bool { return bootclock.GetUptime() >= latest.Load().TerminateAt }
+	if isTerminationDue() {
+		return nil, nil, client.ErrLeaseLapsed
+	}
 	go func() {
-		for binary.Read(pipe, binary.NativeEndian, &deadline) == nil {
-			timer.Reset(deadline - readMonotonicClock())
+		for err := error(nil); err == nil; {
+			err = readSchedule()
 		}
 	}()
-	return ctx, nil
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		for wakeup.Sleep(ctx, deadlinePollInterval) {
+			if isTerminationDue() {
+				cancel(errLeaseEnding)
+			}
+		}
+	}()
+	return ctx, func() bool { return bootclock.GetUptime() >= latest.Load().KillAt }, nil
 }

@@ -24,7 +24,8 @@ func newKVLockCommand(flags *kvFlags) *cobra.Command {
 		Short: "Hold a lock until interrupted, or while a command runs",
 		Long: "Acquire a lock, print its fencing token, and hold it until interrupted.\n\n" +
 			"With COMMAND, hold the lock while it runs, with the token in $CUTOVER_FENCING_TOKEN.\n" +
-			"If the lock is lost, COMMAND and its descendants get SIGTERM, then SIGKILL, and this command fails.",
+			"If the lock is lost, COMMAND and its descendants get SIGTERM, then SIGKILL, and this command fails.\n" +
+			"If the lease is not renewed, both signals precede its expiry.",
 		Example: "  cutover kv lock /locks/backup --plan plan.yaml\n" +
 			"  cutover kv lock /locks/backup --no-wait --plan plan.yaml -- ./backup.sh",
 		Args: cobra.MinimumNArgs(1),
@@ -88,7 +89,7 @@ func (f *kvFlags) holdLock(command *cobra.Command, lease *client.Lease, lock *co
 		}
 	default:
 		environment := append(os.Environ(), fmt.Sprintf("CUTOVER_FENCING_TOKEN=%d", token))
-		if err = runSupervised(ctx, command, childArguments, environment, lease.GetDeadline); err != nil {
+		if err = runSupervised(ctx, command, childArguments, environment, lease); err != nil {
 			err = fmt.Errorf("command %s: %w", childArguments[0], err)
 		}
 	}

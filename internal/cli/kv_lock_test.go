@@ -117,7 +117,7 @@ func TestTerminationOfDescendantsHasATimeout(t *testing.T) {
 			if elapsed := time.Since(start); elapsed > supervisorTimeout {
 				t.Fatalf("a descendant that survives SIGKILL was still signalled after %v", elapsed)
 			}
-		})
+		}, func() bool { return false })
 	})
 }
 
@@ -155,5 +155,28 @@ func checkLockOutlastsCommand(t *testing.T, killsSupervisor bool) {
 	}
 	if err := holder.Wait(); syscall.Kill(commandID, syscall.SIGKILL) == nil {
 		t.Errorf("kv lock released the lock and exited with error %v while its command ran", err)
+	}
+}
+
+func TestLockCommandIsKilledBeforeItsLeaseCanExpire(t *testing.T) {
+	testsupport.SkipIfShort(t)
+	f := startKVFixture(t, "v2")
+	const script = `trap 'echo terminated' TERM; echo $$; while :; do sleep 0.05; done`
+	arguments := slices.Concat([]string{"kv"}, f.flags, []string{"lock", "/lock", "--ttl", "5s", "--", "sh", "-c", script})
+	holder := exec.CommandContext(f.ctx, os.Args[0], arguments...)
+	output, err := holder.StdoutPipe()
+	testsupport.RequireNoError(t, err)
+	testsupport.RequireNoError(t, holder.Start())
+	var commandID int
+	_, err = fmt.Fscan(output, &commandID)
+	testsupport.RequireNoError(t, err)
+	testsupport.RequireNoError(t, holder.Process.Signal(syscall.SIGSTOP))
+
+	if _, err := f.runCommand("", "lock", "/lock", "--", "sh", "-c", fmt.Sprint("! kill -0 ", commandID)); err != nil {
+		t.Errorf("the next holder failed with %v, expected that the first one's command had ended", err)
+	}
+	testsupport.RequireNoError(t, holder.Process.Signal(syscall.SIGCONT))
+	if rest, _ := io.ReadAll(output); holder.Wait() == nil || string(rest) != "terminated\n" {
+		t.Errorf("the command printed %q, expected SIGTERM before SIGKILL, and a failure of kv lock", rest)
 	}
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,9 +37,9 @@ const (
 	signalExitBase = 128
 )
 
-// runSupervised runs arguments with the streams of command. If ctx or this process ends first, or the
-// latest result of getDeadline passes while this process is stopped, all their processes are terminated.
-func runSupervised(ctx context.Context, command *cobra.Command, arguments, environment []string, getDeadline func() time.Time) error {
+// runSupervised runs arguments with the streams of command. If ctx or this process ends first, or lease
+// is about to lapse, all their processes are terminated. They are killed before it can expire, also if this process is stopped.
+func runSupervised(ctx context.Context, command *cobra.Command, arguments, environment []string, lease *client.Lease) error {
 	if _, err := exec.LookPath(arguments[0]); err != nil {
 		return err
 	}
@@ -51,9 +52,10 @@ func runSupervised(ctx context.Context, command *cobra.Command, arguments, envir
 		return err
 	}
 	defer reader.Close()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go sendDeadlines(ctx, writer, getDeadline)
+	// The renewals continue while an interrupted command ends.
+	sendCtx, stopSending := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopSending()
+	go sendSchedules(sendCtx, writer, lease)
 	supervisor := exec.CommandContext(ctx, ownExecutable, append([]string{"kv", supervisorName, fmt.Sprint(reader.Fd()), "--"}, arguments...)...)
 	supervisor.Stdin, supervisor.Stdout, supervisor.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
 	supervisor.Env = environment
@@ -67,7 +69,7 @@ func runSupervised(ctx context.Context, command *cobra.Command, arguments, envir
 		// A killed supervisor has left the command's processes to this one.
 		reaped := make(chan struct{})
 		go reapChildren(0, nil, reaped)
-		terminateDescendants(reaped, signalDescendants)
+		terminateDescendants(reaped, signalDescendants, func() bool { return lease.Err() != nil })
 		<-reaped // Any of them may be the command itself.
 	}
 	return err
@@ -82,15 +84,16 @@ func newKVSupervisorCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) error {
 			// A crash must end with a signal, or `kv lock` would take it for the command's exit.
 			debug.SetTraceback("crash")
-			ctx, err := followDeadlines(command.Context(), arguments[0])
+			ctx, isKillDue, err := followSchedules(command.Context(), arguments[0])
 			if err != nil {
 				return err
 			}
 			ctx, stop := notifyOfTerminalSignals(ctx)
-			exitCode, err := superviseCommand(ctx, arguments[1:])
-			if exitCode == 0 && errors.Is(context.Cause(ctx), client.ErrLeaseLapsed) {
+			exitCode, err := superviseCommand(ctx, arguments[1:], isKillDue)
+			if errors.Is(context.Cause(ctx), errLeaseEnding) {
+				printError(os.Stderr, errLeaseEnding)
 				// `kv lock` may have seen a renewal just in time, and must not report a terminated command as complete.
-				exitCode = signalExitBase + int(syscall.SIGTERM)
+				exitCode = cmp.Or(exitCode, signalExitBase+int(syscall.SIGTERM))
 			}
 			if stop(); err == nil {
 				os.Exit(exitCode)
@@ -127,7 +130,7 @@ func becomeSubreaper() error {
 }
 
 // superviseCommand leaves the command's descendants running only if it succeeds, as after starting a daemon.
-func superviseCommand(ctx context.Context, arguments []string) (exitCode int, _ error) {
+func superviseCommand(ctx context.Context, arguments []string, isKillDue func() bool) (exitCode int, _ error) {
 	if err := becomeSubreaper(); err != nil {
 		return 0, err
 	}
@@ -151,10 +154,10 @@ func superviseCommand(ctx context.Context, arguments []string) (exitCode int, _ 
 				case <-time.After(lockTerminationDelay):
 				}
 			}
-			terminateDescendants(reaped, signalDescendants)
+			terminateDescendants(reaped, signalDescendants, isKillDue)
 		}
 	case <-ctx.Done():
-		terminateDescendants(reaped, signalDescendants)
+		terminateDescendants(reaped, signalDescendants, isKillDue)
 		status = <-statuses
 	}
 	return getExitCode(status), nil
@@ -182,18 +185,21 @@ func reapChildren(commandID int, statuses chan<- syscall.WaitStatus, reaped chan
 	}
 }
 
-func terminateDescendants(reaped <-chan struct{}, sendSignal func(syscall.Signal)) {
+// terminateDescendants sends SIGKILL lockTerminationDelay after SIGTERM, or earlier once isKillDue returns true.
+func terminateDescendants(reaped <-chan struct{}, sendSignal func(syscall.Signal), isKillDue func() bool) {
 	sendSignal(syscall.SIGTERM)
 	timeout := time.After(supervisorTimeout)
-	for delay := lockTerminationDelay; ; delay = killInterval {
+	for terminatedAt := time.Now(); ; {
 		select {
 		case <-reaped:
 			return
 		case <-timeout:
 			printError(os.Stderr, fmt.Errorf("some of the command's processes still run %v after SIGTERM; they may belong to another user", supervisorTimeout))
 			return
-		case <-time.After(delay):
-			sendSignal(syscall.SIGKILL)
+		case <-time.After(killInterval):
+			if time.Since(terminatedAt) >= lockTerminationDelay || isKillDue() {
+				sendSignal(syscall.SIGKILL)
+			}
 		}
 	}
 }

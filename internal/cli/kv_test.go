@@ -146,3 +146,7 @@ func TestKVCommandsRejectInvalidFlags(t *testing.T) {
 	f.requireError("neither may be negative", "watch", "key", "--revision", "-1")
 	f.requireError("unknown command", "list")
 }
+
+func TestKVRefusesAnotherKeyspaceThanItsPin(t *testing.T) {
+	startKVFixture(t, "v1").requireError("but the configuration pins keyspace 7", "put", "key", "value", "--keyspace", "7")
+}

@@ -33,6 +33,8 @@ func (p SitePlan) ListDifferences(next SitePlan) []string {
 // formatFields returns each value by its path in the file. It reads the YAML form, so no field can be left out.
 func (p SitePlan) formatFields() map[string]string {
 	p.Settings = p.ApplyDefaults()
+	// The orchestrator neither uses nor stores the pin.
+	p.Keyspace = 0
 	var root yaml.Node
 	if err := root.Encode(p); err != nil {
 		return map[string]string{"plan": err.Error()}

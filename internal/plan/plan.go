@@ -32,10 +32,12 @@ type Plan struct {
 
 // Site is one keyspace and the two clusters that it moves between.
 type Site struct {
-	Name    string   `yaml:"name" json:"name"`
-	Source  Cluster  `yaml:"source" json:"source"`
-	Target  Cluster  `yaml:"target" json:"target"`
-	Bridges []Bridge `yaml:"bridges" json:"bridges"`
+	Name string `yaml:"name" json:"name"`
+	// Keyspace, unless 0, is the only one that gateways and the kv commands use. It is no part of the running plan.
+	Keyspace kv.KeyspaceID `yaml:"keyspace,omitempty" json:"-"`
+	Source   Cluster       `yaml:"source" json:"source"`
+	Target   Cluster       `yaml:"target" json:"target"`
+	Bridges  []Bridge      `yaml:"bridges" json:"bridges"`
 	// Groups is in move order.
 	Groups []string `yaml:"groups,flow" json:"groups"`
 }

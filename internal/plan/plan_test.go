@@ -148,3 +148,16 @@ func FuzzParseSaveLoad(f *testing.F) {
 		}
 	})
 }
+
+func TestKeyspacePinChangesNoRunningPlan(t *testing.T) {
+	parsed, err := Parse([]byte(strings.Replace(validPlan, "    groups:", "    keyspace: 18446744073709551615\n    groups:", 1)))
+	if err != nil || parsed.Sites[0].Keyspace != 1<<64-1 {
+		t.Fatalf("got %+v and %v, expected the largest keyspace id", parsed, err)
+	}
+	pinned := SitePlan{Site: parsed.Sites[0]}
+	running := pinned
+	running.Keyspace = 0
+	if differences := running.ListDifferences(pinned); differences != nil {
+		t.Errorf("the differences are %q, expected none", differences)
+	}
+}

@@ -36,7 +36,8 @@ type driver interface {
 // contender executes the operations of one lease on one lock or election.
 type contender interface {
 	executor
-	getKey() string
+	// getKey returns the key of an acquisition of that kind.
+	getKey(kind operationKind) string
 	// getDeadline returns the time until which the client guarantees exclusion, or a zero time.
 	getDeadline() time.Time
 	// isHeld reports whether the client still believes in its acquisition.
@@ -231,7 +232,12 @@ func (c libraryContender) executeOperation(ctx context.Context, o *operation) (e
 	return err
 }
 
-func (c libraryContender) getKey() string { return c.lock.GetKey() }
+func (c libraryContender) getKey(kind operationKind) string {
+	if kind == kindCampaign {
+		return c.election.GetKey()
+	}
+	return c.lock.GetKey()
+}
 
 func (c libraryContender) getDeadline() time.Time {
 	if deadline := c.lease.GetDeadline(); c.lock.Err() == nil || c.election.Err() == nil {

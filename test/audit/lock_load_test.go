@@ -44,7 +44,7 @@ func (a *actor) runCancelledLocks(ctx context.Context, random *rand.Rand) {
 	c, err := a.driver.createContender(ctx, cancelledLockName, progressTimeout)
 	for ; err == nil && ctx.Err() == nil; sleepFor(ctx, drawDuration(random, time.Second)) {
 		timeout := 1 + drawDuration(random, 20*time.Millisecond)
-		a.recordCall(ctx, c, operation{Kind: kindLock, Key: c.getKey()}, timeout)
+		a.recordCall(ctx, c, operation{Kind: kindLock, Key: c.getKey(kindLock)}, timeout)
 		releaseCtx, cancel := context.WithTimeout(ctx, timeout/2)
 		c.releaseKey(releaseCtx)
 		cancel()
@@ -61,7 +61,7 @@ func (a *actor) contendWithNewLease(ctx context.Context, random *rand.Rand, name
 		return
 	}
 	defer c.abandonLease()
-	acquisition := operation{Kind: kind, Key: c.getKey()}
+	acquisition := operation{Kind: kind, Key: c.getKey(kind)}
 	if kind == kindCampaign {
 		acquisition.Value = a.createValue(0)
 	}
@@ -71,10 +71,10 @@ func (a *actor) contendWithNewLease(ctx context.Context, random *rand.Rand, name
 	hold := lockHold{Client: a.name, Name: name, Token: acquisition.Revision, Start: acquisition.End}
 	sleepFor(ctx, drawDuration(random, 40*time.Millisecond))
 	createWrite := func(kind operationKind, key string) operation {
-		return operation{Kind: kind, Key: key, Value: a.createValue(hold.Token), GuardKey: c.getKey(), ExpectedRevision: hold.Token}
+		return operation{Kind: kind, Key: key, Value: a.createValue(hold.Token), GuardKey: acquisition.Key, ExpectedRevision: hold.Token}
 	}
 	if kind == kindCampaign {
-		a.recordCall(ctx, c, createWrite(kindProclaim, c.getKey()), timeout)
+		a.recordCall(ctx, c, createWrite(kindProclaim, acquisition.Key), timeout)
 	}
 	if write := a.recordOperation(createWrite(kindGuardedPut, resourcePrefix+path.Base(name)), 0); write.HadEffect {
 		hold.End = write.Start

@@ -237,7 +237,7 @@ func (c stockContender) executeOperation(ctx context.Context, o *operation) (err
 	return err
 }
 
-func (c stockContender) getKey() string { return c.key }
+func (c stockContender) getKey(operationKind) string { return c.key }
 
 // getDeadline returns a zero time: etcd's recipes guarantee exclusion only to a guarded write.
 func (stockContender) getDeadline() time.Time { return time.Time{} }

@@ -21,7 +21,10 @@ const (
 	comparedNodeCount = 3
 )
 
-// GetKeyspace returns the keyspace of the first Notice that named one, or 0.
+// PinKeyspace makes every other keyspace foreign, unless keyspace is 0. It must precede the first Notice.
+func (r *Router) PinKeyspace(keyspace kv.KeyspaceID) { r.keyspace = keyspace }
+
+// GetKeyspace returns the pinned keyspace, or that of the first Notice that named one, or 0.
 func (r *Router) GetKeyspace() kv.KeyspaceID { return r.keyspace }
 
 // HasStarted reports whether the client has ever chosen a session.
