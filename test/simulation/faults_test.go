@@ -94,6 +94,7 @@ func (s *site) injectFault() {
 		{"cluster wiped", func() { s.replaceDisks(c, backup{}) }, c.restartAll},
 		{"cluster restored", func() { s.replaceDisks(c, drawBackup(s.scheduler, c.backups)) }, c.restartAll},
 		{"cluster restored", func() { s.replaceDisks(c, drawBackup(s.scheduler, c.backups)) }, c.restartAll},
+		{"restore command", func() { s.restoreAfterDestruction(c) }, c.peer.restartAll},
 		{"power loss", s.cutPower, s.restorePower},
 		{"orchestrator wiped", func() { o.replaceLog("wiped", core.State{}) }, o.restart},
 		{"orchestrator restored", func() { o.replaceLog("restored", drawBackup(s.scheduler, o.backups)) }, o.restart},

@@ -120,7 +120,9 @@ func (o *orchestrator) commitDecision(decision *core.Decision) {
 	o.tracef("decision %s: %s %s", decision.Kind, decision.Reason, decision.Message)
 	o.coverage[string(decision.Kind)]++
 	o.checker.checkDecision(decision.Record.Transition.To, o.logSerial > 0)
-	o.needsOverride = o.needsOverride || decision.Kind == "rollback" && o.source.isRestored
+	if (decision.Kind == "rollback" || decision.Kind == "forced_rollback") && o.source.isRestored {
+		o.needsOverride = true
+	}
 	if operation := before.Operation; operation != nil && operation.Step.Primary != "" && decision.Kind == "takeover" {
 		// The previous primary may serve until its fence arrives, and its copy is abandoned.
 		o.checker.allowRewind()

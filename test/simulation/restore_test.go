@@ -19,11 +19,14 @@ type backup struct {
 	log    []logEntry
 	image  *storedImage
 	staged [nodeCount]stagedSeed
+	// isReleased is true if `cutover backup` could have written image.
+	isReleased bool
 }
 
 func (c *cluster) takeBackup() {
 	if n := drawElement(c.scheduler, c.nodes); !n.down && !n.recovering {
 		taken := backup{log: slices.Clip(c.log[:n.appliedCount]), image: n.saveCheckpoint(n.machine, n.appliedCount)}
+		taken.isReleased = n.view.IsReady() && n.view.GetReleased() == n.view.Position
 		for index, member := range c.nodes {
 			// A node stages a seed only after its checkpoint holds that seed's beginning.
 			if progress := member.staged.progress; progress.Complete && progress.SeedID <= n.view.Control.Link.SeedID {

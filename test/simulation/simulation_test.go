@@ -92,7 +92,7 @@ func TestMigrationKeepsItsPromises(t *testing.T) {
 	}
 	for _, name := range []string{
 		"promote", "rollback", "forced_rollback", "detach", "reattach", "retire", "move",
-		"takeover", "unproven", "quarantined", "uncovered loss",
+		"takeover", "unproven", "quarantined", "uncovered loss", "restore command",
 		"wiped source", "wiped target", "wiped orchestrator", "restored source", "restored target", "restored orchestrator", "fenced write", "lock",
 	} {
 		if coverage[name] == 0 {

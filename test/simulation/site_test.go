@@ -127,6 +127,9 @@ func (s *site) requireProgress() {
 		}
 	}
 	s.requireWrites()
+	if link := s.target.committed.Control.Link; len(link.Members) == 0 && !s.source.committed.Control.HoldsCopy() && s.orchestrator.getRecord().Keyspace == 0 {
+		return // Nothing ties a restored target to this plan any more. It is the source of the next one.
+	}
 	s.requireStep(core.Step{Action: core.ActionResume})
 	s.requireStep(core.Step{Action: core.ActionRun})
 	survivor, last := s.target, core.Step{Action: core.ActionRetire}

@@ -72,7 +72,7 @@ func (f *siteFacts) checkCopyExists() *refusal {
 	if cmp.Or(f.record.Keyspace, f.record.EarlierKeyspace) == 0 || !isEmpty(f.primary) || !lacksStandby {
 		return nil
 	}
-	return refuseTemporarily(fmt.Sprintf("check --data-dir of the nodes of cluster %s, or restore their disks", f.primary.Name),
+	return refuseTemporarily(fmt.Sprintf("check --data-dir of the nodes of cluster %s, or run cutover restore", f.primary.Name),
 		"cluster %s has lost the keyspace, and cluster %s shows no copy", f.primary.Name, f.standby.Name)
 }
 

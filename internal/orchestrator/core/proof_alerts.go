@@ -29,7 +29,7 @@ func (f *siteFacts) checkProof() *refusal {
 		case other.isHealthy():
 			isPrimaryLost := !f.needsAdoption() && !f.dependsOnBothClusters() && other == f.primary && !f.holdsCopy(other, other.latest)
 			if isPrimaryLost || f.needsAdoption() && f.getObservedConfiguration().Epoch == 0 {
-				return refuseTemporarily(fmt.Sprintf("restore the disks of cluster %s; or %s", other.Name, f.describeOverride(cluster)),
+				return refuseTemporarily(fmt.Sprintf("start cluster %s on its own disks; or %s", other.Name, f.describeOverride(cluster)),
 					"cluster %s has lost the keyspace, and the copy on cluster %s may be incomplete", other.Name, cluster.Name)
 			}
 		case f.needsAdoption() && !f.isSolePrimary(cluster, cluster.latest):
