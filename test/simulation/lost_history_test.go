@@ -38,24 +38,56 @@ func TestClustersRestoredInSyncModeWaitForTheOperator(t *testing.T) {
 	})
 }
 
-func TestDetachedSourceDoesNotTakeOverFromAnEmptiedTarget(t *testing.T) {
+func TestSourceDoesNotTakeOverFromATargetThatIsEmptiedAfterADetach(t *testing.T) {
 	runSequence(t, func(s *site) {
 		s.requireSteps(core.ActionRun)
-		s.source.crashAll()
-		s.runUntil("the source is detached", func() bool { return s.target.committed.IsAuthoritative() })
-		s.source.restartAll()
-		s.runUntil("a reattach is decided", func() bool {
-			s.target.isolated = s.orchestrator.getRecord().Transition.Kind == replication.Reattach
-			return s.target.isolated
-		})
-		isSourceInSync := s.source.committed.Control.Configuration.Mode == replication.ModeSync
-		s.replaceDisks(s.target, backup{})
-		s.target.isolated = false
-		s.target.restartAll()
-		s.RunFor(5 * time.Second)
-		if s.source.committed.IsPrimary() && !isSourceInSync && s.orchestrator.getRecord().Transition.Kind == replication.Takeover {
-			failf("the source has taken over from async mode, and may lack writes")
+		s.source.isolated, s.target.isolated, s.source.hidden = true, true, true
+		// The orchestrator decides the detach, and never sees its execution.
+		s.orchestrator.onTransition = func() {
+			s.Schedule(10*time.Millisecond, func() { s.target.hidden = true })
 		}
+		s.runUntil("the source is detached", func() bool { return s.target.committed.IsAuthoritative() })
+		s.orchestrator.onTransition = func() {}
+		s.requireWrites()
+		s.replaceDisks(s.target, backup{})
+		s.orchestrator.forgetWatermark()
+		s.heal()
+		s.RunFor(5 * time.Second)
+		if s.source.committed.IsPrimary() {
+			failf("the source has taken over, and may lack writes")
+		}
+		s.requireOverride(s.source)
+	})
+}
+
+func TestOverrideBesideAPartitionedPrimaryIsRefused(t *testing.T) {
+	runSequence(t, func(s *site) {
+		s.requireSteps(core.ActionSeed)
+		s.source.isolated, s.target.isolated, s.source.hidden = true, true, true
+		s.RunFor(time.Second)
+		id := s.orchestrator.submit(core.Step{Action: core.ActionRecover, Primary: s.target.Name})
+		for range 100 {
+			s.RunFor(100 * time.Millisecond)
+			if transition := s.orchestrator.getRecord().Transition; transition.Kind == replication.Takeover {
+				failf("%+v is decided, expected a refusal", transition)
+			}
+		}
+		if progress, _ := s.orchestrator.state.Sites[siteName].FindProgress(id); progress.Outcome != core.OutcomeRefused {
+			failf("the override is %+v, expected a refusal", progress)
+		}
+	})
+}
+
+func TestOverrideIsDecidedOnlyAfterTheFenceOfAServingPrimary(t *testing.T) {
+	runSequence(t, func(s *site) {
+		s.orchestrator.onTransition = func() {
+			decided := s.orchestrator.getRecord().Transition
+			if decided.Kind == replication.Takeover && decided.To.Primary == s.target.Name && s.source.committed.IsPrimary() {
+				failf("%+v is decided while the source serves", decided)
+			}
+		}
+		s.quarantineSource()
+		s.orchestrator.onTransition = func() {}
 	})
 }
 

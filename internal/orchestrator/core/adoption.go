@@ -19,8 +19,9 @@ func (f *siteFacts) needsAdoption() bool {
 	if f.isRetired() && f.record.Applied {
 		// Other later epochs, and later ballots, belong to the next migration.
 		control := &f.target.latest.Control
-		return control.IsPrimary(f.target.Name) && control.Configuration.Mode == replication.ModeStandalone && control.Configuration.Epoch > decided &&
-			!f.isTargetForeign()
+		return f.isMigratingSinceRestore() ||
+			control.IsPrimary(f.target.Name) && control.Configuration.Mode == replication.ModeStandalone && control.Configuration.Epoch > decided &&
+				!f.isTargetForeign()
 	}
 	for _, cluster := range []*clusterFacts{f.source, f.target} {
 		// An unproven cluster at a later epoch was restored from a history that has been abandoned since.

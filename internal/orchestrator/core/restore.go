@@ -28,6 +28,15 @@ func (f *siteFacts) findUnadoptedRestore() *clusterFacts {
 	return nil
 }
 
+// isMigratingSinceRestore reports whether a restored source has been linked to the target since the decided epoch.
+// After a retire that shows an old log, and no next migration.
+func (f *siteFacts) isMigratingSinceRestore() bool {
+	control, members := &f.source.latest.Control, f.source.getLink().Members
+	hasPlannedRoles := len(members) == 2 && members[RoleSource].Name == f.source.Name && members[RoleTarget].Name == f.target.Name
+	return control.Restore.UnixMicroseconds != 0 && hasPlannedRoles && f.holdsCopy(f.source, f.source.latest) &&
+		f.source.getEpoch() > f.record.Transition.To.Epoch
+}
+
 // precedesRestore reports whether cluster could still serve a history that the primary's restore has ended.
 // Once it is fenced, it is quarantined if it holds more than the backup.
 func (f *siteFacts) precedesRestore(cluster *clusterFacts) bool {
