@@ -31,3 +31,5 @@ If nothing crosses the partition, the operator's side sees what it would see had
 | The orchestrator fences a [former cluster](bug-retired-source-leaves-the-plan.md) that an override has revived | It cannot tell a mistaken override from a needed one, after which its own primary is the outdated copy. |
 
 `core` TestKnownIssueOverrideWithAnEarlierPlanCreatesASecondPrimary shows the case of an earlier plan, and is expected to fail.
+
+The override now [needs a fence or a statement](destroyed-statement.md), which replaces the script and the expected failure above.

@@ -11,3 +11,5 @@ With the replicas paused instead, the site recovered. Each case ran once.
 A rollback would lose those writes, and leave two primaries. So the orchestrator waits, and `status` names the override.
 
 **Test.** `TestKnownIssueRestartedOrchestratorForcesNoRollback` is an expected failure.
+
+Copy detection [does not change this](destroyed-statement.md#known-issues-that-no-design-removes).

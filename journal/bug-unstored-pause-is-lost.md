@@ -16,3 +16,5 @@
 The result of such a `pause` was the same as that of a stored one. It now has a warning. That comes from the leader's view of the primary, so it is not in the log.
 
 **Test.** `internal/knownissues/testdata/site/unstored-pause-is-lost.sh`, expected to fail; `core` TestPauseWarnsUntilThePrimaryStoresIt.
+
+A copied or emptied log now [pauses the site](observed-watermark.md#a-copied-or-emptied-log), and `core` TestLostLogPausesTheSite replaces the script.
