@@ -51,15 +51,12 @@ type differential struct {
 func TestDifferential(t *testing.T) {
 	t.Parallel()
 	s := startSite(t)
-	clientURL, peerURL := "http://"+s.reserveAddress("etcd"), "http://"+s.reserveAddress("etcd-peer")
-	reference := startProgram(t, findTool(t, "etcd"), "--data-dir", t.TempDir(),
-		"--listen-client-urls", clientURL, "--advertise-client-urls", clientURL,
-		"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster", "default="+peerURL)
+	reference, etcdAddress := s.startEtcd()
 	defer func() { testsupport.RequireNoError(t, reference.checkRunning()) }()
 	d := &differential{
 		generator: generator{random: rand.New(rand.NewPCG(*seed, 0)), head: 1}, t: t, step: "start", errorCounts: map[string]int{},
 		clients: [2]*clientv3.Client{
-			newEtcdClient(t, clientv3.Config{Endpoints: []string{clientURL}}), newEtcdClient(t, clientv3.Config{Endpoints: s.listEndpoints()}),
+			newEtcdClient(t, clientv3.Config{Endpoints: []string{etcdAddress}}), newEtcdClient(t, clientv3.Config{Endpoints: s.listEndpoints()}),
 		},
 	}
 	d.runPhase(s)

@@ -87,3 +87,11 @@ func (p *program) waitForLines(t *testing.T, count int) {
 		return nil
 	})
 }
+
+// startEtcd starts a stock etcd cluster of one member, and returns it with its client address.
+func (s *site) startEtcd() (*program, string) {
+	address, peerURL := s.reserveAddress("etcd"), "http://"+s.reserveAddress("etcd-peer")
+	return startProgram(s.t, findTool(s.t, "etcd"), "--data-dir", s.t.TempDir(),
+		"--listen-client-urls", "http://"+address, "--advertise-client-urls", "http://"+address,
+		"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster", "default="+peerURL), address
+}

@@ -1,0 +1,203 @@
+//go:build external
+
+package compatibility
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+
+	"github.com/zorvanne/cutover/test/testsupport"
+)
+
+// faultyProxy forwards TCP connections to one server.
+type faultyProxy struct {
+	address                     string
+	dropsRequests, dropsReplies atomic.Bool
+
+	mutex       sync.Mutex
+	connections []net.Conn
+}
+
+func startFaultyProxy(t *testing.T, endpoint string) *faultyProxy {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testsupport.RequireNoError(t, err)
+	p := &faultyProxy{address: listener.Addr().String()}
+	t.Cleanup(p.closeConnections)
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for {
+			downstream, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			upstream, err := net.Dial("tcp", endpoint)
+			if err != nil {
+				downstream.Close()
+				continue
+			}
+			p.mutex.Lock()
+			p.connections = append(p.connections, downstream, upstream)
+			p.mutex.Unlock()
+			go copyUnlessDropped(upstream, downstream, &p.dropsRequests)
+			go copyUnlessDropped(downstream, upstream, &p.dropsReplies)
+		}
+	}()
+	return p
+}
+
+func copyUnlessDropped(destination, source net.Conn, isDropped *atomic.Bool) {
+	for buffer := make([]byte, 4096); ; {
+		count, err := source.Read(buffer)
+		if err != nil {
+			return
+		}
+		if !isDropped.Load() {
+			_, _ = destination.Write(buffer[:count]) // The other direction's read finds a closed connection.
+		}
+	}
+}
+
+func (p *faultyProxy) closeConnections() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, conn := range p.connections {
+		conn.Close()
+	}
+	p.dropsReplies.Store(false)
+}
+
+// limitCase is one fault between a stock client and a server. direct has no fault.
+type limitCase struct {
+	t      *testing.T
+	key    string
+	proxy  *faultyProxy
+	direct *clientv3.Client
+}
+
+func (c limitCase) waitForVersion(expected int64) {
+	c.t.Helper()
+	testsupport.WaitUntil(c.t, waitTimeout, "the key has the expected version", func() bool {
+		response, err := c.direct.Get(c.t.Context(), c.key)
+		testsupport.RequireNoError(c.t, err)
+		if response.Count == 0 {
+			return expected == 0
+		}
+		return expected > 0 && response.Kvs[0].Version >= expected
+	})
+}
+
+func (c limitCase) putKey(key, value string) {
+	_, err := c.direct.Put(c.t.Context(), key, value)
+	testsupport.RequireNoError(c.t, err)
+}
+
+func (c limitCase) startNpm(command string) *program {
+	node := startProgram(c.t, "node", "testdata/etcd3_commands.js", findTool(c.t, "etcd3/node_modules"), c.proxy.address, command, c.key)
+	node.waitForLines(c.t, 1)
+	return node
+}
+
+func (c limitCase) connectClientv3(config clientv3.Config) *clientv3.Client {
+	config.Endpoints = append(config.Endpoints, c.proxy.address)
+	etcd := newEtcdClient(c.t, config)
+	_, err := etcd.Get(c.t.Context(), c.key)
+	testsupport.RequireNoError(c.t, err)
+	return etcd
+}
+
+var limitCases = map[string]func(limitCase){
+	"npm repeats a write after a lost connection": func(c limitCase) {
+		node := c.startNpm("put")
+		c.proxy.dropsReplies.Store(true)
+		node.SendSignal(syscall.SIGUSR2)
+		c.waitForVersion(1)
+		c.proxy.closeConnections()
+		c.waitForVersion(2)
+	},
+	"npm repeats a write after the deadline of an attempt": func(c limitCase) {
+		node := c.startNpm("put-with-deadline")
+		c.proxy.dropsReplies.Store(true)
+		node.SendSignal(syscall.SIGUSR2)
+		c.waitForVersion(1)
+		c.proxy.dropsReplies.Store(false)
+		c.waitForVersion(2)
+	},
+	"clientv3 repeats a write that a proxy resets": func(c limitCase) {
+		// clientv3 sees the reset of an HTTP/2 proxy as a cancellation of one attempt.
+		resetAfterTimeout := func(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn,
+			invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+		) error {
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			defer time.AfterFunc(time.Second, cancel).Stop()
+			return invoke(ctx, method, request, reply, connection, options...)
+		}
+		etcd := c.connectClientv3(clientv3.Config{DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(resetAfterTimeout)}})
+		c.proxy.dropsReplies.Store(true)
+		go func() { _, _ = etcd.Put(c.t.Context(), c.key, "") }()
+		c.waitForVersion(2)
+	},
+	"clientv3 resumes a new watch one revision early": func(c limitCase) {
+		etcd := c.connectClientv3(clientv3.Config{})
+		c.putKey(c.key, "before")
+		watch := etcd.Watch(c.t.Context(), c.key)
+		c.proxy.closeConnections()
+		c.putKey(c.key, "after")
+		if value := string((<-watch).Events[0].Kv.Value); value != "before" {
+			c.t.Errorf("the first event has the value %q, expected that of the put before the watch", value)
+		}
+	},
+	"npm keeps its streams on a silent connection": func(c limitCase) {
+		node := c.startNpm("hold")
+		c.proxy.dropsRequests.Store(true)
+		c.proxy.dropsReplies.Store(true)
+		c.putKey("watched", "")
+		c.waitForVersion(0)
+		if output := node.getOutput(); len(output) != 1 {
+			c.t.Errorf("the client printed %q, expected no event", output)
+		}
+	},
+	"clientv3 keeps calling a silent endpoint": func(c limitCase) {
+		etcd := c.connectClientv3(clientv3.Config{Endpoints: c.direct.Endpoints()})
+		hasFailedRead := func() bool {
+			ctx, cancel := context.WithTimeout(c.t.Context(), 2*time.Second)
+			defer cancel()
+			_, err := etcd.Get(ctx, c.key)
+			return err != nil
+		}
+		for range 100 {
+			if hasFailedRead() {
+				c.t.Fatal("a read failed before the fault")
+			}
+		}
+		c.proxy.dropsRequests.Store(true)
+		for range 2 {
+			testsupport.WaitUntil(c.t, waitTimeout, "a read times out although one endpoint serves", hasFailedRead)
+		}
+	},
+}
+
+// These faults need a change in the client. Each case must have the same result on stock etcd, a node and a gateway.
+// See journal/stock-client-limits.md.
+func TestClientLimitsAreTheSameAsWithEtcd(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	_, etcdAddress := s.startEtcd()
+	for server, endpoint := range map[string]string{"etcd": etcdAddress, "node": s.Source.Endpoints[0], "gateway": s.ListGateways()[0]} {
+		// The cases run one at a time, because one needs its put to be the last.
+		for name, runCase := range limitCases {
+			t.Run(server+"/"+name, func(t *testing.T) {
+				direct := newEtcdClient(t, clientv3.Config{Endpoints: []string{endpoint}})
+				runCase(limitCase{t: t, key: t.Name(), proxy: startFaultyProxy(t, endpoint), direct: direct})
+			})
+		}
+	}
+}
