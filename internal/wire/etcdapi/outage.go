@@ -79,15 +79,7 @@ func holdDuringOutage(ctx context.Context, call *etcdconn.Call) error {
 func (s *server) sendRequest(ctx context.Context, call *etcdconn.Call, request *kv.Request) (*kv.Response, error) {
 	requestContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	timeout := getCallTimeout(call.Library, request.IsWrite())
-	defer time.AfterFunc(healthCheckInterval, func() {
-		for call.CheckOutage() < timeout {
-			if !wakeup.Sleep(requestContext, healthCheckInterval) {
-				return
-			}
-		}
-		cancel()
-	}).Stop()
+	defer call.CancelInOutage(getCallTimeout(call.Library, request.IsWrite()), cancel)()
 	response, err := grpcbudget.Do(requestContext, request, s.service.Do)
 	switch {
 	case err == nil:

@@ -14,10 +14,15 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/flow/admission"
+	"github.com/zorvanne/cutover/internal/flow/budget"
+	"github.com/zorvanne/cutover/internal/wire/etcdapi"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -89,10 +94,17 @@ func (s *holdingService) Do(ctx context.Context, request *kv.Request) (*kv.Respo
 
 func TestGreedyClientIsShedAndOpensKeepaliveStreams(t *testing.T) {
 	t.Parallel()
-	// The server admits a burst for 3 s, and then only while it has under 4,096 calls.
-	const backlogCount, burstDuration = 2100, 3 * time.Second
+	// The two backlogs fill the server.
+	const backlogCount = 16384 / 2
 	service := &holdingService{release: make(chan struct{})}
-	greedy := serveService(t, service, newMember())
+	// The budget is separate from that of the other tests, and refuses none of these calls.
+	listener := listenOnLoopback(t)
+	backend := wireserver.Backend{
+		Budgets:      budget.NewSet(budget.Limits{1 << 30, 1 << 30, 1 << 30}),
+		RegisterGRPC: func(server *grpc.Server) { etcdapi.Register(server, service, newMember()) },
+	}
+	runUntilCleanup(t, func(ctx context.Context) error { return wireserver.Serve(ctx, codec.V1, listener, backend) })
+	greedy := connectClient(t, listener.Addr().String())
 	npm := connectNpm(t, greedy.Endpoints()[0])
 	put := &pb.PutRequest{Key: []byte("k")}
 	var calls errgroup.Group
@@ -104,7 +116,6 @@ func TestGreedyClientIsShedAndOpensKeepaliveStreams(t *testing.T) {
 		testsupport.WaitUntil(t, testTimeout, "the calls have arrived", func() bool { return service.heldCount.Load() == count })
 	}
 	waitForHeldCount(2 * backlogCount)
-	time.Sleep(burstDuration)
 
 	_, err := greedy.Put(greedy.ctx, "k", "v")
 	requireError(t, err, rpctypes.ErrTooManyRequests)

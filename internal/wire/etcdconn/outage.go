@@ -45,8 +45,32 @@ func (t *Table) Run(ctx context.Context, health Health) {
 			t.endOutage()
 		} else {
 			t.outageCheckCount.Add(1)
+			t.checkWaitingCalls()
 		}
 	})
+}
+
+type outageAction struct {
+	timeout time.Duration
+	cancel  context.CancelFunc
+}
+
+// CancelInOutage calls cancel if an outage reaches timeout, which is at least OutageTimeout, before stop is called.
+// It takes no goroutine or timer, because an overloaded server has thousands of waiting calls.
+func (c *Call) CancelInOutage(timeout time.Duration, cancel context.CancelFunc) (stop func()) {
+	c.table.waitingCalls.Store(c, outageAction{timeout, cancel})
+	return func() { c.table.waitingCalls.Delete(c) }
+}
+
+func (t *Table) checkWaitingCalls() {
+	if t.GetOutage() < OutageTimeout {
+		return
+	}
+	for call, value := range t.waitingCalls.Range {
+		if action := value.(outageAction); call.(*Call).CheckOutage() >= action.timeout {
+			action.cancel()
+		}
+	}
 }
 
 func (t *Table) updateUnusableReason(health Health) {

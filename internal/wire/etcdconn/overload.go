@@ -5,7 +5,6 @@ import (
 	"errors"
 	"strings"
 	"sync"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -20,12 +19,9 @@ import (
 // take all of a server's CPU and memory. The connection's reader therefore sheds the excess. It sheds no stream.
 // See journal/stock-call-shedding.md.
 const (
-	// sustainedCallLimit is the number of unary calls that a server keeps in progress in an overload.
-	sustainedCallLimit = 4096
-	// burstCallLimit holds instead until the server has had over half of sustainedCallLimit for burstDuration.
-	// They cover a site's planned writes on one server during the 2 s for which a migration step may stall.
-	burstCallLimit = 16384
-	burstDuration  = 3 * time.Second
+	// callLimit is the number of unary calls that a server keeps in progress. It covers a site's planned writes during
+	// the 2 s for which a step may stall. A lower one costs more, because applications repeat what is shed.
+	callLimit = 16384
 	// minCallShare is the number of calls that a connection may always have in progress.
 	minCallShare = 4
 )
@@ -36,19 +32,13 @@ type callLoad struct {
 	callCount int
 	// callerCount counts the connections with a call in progress.
 	callerCount int
-	// busySince is zero while callCount is at most half of sustainedCallLimit.
-	busySince time.Time
 }
 
 // tryBeginCall counts a call of c until endCall, unless the server is at its limit and c has an equal share of it.
-func (l *callLoad) tryBeginCall(c *connection, now time.Time) bool {
+func (l *callLoad) tryBeginCall(c *connection) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	limit := burstCallLimit
-	if !l.busySince.IsZero() && now.Sub(l.busySince) >= burstDuration {
-		limit = sustainedCallLimit
-	}
-	if l.callCount >= limit && c.callCount >= max(limit/l.callerCount, minCallShare) {
+	if l.callCount >= callLimit && c.callCount >= max(callLimit/l.callerCount, minCallShare) {
 		return false
 	}
 	if c.callCount == 0 {
@@ -56,9 +46,6 @@ func (l *callLoad) tryBeginCall(c *connection, now time.Time) bool {
 	}
 	c.callCount++
 	l.callCount++
-	if l.callCount > sustainedCallLimit/2 && l.busySince.IsZero() {
-		l.busySince = now
-	}
 	return true
 }
 
@@ -70,9 +57,6 @@ func (l *callLoad) endCall(c *connection) {
 	if c.callCount == 0 {
 		l.callerCount--
 	}
-	if l.callCount <= sustainedCallLimit/2 {
-		l.busySince = time.Time{}
-	}
 }
 
 func (l *callLoad) newTapHandle(c *connection) tap.ServerInHandle {
@@ -80,7 +64,7 @@ func (l *callLoad) newTapHandle(c *connection) tap.ServerInHandle {
 		if !isSheddable(info.FullMethodName) {
 			return ctx, nil
 		}
-		if !l.tryBeginCall(c, time.Now()) {
+		if !l.tryBeginCall(c) {
 			return ctx, ConvertOverloadError(ctx, rpctypes.ErrGRPCRequestTooManyRequests)
 		}
 		// grpc-go ends ctx on every path, including those that run no handler.

@@ -38,6 +38,8 @@ type Table struct {
 	IsGateway bool
 
 	load callLoad
+	// waitingCalls maps each *Call that waits for the store to its outageAction.
+	waitingCalls sync.Map
 	// unusableReason is nil unless the server can serve no call.
 	unusableReason atomic.Pointer[string]
 	// outageCheckCount counts the checks since the server last served or completed a request.
