@@ -36,7 +36,7 @@ func newInitCommand() *cobra.Command {
 		Long: `Create the keyspace of a new site on its empty source. A new cluster serves nothing until then.
 Run it once, by hand: a script that ran it at each start would hide the loss of a cluster's disks.
 
-With a plan it is refused while the target holds the site's keyspace or the orchestrator knows one.
+With a plan it is refused while the plan pins a keyspace, the target holds one or the orchestrator knows one.
 --endpoints is for a cluster that has no migration yet, and checks only that cluster.
 On a cluster that already holds a keyspace it changes nothing.`,
 		Example: "  cutover init --plan plan.yaml\n  cutover init --endpoints 127.0.0.1:2379 --protocol v1",
@@ -78,6 +78,9 @@ func (o *initOptions) runInit(command *cobra.Command) error {
 	case errors.Is(err, core.ErrInitialized):
 		printLine(command.OutOrStdout(), "%s", err.Error())
 		return nil
+	case site.Keyspace != 0 && (err == nil || errors.Is(err, core.ErrEmptinessUnknown)):
+		return fmt.Errorf("init of site %s refused: the plan pins keyspace %d, which the source has lost; "+
+			"restore a backup, or remove the pin to start without that data", site.Name, site.Keyspace)
 	case errors.Is(err, core.ErrEmptinessUnknown) && o.assumeEmpty:
 		printLine(command.ErrOrStderr(), "proceeding because of --assume-empty, although %s", err.Error())
 	case errors.Is(err, core.ErrEmptinessUnknown):
@@ -140,6 +143,8 @@ func (o *initOptions) initializeCluster(command *cobra.Command, address cluster.
 		return fmt.Errorf("init failed: %w", err)
 	default:
 		printLine(command.OutOrStdout(), "created keyspace %d on cluster %s", status.Control.Link.Keyspace, status.Cluster)
+		printLine(command.OutOrStdout(), "next: pin it, with \"keyspace: %d\" in the plan's site, and in each client's configuration",
+			status.Control.Link.Keyspace)
 	}
 	return nil
 }

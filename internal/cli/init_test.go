@@ -142,3 +142,30 @@ func TestInitRefusesInvalidFlags(t *testing.T) {
 	f.requireOutput(false, "endpoints plan", "init", "--endpoints=127.0.0.1:1", "--protocol=v1", "--plan=plan.yaml")
 	f.requireOutput(false, "must be positive", "init", "--timeout=0")
 }
+
+func TestPinnedPlanOutlastsAnErasedSource(t *testing.T) {
+	testsupport.SkipIfShort(t)
+	f := startInitFixture(t)
+	var output bytes.Buffer
+	status := newRootCommand()
+	status.SetArgs([]string{"status", f.planFlag})
+	status.SetOut(&output)
+	testsupport.RequireNoError(t, status.ExecuteContext(t.Context()))
+	match := regexp.MustCompile(`keyspace +(\d+)`).FindStringSubmatch(output.String())
+	if match == nil {
+		t.Fatalf("status printed %q, expected the keyspace id", output.String())
+	}
+	path := strings.TrimPrefix(f.planFlag, "--plan=")
+	text, err := os.ReadFile(path)
+	testsupport.RequireNoError(t, err)
+	text = regexp.MustCompile(`(?m)^( +)groups:`).ReplaceAll(text, []byte("${1}keyspace: "+match[1]+"\n$0"))
+	testsupport.RequireNoError(t, os.WriteFile(path, text, 0o600))
+	f.requireOutput(true, "", "kv", "put", "key", "value", f.planFlag)
+	f.requireOutput(true, "would move", "preflight", f.planFlag)
+
+	f.restartEmpty(f.source)
+	f.waitForOutput(false, "the plan pins keyspace "+match[1], "init", "--assume-empty", f.planFlag)
+	f.target.Kill()
+	f.requireOutput(true, "created keyspace", append(f.listInitEndpointsArguments(), "--timeout=1m")...)
+	f.requireOutput(false, "the configuration pins keyspace "+match[1], "kv", "put", "key", "new", "--timeout=2s", f.planFlag)
+}

@@ -23,6 +23,7 @@ import (
 
 type gatewayOptions struct {
 	planPath, siteName, name, listen string
+	keyspace                         uint64
 	inheritedIdentity                string
 	// cluster replaces the plan.
 	cluster plan.Cluster
@@ -49,11 +50,13 @@ nothing, so any machine can run one. Give it a plan, or the one cluster that rem
 	flags.StringVar((*string)(&options.cluster.Name), "cluster", "", "without a plan, the name of the cluster")
 	flags.Var(&options.cluster.Version, "version", "without a plan, the cluster's store version: v1 or v2")
 	flags.StringSliceVar(&options.cluster.Endpoints, "endpoints", nil, "without a plan, host:port of every node")
+	flags.Uint64Var(&options.keyspace, "keyspace", 0, "without a plan, serve no keyspace with another `id`")
 	flags.StringVar(&options.inheritedIdentity, "inherited-identity", "",
 		"show clients the retired nodes' certificate in this `directory`, which names their addresses")
 	cobra.CheckErr(command.MarkFlagRequired("name"))
 	command.MarkFlagsOneRequired("plan", "endpoints")
 	command.MarkFlagsMutuallyExclusive("plan", "endpoints")
+	command.MarkFlagsMutuallyExclusive("plan", "keyspace")
 	command.MarkFlagsMutuallyExclusive("site", "endpoints")
 	command.MarkFlagsRequiredTogether("cluster", "version", "endpoints")
 	return command
@@ -67,7 +70,7 @@ func (o *gatewayOptions) loadSite() (site plan.Site, certsRoot string, err error
 				return site, "", fmt.Errorf("--endpoints: %w; expected host:port", err)
 			}
 		}
-		return plan.Site{Target: o.cluster}, "", nil
+		return plan.Site{Keyspace: kv.KeyspaceID(o.keyspace), Target: o.cluster}, "", nil
 	}
 	loaded, err := plan.Load(o.planPath)
 	if err != nil {

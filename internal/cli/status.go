@@ -149,6 +149,9 @@ func writeSiteSummary(table io.Writer, site core.SiteStatus) {
 		writes += "; BLOCKED: " + site.WritesBlocked
 	}
 	printLine(table, "  writes\t%s", writes)
+	if site.Keyspace != 0 {
+		printLine(table, "  keyspace\t%d", site.Keyspace)
+	}
 	if site.Restore.UnixMicroseconds != 0 {
 		printLine(table, "  restore\tthe keyspace %s", core.DescribeRestore(site.Restore))
 	}

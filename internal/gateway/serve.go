@@ -46,7 +46,7 @@ func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net
 			clusters = append(clusters, client.Cluster{Protocol: planned.Version.String(), Endpoints: planned.Endpoints})
 		}
 	}
-	service, err := Connect(ctx, clusters, dial, logger)
+	service, err := Connect(ctx, clusters, site.Keyspace, dial, logger)
 	endStartup()
 	if err != nil {
 		if ctx.Err() != nil {

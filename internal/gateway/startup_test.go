@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zorvanne/cutover/client"
 	"github.com/zorvanne/cutover/internal/flow/admission"
 	"github.com/zorvanne/cutover/internal/gateway"
 	"github.com/zorvanne/cutover/internal/network"
@@ -45,4 +46,18 @@ func TestGatewayThatStartsIsolatedClosesConnections(t *testing.T) {
 	}
 	isHealed.Store(true)
 	s.putKey(s.connectEtcd([]string{listener.Addr().String()}), "key", "after the partition")
+}
+
+func TestGatewayServesOnlyThePinnedKeyspace(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testsupport.RequireNoError(t, err)
+	pinned := s.Site
+	pinned.Keyspace, pinned.Target.Endpoints = 7, nil
+	err = gateway.Serve(s.ctx, pinned, s.Bridges[0], listener, network.DialTCP, s.monitor.Source, s.monitor.Target,
+		admission.NewQueue(), &etcdconn.Table{IsGateway: true}, slog.New(slog.DiscardHandler))
+	if !errors.Is(err, client.ErrKeyspaceMismatch) {
+		t.Errorf("Serve returned %v, expected ErrKeyspaceMismatch", err)
+	}
 }

@@ -15,7 +15,7 @@ import (
 
 // openSessions returns a service and enough of its sessions that some share each connection to a node.
 func (s *site) openSessions() (*gateway.Service, []kv.Session) {
-	service, err := gateway.Connect(s.ctx, []client.Cluster{{Protocol: s.Source.Version.String(), Endpoints: s.Source.Endpoints}}, network.DialTCP, nil)
+	service, err := gateway.Connect(s.ctx, []client.Cluster{{Protocol: s.Source.Version.String(), Endpoints: s.Source.Endpoints}}, 0, network.DialTCP, nil)
 	testsupport.RequireNoError(s.tb, err)
 	s.tb.Cleanup(service.Close)
 	sessions := make([]kv.Session, 17)

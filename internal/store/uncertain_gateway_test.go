@@ -33,7 +33,7 @@ func TestGatewayWatchPassesUncertainEvents(t *testing.T) {
 		t.Fatalf("the gap after revision %d is %+v, expected it to follow revision %d", first, uncertain, last)
 	}
 
-	service, err := gateway.Connect(c.newContext(), []client.Cluster{{Protocol: "v1", Endpoints: c.address.Endpoints}}, network.DialTCP, nil)
+	service, err := gateway.Connect(c.newContext(), []client.Cluster{{Protocol: "v1", Endpoints: c.address.Endpoints}}, 0, network.DialTCP, nil)
 	testsupport.RequireNoError(t, err)
 	defer service.Close()
 	// watchPastGap returns the last events before the watch has passed the gap, or has ended.

@@ -335,3 +335,29 @@ func BenchmarkRenewalDuringLargeReply(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkSingleSession keeps 1 or 64 calls in flight on a session that has its connection to itself.
+func BenchmarkSingleSession(b *testing.B) {
+	for _, format := range formats {
+		for _, callerCount := range []int{1, 64} {
+			b.Run(fmt.Sprintf("%s/callers=%d", format, callerCount), func(b *testing.B) {
+				server := startServerProcess(b, format)
+				session, request := dialSession(b, format, server.address, server.dial), newPut(make([]byte, 256))
+				before := server.measureBothSides(b, false)
+				b.ResetTimer()
+				var startedCount atomic.Int64
+				var callers errgroup.Group
+				for range callerCount {
+					callers.Go(func() (err error) {
+						for err == nil && startedCount.Add(1) <= int64(b.N) {
+							_, err = session.Do(b.Context(), request)
+						}
+						return err
+					})
+				}
+				testsupport.RequireNoError(b, callers.Wait())
+				reportCallCost(b, before, server.measureBothSides(b, false), b.N)
+			})
+		}
+	}
+}

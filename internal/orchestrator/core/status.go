@@ -18,6 +18,8 @@ const Unknown = "unknown"
 // the metrics and the dashboard only format it.
 type SiteStatus struct {
 	Name string `json:"name"`
+	// Keyspace is 0 if it is unknown. It is a string in JSON, where a number keeps only 53 bits.
+	Keyspace kv.KeyspaceID `json:"keyspace,omitempty,string"`
 	// Primary, Epoch and Mode are the newest configuration that was decided or applied. If a newer one
 	// may exist, Primary is empty, Mode is Unknown and Epoch is a lower bound.
 	Primary kv.ClusterName    `json:"primary"`
@@ -237,7 +239,8 @@ func (f *statusFacts) isConfigurationKnown() bool {
 func DescribeSite(site plan.Site, settings plan.Settings, observation Observation, orchestrator OrchestratorView) SiteStatus {
 	f := newStatusFacts(site, settings, observation, orchestrator)
 	status := SiteStatus{
-		Name: site.Name, Epoch: f.configuration.Epoch, Mode: Unknown, IsMigrating: !f.isStandalone(), IsRetired: f.isRetired(),
+		Name: site.Name, Keyspace: f.getKeyspace(),
+		Epoch: f.configuration.Epoch, Mode: Unknown, IsMigrating: !f.isStandalone(), IsRetired: f.isRetired(),
 		Link: Unknown, Seed: f.primary.getLink().SeedID, RetainedBytes: f.primary.latest.RetainedBytes,
 		Verified: f.isVerified(), WritesBlocked: f.applied.describeWriteBlock(), Alerts: f.listAlerts(),
 		Source: f.source.describeCluster(), Target: f.target.describeCluster(), EtcdHosts: f.listEtcdHosts(),

@@ -148,7 +148,7 @@ func TestKnownIssueReconnectedStockWatchGetsNoReserve(t *testing.T) {
 func TestGatewayWatchEndsAsCompactedWhenTheReserveIsFull(t *testing.T) {
 	t.Parallel()
 	node := &fullNode{Service: startNode(t)}
-	service, err := gateway.Connect(newContext(t), node.serveLibraryProtocol(t), node.dialNode, nil)
+	service, err := gateway.Connect(newContext(t), node.serveLibraryProtocol(t), 0, node.dialNode, nil)
 	testsupport.RequireNoError(t, err)
 	t.Cleanup(service.Close)
 	f := serveService(t, service, newMember())
