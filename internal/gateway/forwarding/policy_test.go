@@ -1,0 +1,82 @@
+package forwarding
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
+)
+
+func TestOnlyALaterStateWithoutTheClusterRetiresANode(t *testing.T) {
+	newControl := func(epoch replication.Epoch, primary kv.ClusterName, mode replication.Mode, peer kv.ClusterName) *replication.Control {
+		return &replication.Control{
+			Configuration: replication.Configuration{Epoch: epoch, Primary: primary, Mode: mode},
+			Link:          replication.Link{Members: []replication.Member{{Name: "new"}, {Name: peer}}},
+		}
+	}
+	own := newControl(3, "new", replication.ModeSync, "old")
+	for name, test := range map[string]struct {
+		own, site *replication.Control
+		expected  bool
+	}{
+		"no answer":                   {own, nil, false},
+		"detached":                    {own, newControl(4, "new", replication.ModeAsync, "old"), false},
+		"cancelled":                   {own, newControl(5, "old", replication.ModeStandalone, "old"), false},
+		"retired":                     {own, newControl(4, "new", replication.ModeStandalone, "old"), true},
+		"retired, and log unreplayed": {&replication.Control{}, newControl(4, "new", replication.ModeStandalone, "old"), true},
+		"next migration":              {own, newControl(5, "new", replication.ModeAsync, "next"), true},
+		"takeover after the retire":   {newControl(5, "old", replication.ModeStandalone, "old"), newControl(4, "new", replication.ModeStandalone, "old"), false},
+	} {
+		if actual := isRetired("old", test.own, test.site); actual != test.expected {
+			t.Errorf("%s: isRetired returned %t, expected %t", name, actual, test.expected)
+		}
+	}
+}
+
+func TestPolicyChoosesASide(t *testing.T) {
+	home, moved := replication.Route{Home: "old"}, replication.Route{Home: "new"}
+	// Each of expected says whether a stock request, a library request, a local stock session, a forwarded one and a library session are forwarded.
+	for name, test := range map[string]struct {
+		policy   policy
+		expected [5]bool
+	}{
+		"before the move":   {policy{route: home, isGatewayServing: true, hasBypass: true}, [5]bool{}},
+		"not yet admitted":  {policy{route: replication.Route{Home: "old", MovingTo: "new", Admitted: 500}, isGatewayServing: true}, [5]bool{}},
+		"admitted":          {policy{route: replication.Route{Home: "old", MovingTo: "new", Admitted: 501}, isGatewayServing: true}, [5]bool{2: true, 3: true}},
+		"no gateway":        {policy{route: moved, isLocalServing: true}, [5]bool{}},
+		"neither side":      {policy{route: moved}, [5]bool{3: true}},
+		"only the gateways": {policy{route: moved, isGatewayServing: true, hasBypass: true}, [5]bool{0: true, 2: true, 3: true}},
+		"retired":           {policy{route: home, isRetired: true}, [5]bool{true, true, true, true, true}},
+	} {
+		p, stock := test.policy, &kv.Hello{Client: 500, Unmanaged: true}
+		p.cluster = "old"
+		actual := [5]bool{
+			p.forwardsRequest(&kv.Request{}), p.forwardsRequest(&kv.Request{GroupEpoch: 1}),
+			p.forwardsSession(stock, false), p.forwardsSession(stock, true), p.forwardsSession(&kv.Hello{Client: 500}, false),
+		}
+		if actual != test.expected {
+			t.Errorf("%s: the policy forwards %v, expected %v", name, actual, test.expected)
+		}
+	}
+}
+
+func TestRecordKeepsTheNewestTopologyOfItsKeyspace(t *testing.T) {
+	config := Config{Logger: slog.New(slog.DiscardHandler), Stored: []byte(`{"keyspace": 1, "topol`)}
+	config.Save = func(contents []byte) error {
+		config.Stored = contents
+		return nil
+	}
+	// Each step starts a new process, whose log shows this keyspace and topology version.
+	for _, step := range []struct {
+		keyspace          kv.KeyspaceID
+		version, expected uint64
+	}{{0, 0, 0}, {1, 5, 5}, {0, 0, 5}, {1, 4, 5}, {1, 6, 6}, {2, 0, 0}, {2, 3, 3}} {
+		keeper := newRecordKeeper(config)
+		keeper.mergeOwnState(&replication.Control{Link: replication.Link{Keyspace: step.keyspace}, Topology: replication.Topology{Version: step.version}})
+		keeper.saveIfChanged()
+		if actual, _ := keeper.getSavedVersion(); actual != step.expected {
+			t.Fatalf("after step %+v the saved version is %d", step, actual)
+		}
+	}
+}
