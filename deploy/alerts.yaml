@@ -76,6 +76,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The database of cluster {{ $labels.cluster }} is at {{ $value | humanizePercentage }} of its limit despite automatic compaction."
+      - alert: CutoverMemberMissing
+        expr: cutover_node_missing_members > 0 or cutover_orchestrator_missing_members > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has restarted and waits for {{ $labels.members }}. Start each, or if its disk is lost run cutover member declare-destroyed."
+      - alert: CutoverRestoreNeeded
+        expr: cutover_node_needs_restore == 1 or cutover_orchestrator_needs_restore == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Most data directories in the group of {{ $labels.instance }} are copies, empty or corrupt. cutover status names the remedy."
       - alert: CutoverDiskFull
         expr: max_over_time(cutover_node_disk_is_full[2m]) == 1
         labels: {severity: critical}

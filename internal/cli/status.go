@@ -99,14 +99,15 @@ func collectStatus(ctx context.Context, client *orchestrator.Client, migration *
 	var report statusReport
 	var logStall *core.LogStall
 	var knownSites []core.SiteStatus
-	fullDisks := make(chan []string, 1)
-	go func() { fullDisks <- client.ListFullDiskReplicas(ctx) }()
+	replicaViews := make(chan core.OrchestratorView, 1)
+	go func() { replicaViews <- client.DescribeReplicas(ctx) }()
 	if status, err := client.GetStatus(ctx); err != nil {
 		report.OrchestratorError = err.Error()
 	} else {
 		report.OrchestratorLeader, logStall, knownSites = status.Leader, status.LogStall, status.Sites
 	}
-	view := core.OrchestratorView{HasLeader: report.OrchestratorError == "", LogStall: logStall, FullDiskReplicas: <-fullDisks}
+	view := <-replicaViews
+	view.HasLeader, view.LogStall = report.OrchestratorError == "", logStall
 	report.Time = time.Now()
 	for index, site := range sites {
 		view.Orchestration = core.FindOrchestration(knownSites, site)

@@ -22,8 +22,6 @@ const commitRecordTicks = 7
 type appendTask struct {
 	message  *raftpb.Message
 	snapshot *checkpoint
-	// possiblyLost is the result of listPossiblyLost for message.
-	possiblyLost []*raftpb.Entry
 }
 
 // appender writes the log. Everything that queued during one fsync shares the next.
@@ -140,11 +138,6 @@ func (a *appender) addTask(task appendTask) error {
 	skipsTerm := len(a.entries) > 0 && message.GetTerm() > a.entries[0].GetTerm()+1
 	if !isContiguous || skipsTerm {
 		if err := a.write(); err != nil {
-			return err
-		}
-	}
-	if len(task.possiblyLost) > 0 {
-		if err := a.node.saveReplacedEntries(task.possiblyLost); err != nil {
 			return err
 		}
 	}

@@ -42,19 +42,15 @@ func (s *logStorage) listAccepted() []entryID {
 
 // listAccepted returns the last entry of each recent term that the reporting node itself has accepted.
 func (r report) listAccepted() []entryID {
-	if !r.HasAcceptedField && r.Term <= r.Last.Term+1 && r.CommittedIndex == 0 {
-		return []entryID{r.Last}
-	}
 	return slices.DeleteFunc(slices.Clone(r.Accepted), func(id entryID) bool { return !r.Identity.CopiedEnd.isBefore(id) })
 }
 
-// findCommittedEntry returns the last entry that reports prove to be committed, in a cluster of size members,
-// if assumedCount further nodes had accepted every entry.
-func findCommittedEntry(size int, reports []report, assumedCount int) (committed entryID) {
+// findCommittedEntry returns the last entry that reports prove to be committed, in a cluster of size members.
+func findCommittedEntry(size int, reports []report) (committed entryID) {
 	for _, source := range reports {
 		committed = getLaterEntry(committed, source.Checkpoint)
 		for _, candidate := range source.listAccepted() {
-			if assumedCount+countAcceptors(reports, candidate) >= getQuorumSize(size) {
+			if countAcceptors(reports, candidate) >= getQuorumSize(size) {
 				committed = getLaterEntry(committed, candidate)
 			}
 		}
@@ -62,22 +58,8 @@ func findCommittedEntry(size int, reports []report, assumedCount int) (committed
 	return committed
 }
 
-// adoptEarlierProof raises committed to the lowest CommittedIndex of the peers of feature version 2 that have joined, whose logs prove nothing any more.
-// A leader of that version takes the lowest index of all nodes. Such a proof has no term; see matchProof.
-func adoptEarlierProof(committed entryID, reports []report) entryID {
-	var earlier entryID
-	for _, other := range reports {
-		if !other.HasAcceptedField && other.CommittedIndex != 0 && (earlier.Index == 0 || other.CommittedIndex < earlier.Index) {
-			earlier.Index = other.CommittedIndex
-		}
-	}
-	if earlier.Index > committed.Index {
-		return earlier
-	}
-	return committed
-}
-
 // countAcceptors returns the number of distinct disks in reports that have accepted entry.
+// Clones of one node's volume are not detected as copies, and have the same Owner.
 func countAcceptors(reports []report, entry entryID) int {
 	var owners []nodeID
 	for _, other := range reports {
@@ -117,9 +99,9 @@ func (r *replica) getProvenIndex() uint64 {
 	return provenIndex
 }
 
-// matchProof returns source.CommittedIndex, or 0 if this node's log has another entry there. A build of feature version 2 sends no term.
+// matchProof returns source.CommittedIndex, or 0 if this node's log has another entry there.
 func (r *replica) matchProof(source stamp) uint64 {
-	if term, err := r.storage.Term(source.CommittedIndex); err != nil || source.CommittedTerm != 0 && source.CommittedTerm != term {
+	if term, err := r.storage.Term(source.CommittedIndex); err != nil || source.CommittedTerm != term {
 		return 0
 	}
 	return source.CommittedIndex

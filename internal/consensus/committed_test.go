@@ -44,43 +44,27 @@ func TestCommittedIndexNeedsAQuorumOfDistinctLogsInTheEntrysTerm(t *testing.T) {
 	joinedCopy := newReport(2, 2, 2, 9)
 	joinedCopy.Identity.CopiedEnd = joinedCopy.Last
 	for _, c := range []struct {
-		name         string
-		reports      []report
-		assumedCount int
-		expected     uint64
+		name     string
+		reports  []report
+		expected uint64
 	}{
-		{"the third longest log", []report{newReport(1, 2, 2, 9), newReport(2, 2, 2, 7), newReport(3, 2, 2, 8), newReport(4, 2, 2, 5)}, 0, 7},
-		{"a silent node that may hold more", []report{newReport(1, 2, 2, 9), newReport(2, 2, 2, 7), newReport(3, 2, 2, 8), newReport(4, 2, 2, 5)}, 1, 8},
-		{"votes in the next term", []report{newReport(1, 3, 2, 9), newReport(2, 3, 2, 9), newReport(3, 2, 2, 9)}, 0, 9},
-		{"a copy that a later leader may have sent", []report{newReport(1, 4, 2, 9), newReport(2, 2, 2, 9), newReport(3, 2, 2, 9)}, 0, 0},
-		{"one index in two terms", []report{newReport(1, 3, 3, 9), newReport(2, 2, 2, 9), newReport(3, 2, 2, 9)}, 0, 0},
-		{"copies of one directory", []report{newReport(1, 2, 2, 9), newReport(1, 2, 2, 9), newReport(3, 2, 2, 9)}, 0, 0},
-		{"a copy that has joined under its own name", []report{newReport(1, 2, 2, 9), joinedCopy, newReport(3, 2, 2, 9)}, 0, 0},
-		{"directories without an owner", []report{newReport(0, 2, 2, 9), newReport(0, 2, 2, 9), newReport(0, 2, 2, 9)}, 0, 9},
-		{"a peer of feature version 2", []report{newReport(1, 2, 2, 9), newReport(2, 2, 2, 9), {Term: 2, Last: entryID{Term: 2, Index: 8}}}, 0, 8},
-		{"a checkpoint", []report{{Checkpoint: entryID{Term: 2, Index: 6}}}, 0, 6},
-		{"a crash after failed elections", extendQuorum(logWrite{5, 2, 7}), 0, 7},
-		{"a crash with a new leader's entry on one disk", append(extendQuorum()[:2], extendQuorum(logWrite{3, 3, 8})[2]), 0, 7},
-		{"a tail that an ordinary term has committed", extendQuorum(logWrite{4, 2, 9}, logWrite{4, 4, 10}), 0, 10},
-		{"a late poll during the fresh election", extendQuorum(logWrite{clockTerm, 2, 7}), 0, 7},
-		{"a late poll or a crash before the restart command", extendQuorum(logWrite{clockTerm, 2, 9}, logWrite{clockTerm, clockTerm, 10}), 0, 7},
-		{"a crash after the restart command", extendQuorum(logWrite{clockTerm, 2, 9}, logWrite{clockTerm, clockTerm, 11}), 0, 11},
+		{"the third longest log", []report{newReport(1, 2, 2, 9), newReport(2, 2, 2, 7), newReport(3, 2, 2, 8), newReport(4, 2, 2, 5)}, 7},
+		{"votes in the next term", []report{newReport(1, 3, 2, 9), newReport(2, 3, 2, 9), newReport(3, 2, 2, 9)}, 9},
+		{"a copy that a later leader may have sent", []report{newReport(1, 4, 2, 9), newReport(2, 2, 2, 9), newReport(3, 2, 2, 9)}, 0},
+		{"one index in two terms", []report{newReport(1, 3, 3, 9), newReport(2, 2, 2, 9), newReport(3, 2, 2, 9)}, 0},
+		{"copies of one directory", []report{newReport(1, 2, 2, 9), newReport(1, 2, 2, 9), newReport(3, 2, 2, 9)}, 0},
+		{"a copy that has joined under its own name", []report{newReport(1, 2, 2, 9), joinedCopy, newReport(3, 2, 2, 9)}, 0},
+		{"directories without an owner", []report{newReport(0, 2, 2, 9), newReport(0, 2, 2, 9), newReport(0, 2, 2, 9)}, 9},
+		{"a checkpoint", []report{{Checkpoint: entryID{Term: 2, Index: 6}}}, 6},
+		{"a crash after failed elections", extendQuorum(logWrite{5, 2, 7}), 7},
+		{"a crash with a new leader's entry on one disk", append(extendQuorum()[:2], extendQuorum(logWrite{3, 3, 8})[2]), 7},
+		{"a tail that an ordinary term has committed", extendQuorum(logWrite{4, 2, 9}, logWrite{4, 4, 10}), 10},
+		{"a late poll during the fresh election", extendQuorum(logWrite{clockTerm, 2, 7}), 7},
+		{"a late poll or a crash before the restart command", extendQuorum(logWrite{clockTerm, 2, 9}, logWrite{clockTerm, clockTerm, 10}), 7},
+		{"a crash after the restart command", extendQuorum(logWrite{clockTerm, 2, 9}, logWrite{clockTerm, clockTerm, 11}), 11},
 	} {
-		if actual := findCommittedEntry(5, c.reports, c.assumedCount).Index; actual != c.expected {
+		if actual := findCommittedEntry(5, c.reports).Index; actual != c.expected {
 			t.Errorf("%s: the committed index is %d, expected %d", c.name, actual, c.expected)
 		}
-	}
-}
-
-func TestLatePollTakesTheProofOfPeersOfFeatureVersion2(t *testing.T) {
-	own := buildReport(t, 5, logWrite{2, 2, 9})
-	var reports []report
-	for _, committedIndex := range []uint64{9, 8, 9, 9} {
-		reports = append(reports, report{Identity: identity{Instance: 1, IsComplete: true}, Term: 2, Last: own.Last, CommittedIndex: committedIndex})
-	}
-	decision, err := decideJoin(5, 5, own, reports)
-	testsupport.RequireNoError(t, err)
-	if decision.committed.Index != 8 {
-		t.Fatalf("the committed index is %d, expected 8", decision.committed.Index)
 	}
 }

@@ -64,8 +64,6 @@ type Config struct {
 	AcceptsCopies bool
 	// OnRecovered, if not nil, is called after State.Recovering has become false.
 	OnRecovered func()
-	// DecodeRequest, if not nil, returns the client's request in command for encoding/json, or nil. It may run concurrently with Machine's methods.
-	DecodeRequest func(command []byte) any
 	// MemoryBytes is the memory that the process may use, or 0 if that is unknown. It bounds the log that is retained for other members.
 	MemoryBytes int64
 	// Logger defaults to slog.Default().
@@ -82,12 +80,8 @@ type Restart struct {
 	ProvenIndex uint64
 	// IsFromCopies means that the quorum could start only because of Config.AcceptsCopies.
 	IsFromCopies bool
-}
-
-// JoinWait is why a starting node cannot take part yet. The zero value means that it is not known to wait.
-type JoinWait struct {
-	// NeedsRestore means that a majority of the disks is copied, empty or corrupt, so no further answer can help.
-	NeedsRestore bool
+	// Time is Node.GetMedianTime.
+	Time time.Time
 }
 
 // StateMachine is the replicated state. Its methods are never called concurrently.
@@ -149,6 +143,8 @@ type tuning struct {
 	compactionTicks uint64
 	// beforeAppend, if set, is called before each write to the log.
 	beforeAppend func()
+	// readClock returns the wall clock that the node reports to its peers.
+	readClock func() time.Time
 }
 
 var defaultTuning = tuning{
@@ -156,6 +152,7 @@ var defaultTuning = tuning{
 	checkpointInterval: 30 * time.Second,
 	tailBytes:          96 << 20,
 	compactionTicks:    200,
+	readClock:          time.Now,
 }
 
 // nodeID is a member's Raft id: its position in name order, from 1.
@@ -187,6 +184,11 @@ func newMembership(self string, peers []Peer) (membership, error) {
 }
 
 func (m membership) getPeer(id nodeID) Peer { return m.peers[id-1] }
+
+func (m membership) findID(name string) (id nodeID, found bool) {
+	index := slices.IndexFunc(m.peers, func(peer Peer) bool { return peer.Name == name })
+	return nodeID(index + 1), index >= 0
+}
 
 func (m membership) getNames() []string {
 	names := make([]string, len(m.peers))

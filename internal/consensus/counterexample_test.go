@@ -35,6 +35,15 @@ func runTwoEmptyDisks(m *model, n scriptNodes) {
 	}
 }
 
+// Only a keeps the entry, and nobody polls it.
+func runTwoOldDisks(m *model, n scriptNodes) {
+	backups := []modelDisk{n.b.copyDisk(), n.x.copyDisk()}
+	m.advanceLeader(n.a)
+	m.runUntilIdle(n.a, n.b, n.x)
+	m.boot(n.b, backups[0])
+	m.restartAndJoin(n, backups[1])
+}
+
 // The quorum is completed by b only after the poll.
 func runAcknowledgementCountedBeforeRestart(m *model, n scriptNodes) {
 	backup := n.x.copyDisk()
@@ -90,6 +99,7 @@ func TestCounterexamples(t *testing.T) {
 		script   func(m *model, n scriptNodes)
 	}{
 		{"committed entry lost", ruleFloor, runLostCommittedEntry},
+		{"two old disks", ruleEveryMember, runTwoOldDisks},
 		{"two empty disks", ruleIncomplete, runTwoEmptyDisks},
 		{"acknowledgement counted before the restart", rulePollCount, runAcknowledgementCountedBeforeRestart},
 		{"acknowledgement delivered after the restart", ruleEcho, runAcknowledgementDeliveredAfterRestart},

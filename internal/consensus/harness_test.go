@@ -146,7 +146,11 @@ type testNode struct {
 	diskLatency atomic.Int64
 	// sentBytes counts the bytes that the node has sent to its peers.
 	sentBytes atomic.Int64
-	log       logBuffer
+	// substituteAddress, if not nil, gets the peers' connections instead of the node.
+	substituteAddress atomic.Pointer[string]
+	// clockOffset is a time.Duration that is added to the node's wall clock.
+	clockOffset atomic.Int64
+	log         logBuffer
 }
 
 type logBuffer struct {
@@ -183,6 +187,8 @@ type testCluster struct {
 	recordsRestarts bool
 	// firstProvenIndex is the argument of its first call.
 	firstProvenIndex atomic.Pointer[uint64]
+	// lastRestartTime is Restart.Time in the last call.
+	lastRestartTime atomic.Pointer[time.Time]
 	// hasRestartFromCopies is set by a call with Restart.IsFromCopies, and acceptsCopies is Config.AcceptsCopies.
 	hasRestartFromCopies atomic.Bool
 	acceptsCopies        bool
@@ -294,6 +300,9 @@ func (g *gatedConnection) Close() error {
 func (c *testCluster) newDialer(from *testNode) network.DialFunc {
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		to := c.nodes[slices.IndexFunc(c.peers, func(peer Peer) bool { return peer.Address == address })]
+		if substitute := to.substituteAddress.Load(); substitute != nil {
+			return network.DialTCP(ctx, *substitute)
+		}
 		gated := &gatedConnection{from: from, to: to}
 		if gated.isCut() || to.process.Load() == nil {
 			return nil, errors.New("the node is unreachable")
@@ -317,6 +326,7 @@ func (c *testCluster) start(index int) *testProcess {
 	process := &testProcess{cancel: cancel, done: make(chan struct{})}
 	process.machine = &listMachine{disk: store, applied: map[uint64]bool{}, waiters: map[uint64]func(){}}
 	nodeTuning := c.tuning
+	nodeTuning.readClock = func() time.Time { return time.Now().Add(time.Duration(node.clockOffset.Load())) }
 	nodeTuning.beforeAppend = func() {
 		time.Sleep(time.Duration(node.diskLatency.Load()))
 		for node.isDiskStalled.Load() && ctx.Err() == nil {
@@ -331,6 +341,7 @@ func (c *testCluster) start(index int) *testProcess {
 	if c.recordsRestarts {
 		config.NewRestartCommand = func(restart Restart) []byte {
 			c.firstProvenIndex.CompareAndSwap(nil, &restart.ProvenIndex)
+			c.lastRestartTime.Store(&restart.Time)
 			c.hasRestartFromCopies.CompareAndSwap(false, restart.IsFromCopies)
 			return binary.BigEndian.AppendUint64(nil, restartIDBit|c.lastID.Add(1))
 		}

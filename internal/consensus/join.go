@@ -5,25 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/consensus/disk"
-)
-
-const (
-	minPollInterval = 5 * time.Millisecond
-	maxPollInterval = 100 * time.Millisecond
-	// proofTimeout is how long a node that could join waits for a peer that may prove more entries committed.
-	proofTimeout = time.Second
-	// waitLogInterval separates the log lines of a node that cannot join.
-	waitLogInterval = 5 * time.Second
 )
 
 // joinCluster waits until the peers' reports allow this node to take part,
@@ -57,8 +45,8 @@ func (n *Node) joinCluster(ctx context.Context) (joinDecision, error) {
 	n.reporter.canVouch.Store(decision.isCreation)
 	if decision.isUnproven {
 		n.recovery.beginRestart()
-		n.reporter.committedIndex.Store(decision.committed.Index)
 	}
+	n.reporter.addDeclarations(decision.declarations)
 	if err := n.prepareDisk(decision.identity); err != nil {
 		return joinDecision{}, err
 	}
@@ -91,7 +79,6 @@ func (n *Node) prepareDisk(joined identity) error {
 		_, joined.CopiedEnd = n.storage.getPosition()
 		joined.Owner = n.members.self
 	}
-	// This precedes any new segment, which hides a damaged end of the log.
 	if err := n.updateIdentity(joined); err != nil {
 		return err
 	}
@@ -123,115 +110,18 @@ func (n *Node) discardCorruptState(ctx context.Context, instance instanceID) (jo
 	return decision, n.checkpoints.drop()
 }
 
-// updateIdentity saves value before any peer can learn of it.
+// updateIdentity saves value before any peer can learn of it, together with the declarations that are known by now.
 func (n *Node) updateIdentity(value identity) error {
-	if value == n.savedIdentity {
+	declarations := n.reporter.getDeclarations()
+	if value == n.savedIdentity && slices.Equal(declarations, n.savedDeclarations) {
 		return nil
 	}
-	if err := saveIdentity(n.disk, value, n.group); err != nil {
+	if err := saveIdentity(n.disk, identityRecord{Identity: value, Group: n.group, Declarations: declarations}); err != nil {
 		return err
 	}
-	n.savedIdentity = value
+	n.savedIdentity, n.savedDeclarations = value, declarations
 	n.reporter.setIdentity(value)
 	return nil
-}
-
-func (n *Node) waitForDecision(ctx context.Context) (joinDecision, error) {
-	defer n.wait.Store(new(JoinWait))
-	logTime := time.Now()
-	var proofDeadline time.Time
-	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
-		decision, err := n.pollPeers(ctx)
-		if isRaised, supersededError := n.incarnations.raiseIfSuperseded(time.Now()); supersededError != nil {
-			return joinDecision{}, supersededError
-		} else if isRaised {
-			err = fmt.Errorf("%w: a peer knows of a newer process under this node's name", errTooFewReports)
-		}
-		if err == nil && decision.isProofIncomplete {
-			// The nodes of a cluster start at about the same time, and the last one may prove the log's tail.
-			if proofDeadline = cmp.Or(proofDeadline, time.Now().Add(proofTimeout)); time.Now().Before(proofDeadline) {
-				err = errTooFewReports
-			}
-		}
-		if !errors.Is(err, errTooFewReports) {
-			if err != nil {
-				err = errors.Join(err, n.corruption)
-			}
-			return decision, err
-		}
-		wait := JoinWait{NeedsRestore: errors.Is(err, errNeedsRestore)}
-		if previous := n.wait.Swap(&wait); time.Since(logTime) > waitLogInterval || wait != *previous {
-			logTime = time.Now()
-			n.logger.Warn("waiting to join the cluster", "reason", err)
-		}
-		if !wakeup.Sleep(ctx, interval) {
-			return joinDecision{}, ctx.Err()
-		}
-	}
-}
-
-// pollPeers decides from one poll of the peers.
-//
-// A poll supersedes this node's earlier process, and a node without an instance cannot tell a peer of another cluster from its own.
-// So such a node probes first, and polls only if that would let it join, and no peer of another instance. Only the poll proves anything.
-func (n *Node) pollPeers(ctx context.Context) (joinDecision, error) {
-	peers, own := listOthers(n.members.self, len(n.members.peers)), n.reporter.getReport()
-	if own.Identity.Instance != 0 {
-		return n.decideFromReports(n.collectReports(ctx, peers, false))
-	}
-	reports := n.collectReports(ctx, peers, true)
-	probed, err := n.decideFromReports(reports)
-	if err != nil {
-		return probed, err
-	}
-	peers = nil
-	for peer, other := range reports {
-		if instance := other.Identity.Instance; instance == 0 || instance == probed.identity.Instance {
-			peers = append(peers, peer)
-			delete(reports, peer)
-		}
-	}
-	hasOtherInstance := len(reports) > 0
-	maps.Copy(reports, n.collectReports(ctx, peers, false))
-	decision, err := n.decideFromReports(reports)
-	if err == nil && hasOtherInstance && decision.identity.Instance != probed.identity.Instance {
-		return joinDecision{}, fmt.Errorf("%w: the peers' instance has changed during the poll", errTooFewReports)
-	}
-	return decision, err
-}
-
-// collectReports waits for every peer's answer or timeout, not only for the required
-// number, so that several old disks cannot outvote a reachable current one.
-func (n *Node) collectReports(ctx context.Context, peers []nodeID, isProbe bool) map[nodeID]report {
-	var (
-		group   sync.WaitGroup
-		mutex   sync.Mutex
-		reports = map[nodeID]report{}
-	)
-	for _, peer := range peers {
-		group.Go(func() {
-			connection, answer, err := n.transport.connect(ctx, peer, hello{Purpose: purposePoll, IsProbe: isProbe})
-			if err != nil {
-				return
-			}
-			connection.close()
-			mutex.Lock()
-			defer mutex.Unlock()
-			reports[peer] = answer.Report
-		})
-	}
-	group.Wait()
-	return reports
-}
-
-func (n *Node) decideFromReports(reports map[nodeID]report) (joinDecision, error) {
-	var ordered []report
-	for _, peer := range slices.Sorted(maps.Keys(reports)) {
-		ordered = append(ordered, reports[peer])
-	}
-	decision, err := decideJoin(n.members.self, len(n.members.peers), n.reporter.getReport(), ordered)
-	decision.isUnproven = decision.isUnproven && n.newRestartCommand != nil
-	return decision, err
 }
 
 // recoveryState counts the events that each make a node Recovering until a later read barrier has passed.
@@ -272,7 +162,7 @@ func (n *Node) runRecovery(ctx context.Context, floorReached <-chan struct{}) er
 		return err
 	}
 	complete := n.reporter.getReport().Identity
-	complete.IsComplete, complete.IsDamaged, complete.IsLogEndDamaged, complete.Owner = true, false, false, n.members.self
+	complete.IsComplete, complete.IsDamaged, complete.Owner = true, false, n.members.self
 	if err := n.updateIdentity(complete); err != nil {
 		return err
 	}
@@ -286,12 +176,12 @@ func (n *Node) runRecovery(ctx context.Context, floorReached <-chan struct{}) er
 		if err := n.ReadBarrier(ctx); err != nil {
 			return cmp.Or(ctx.Err(), err)
 		}
+		// This also saves a declaration that only the peers' envelopes have brought.
 		complete.IsCopy = false
 		if err := n.updateIdentity(complete); err != nil {
 			return err
 		}
 		n.inbox.push(event{isProven: true})
-		n.reporter.committedIndex.Store(0)
 		n.reporter.canVouch.Store(true)
 		n.recovery.finishedCount.Store(begunCount)
 		wakeup.SendSignal(n.recovery.finished)
@@ -299,26 +189,5 @@ func (n *Node) runRecovery(ctx context.Context, floorReached <-chan struct{}) er
 			n.onRecovered()
 		}
 		n.logger.Info("caught up with the cluster", "applied_index", n.reads.appliedIndex.Load())
-	}
-}
-
-// waitForFloor polls again while there is no leader, because the floor may be an
-// uncommitted entry whose only holder has gone.
-func (n *Node) waitForFloor(ctx context.Context, floorReached <-chan struct{}) error {
-	for {
-		select {
-		case <-floorReached:
-			return nil
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(maxPollInterval):
-		}
-		if n.leadership.Load().leader != 0 {
-			continue
-		}
-		decision, err := n.pollPeers(ctx)
-		if err == nil && decision.identity.Instance == n.reporter.getReport().Identity.Instance {
-			n.inbox.push(event{repoll: &decision})
-		}
 	}
 }

@@ -10,6 +10,8 @@ const (
 	keepaliveInterval = 75 * time.Millisecond
 	// Links that no failure detector observes are checked once in unobservedCheckDivisor checks.
 	unobservedCheckDivisor = 3
+	// The control links carry the wall clock once in clockCheckDivisor checks, so that the peers learn of a step.
+	clockCheckDivisor = 12
 	// A loop that has not ticked during maxLateCheckCount checks is blocked, not late, and keepalives no longer stand in for it.
 	maxLateCheckCount = int64(3 * time.Second / keepaliveInterval)
 )
@@ -32,8 +34,12 @@ func (t *transport) sendKeepalives(ctx context.Context, checkCount int) {
 		if key.purpose == purposeControl && (current.leader == t.node.members.self || current.leader == key.peer) {
 			term = current.term
 		}
-		if (term != 0 || checkCount%unobservedCheckDivisor == 0) && !link.hasSent.Swap(false) {
-			link.enqueue(envelope{Keepalive: &keepalive{Term: term}})
+		var clock int64
+		if key.purpose == purposeControl && checkCount%clockCheckDivisor == 0 {
+			clock = t.node.clocks.readOwn().UnixMicro()
+		}
+		if clock != 0 || (term != 0 || checkCount%unobservedCheckDivisor == 0) && !link.hasSent.Swap(false) {
+			link.enqueue(envelope{Keepalive: &keepalive{Term: term, Clock: clock}})
 			link.flush()
 			link.hasSent.Store(false)
 		}

@@ -235,9 +235,13 @@ func (l *link) receiveEnvelopes(c *connection) error {
 	node := l.transport.node
 	for needsWake := false; ; {
 		received, err := readEnvelope(c)
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
+		}
+		if received.Keepalive != nil {
+			node.clocks.recordSample(l.key.peer, received.Keepalive.Clock)
+		}
+		switch {
 		case len(received.Commands) > 0:
 			node.proposals.addForwarded(received.Commands)
 		case node.inbox.getLength() < maxInboxEvents:

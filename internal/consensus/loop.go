@@ -87,7 +87,7 @@ type loop struct {
 
 func newLoop(n *Node, decision joinDecision, appender *appender, applier *applier) (*loop, error) {
 	own := stamp{Boot: n.reporter.boot, Generation: generateID()}
-	replica, err := newReplica(n.members.self, n.storage, own, decision, n.logger)
+	replica, err := newReplica(n.members.self, n.storage, own, decision, n.getClockTerm, n.logger)
 	if err != nil {
 		return nil, err
 	}
@@ -129,6 +129,9 @@ func (l *loop) run(ctx context.Context) error {
 		// live leader or quorum for dead.
 		events = l.node.inbox.take(events)
 		for _, event := range events {
+			if err := l.checkDeclarations(event.envelope); err != nil {
+				return err
+			}
 			if err := l.checkHistory(event); err != nil {
 				return err
 			}
@@ -386,7 +389,9 @@ func (l *loop) proposeDueRestart() bool {
 		return false
 	}
 	pollers := l.node.reporter.listPollers()
-	command := l.node.newRestartCommand(Restart{ProvenIndex: provenIndex, IsFromCopies: l.replica.isRestartFromCopies()})
+	command := l.node.newRestartCommand(Restart{
+		ProvenIndex: provenIndex, IsFromCopies: l.replica.isRestartFromCopies(), Time: l.node.GetMedianTime(),
+	})
 	entry := l.node.format.Marshal(&commandBatch{Commands: [][]byte{command}})
 	if l.isRefusing = l.replica.proposeRestart(entry, pollers) != nil; l.isRefusing {
 		return false
@@ -424,7 +429,6 @@ func (l *loop) flush() {
 		if ready.HardState != nil && l.term != 0 && ready.GetTerm() != l.term {
 			l.checkTermStep(ready.GetTerm())
 		}
-		previousCommitIndex := l.node.getHighestCommitIndex()
 		hasCommitted := ready.HardState != nil && l.node.commitIndex.Swap(ready.GetCommit()) < ready.GetCommit()
 		if l.publishLeadership(ready); hasCommitted {
 			l.electionCount = 0
@@ -433,10 +437,9 @@ func (l *loop) flush() {
 			switch message.GetTo() {
 			case raft.LocalAppendThread:
 				l.throttle.addCredit(sumEntrySizes(message))
-				possiblyLost := l.node.storage.listPossiblyLost(message, previousCommitIndex, l.term)
 				l.replica.acceptWrite(message)
 				l.node.acceptedCommitIndex.Store(l.node.commitIndex.Load())
-				l.appender.enqueue(appendTask{message: message, snapshot: l.takeAcceptedSnapshot(message), possiblyLost: possiblyLost})
+				l.appender.enqueue(appendTask{message: message, snapshot: l.takeAcceptedSnapshot(message)})
 			case raft.LocalApplyThread:
 				l.applier.queue.push(applyTask{message: message})
 			default:

@@ -3,7 +3,6 @@ package consensus
 import (
 	"fmt"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -16,15 +15,16 @@ import (
 type rule string
 
 const (
-	ruleNone       rule = "none"
-	ruleFloor      rule = "vote only for logs at the floor"
-	ruleTerm       rule = "do not vote in the adopted term"
-	rulePollCount  rule = "pass restarts on in stamps"
-	ruleEcho       rule = "require the current generation"
-	ruleIncomplete rule = "do not count incomplete disks"
-	ruleVouch      rule = "count only running peers as vouching"
-	ruleStamp      rule = "record a restart for an unproven peer"
-	ruleCover      rule = "cover only processes that had started"
+	ruleNone        rule = "none"
+	ruleFloor       rule = "vote only for logs at the floor"
+	ruleTerm        rule = "do not vote in the adopted term"
+	rulePollCount   rule = "pass restarts on in stamps"
+	ruleEcho        rule = "require the current generation"
+	ruleIncomplete  rule = "do not count incomplete disks"
+	ruleEveryMember rule = "wait for every member unless enough peers vouch"
+	ruleVouch       rule = "count only running peers as vouching"
+	ruleStamp       rule = "record a restart for an unproven peer"
+	ruleCover       rule = "cover only processes that had started"
 )
 
 // modelDisk is everything that survives a restart.
@@ -48,17 +48,7 @@ type modelNode struct {
 	writes  []*raftpb.Message
 	// syncedEntries is the log on disk, which starts at index 1.
 	syncedEntries []*raftpb.Entry
-	// loss is how the disk was damaged, until the log reaches its floor again.
-	loss diskLoss
 }
-
-type diskLoss int
-
-const (
-	lossNone diskLoss = iota
-	lossOld
-	lossEmpty
-)
 
 type modelMessage struct {
 	from, to    nodeID
@@ -68,7 +58,7 @@ type modelMessage struct {
 }
 
 // model checks two invariants: one leader per term, and one entry per committed
-// index. A violation panics, as do the Raft library's own assertions.
+// index, so that no acknowledged write is lost. A violation panics, as do the Raft library's own assertions.
 type model struct {
 	random    *rand.Rand
 	omitted   rule
@@ -125,7 +115,7 @@ func (m *model) poll(node *modelNode, peer nodeID) {
 	if m.omitted == ruleIncomplete {
 		answer.Identity = identity{Instance: m.getInstance(), IsComplete: true}
 	}
-	answer.CanVouch = answer.CanVouch || m.omitted == ruleVouch
+	answer.CanVouch = answer.CanVouch || m.omitted == ruleVouch || m.omitted == ruleIncomplete
 	node.reports[peer] = answer
 }
 
@@ -141,11 +131,14 @@ func (m *model) join(node *modelNode, peers ...nodeID) {
 	for _, peer := range peers {
 		m.poll(node, peer)
 	}
-	var reports []report
-	for _, peer := range slices.Sorted(maps.Keys(node.reports)) {
-		reports = append(reports, node.reports[peer])
+	var declared declaration
+	if m.omitted == ruleEveryMember {
+		declared.members = slices.DeleteFunc(listOthers(node.id, len(m.nodes)), func(peer nodeID) bool {
+			_, hasAnswered := node.reports[peer]
+			return hasAnswered
+		})
 	}
-	decision, err := decideJoin(node.id, len(m.nodes), node.reporter.getReport(), reports)
+	decision, err := decideJoin(node.id, len(m.nodes), node.reporter.getReport(), node.reports, declared)
 	if err != nil {
 		return
 	}
@@ -168,9 +161,8 @@ func (m *model) join(node *modelNode, peers ...nodeID) {
 		node.storage.setVote(decision.term, uint64(node.id))
 	}
 	own := stamp{Boot: node.reporter.boot, Generation: m.generateID()}
-	node.replica, err = newReplica(node.id, node.storage, own, decision, slog.New(slog.DiscardHandler))
+	node.replica, err = newReplica(node.id, node.storage, own, decision, m.generateID, slog.New(slog.DiscardHandler))
 	checkError(err)
-	node.replica.getClockTerm = m.generateID
 	m.flush(node)
 }
 
@@ -256,7 +248,6 @@ func (m *model) flush(node *modelNode) {
 	if node.replica.checkFloor(node.storage.last); !node.replica.isBehind {
 		node.reporter.setIdentity(identity{Instance: node.reporter.identity.Instance, IsComplete: true})
 		node.reporter.canVouch.Store(!node.replica.own.IsUnproven)
-		node.loss = lossNone
 	}
 	m.handleReady(node)
 	term := node.replica.raft.BasicStatus().GetTerm()
@@ -297,12 +288,16 @@ func (m *model) handleReady(node *modelNode) {
 	}
 }
 
+func describeEntry(entry *raftpb.Entry) string {
+	return fmt.Sprintf("%q of term %d", entry.GetData(), entry.GetTerm())
+}
+
 func (m *model) checkCommitted(node *modelNode, entries []*raftpb.Entry) {
 	for _, entry := range entries {
 		if data := string(entry.GetData()); m.commitTimes != nil && data != "" && m.commitTimes[data] == 0 {
 			m.commitTimes[data] = m.counter
 		}
-		value := fmt.Sprintf("%q of term %d", entry.GetData(), entry.GetTerm())
+		value := describeEntry(entry)
 		if expected, found := m.committed[entry.GetIndex()]; found && expected != value {
 			panic(fmt.Sprintf("node %d applied %s at index %d, another applied %s", node.id, value, entry.GetIndex(), expected))
 		}

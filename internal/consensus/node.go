@@ -27,10 +27,10 @@ type Node struct {
 	machine StateMachine
 	// newRestartCommand is Config.NewRestartCommand.
 	newRestartCommand func(Restart) []byte
+	// acceptsCopies is Config.AcceptsCopies.
+	acceptsCopies bool
 	// onRecovered is Config.OnRecovered.
 	onRecovered func()
-	// decodeRequest is Config.DecodeRequest.
-	decodeRequest func(command []byte) any
 	// retentionLimit is logRetention.maxBytes.
 	retentionLimit int64
 	// corruption is why the stored state is unusable, or nil.
@@ -39,12 +39,17 @@ type Node struct {
 	hasObsoleteLog, lacksLog bool
 	storedCommitIndex        uint64
 	// savedIdentity is the identity on disk, or zero if that is unknown or its record lacks group.
-	savedIdentity identity
+	savedIdentity     identity
+	savedDeclarations declarationTable
+	// declarations passes an operator's declaration to the goroutine that polls, until pollsEnded is closed.
+	declarations chan declaration
+	pollsEnded   chan struct{}
 
 	storage      *logStorage
 	checkpoints  *checkpointStore
 	reporter     *reporter
 	incarnations *incarnationTable
+	clocks       *clockTable
 	transport    *transport
 	proposals    *proposalQueue
 	reads        *readQueue
@@ -101,8 +106,10 @@ func Open(config Config) (*Node, error) {
 		stopped: make(chan struct{}),
 
 		newRestartCommand: config.NewRestartCommand,
+		acceptsCopies:     config.AcceptsCopies,
 		onRecovered:       config.OnRecovered,
-		decodeRequest:     config.DecodeRequest,
+		declarations:      make(chan declaration),
+		pollsEnded:        make(chan struct{}),
 		retentionLimit:    getRetentionLimit(config.MemoryBytes),
 		recovery:          newRecoveryState(),
 	}
@@ -122,7 +129,7 @@ func Open(config Config) (*Node, error) {
 		return nil, fmt.Errorf("open node %s: %w", config.Node, err)
 	}
 	if stored.group == n.group {
-		n.savedIdentity = stored.identity
+		n.savedIdentity, n.savedDeclarations = stored.identity, stored.declarations
 	}
 	if stored.lacksInitialCommand {
 		stored.identity.InitialCommand = string(config.InitialCommand)
@@ -132,7 +139,6 @@ func Open(config Config) (*Node, error) {
 		stored.identity.IsCopy = true
 		stored.identity.IsComplete = stored.identity.IsComplete && config.AcceptsCopies
 	}
-	stored.identity.IsLogEndDamaged = stored.identity.IsLogEndDamaged || stored.isLogEndDamaged
 	n.hasObsoleteLog, n.lacksLog, n.storedCommitIndex = stored.hasObsoleteLog, stored.lacksLog, stored.commitIndex
 	n.checkpoints = newCheckpointStore(n.disk, stored.checkpoint)
 	n.storage = newLogStorage(len(members.peers), n.checkpoints.getID)
@@ -140,6 +146,8 @@ func Open(config Config) (*Node, error) {
 		return nil, fmt.Errorf("load the log of node %s: %w", config.Node, err)
 	}
 	n.reporter = newReporter(bootID(generateID()), stored.identity, n.storage)
+	n.reporter.addDeclarations(stored.declarations)
+	n.clocks = newClockTable(n.tuning.readClock)
 	n.incarnations = newIncarnationTable(members.self, len(members.peers), time.Now())
 	n.transport = newTransport(n, config)
 	n.proposals = newProposalQueue(n.inbox.wake)

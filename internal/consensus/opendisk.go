@@ -50,7 +50,7 @@ func openOrReplace(backend disk.Backend, path string, logger *slog.Logger) (*dis
 		return store, cause
 	}
 	store, copyPath, err := disk.ReplaceCorrupt(path, backend, func(empty *disk.Store) error {
-		return saveIdentity(empty, identity{IsDamaged: true}, raftGroup{})
+		return saveIdentity(empty, identityRecord{Identity: identity{IsDamaged: true}})
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%w; setting its contents aside failed: %w", cause, err)

@@ -75,7 +75,7 @@ func (l *loop) send(peer nodeID, lane purpose, outgoing envelope) {
 	if !l.node.recovery.isActive() {
 		outgoing.Stamp.CommittedTerm, outgoing.Stamp.CommittedIndex = 0, 0
 	}
-	outgoing.Incarnations = l.node.incarnations.list()
+	outgoing.Incarnations, outgoing.Declarations = l.node.incarnations.list(), l.node.reporter.getDeclarations()
 	outgoing.IsBusy = l.node.proposals.isFull.Load()
 	l.node.transport.links[linkKey{peer, lane}].enqueue(outgoing)
 }

@@ -59,18 +59,24 @@ func TestRestoredQuorumSharesNoTermWithTheLostHistory(t *testing.T) {
 
 func TestFloorThatFallsWithoutVouchersIsRecorded(t *testing.T) {
 	runRestoreScript(t, func(m *model, n scriptNodes) {
-		backups := []modelDisk{n.b.copyDisk(), n.x.copyDisk()}
+		backups := []modelDisk{n.b.copyDisk(), n.x.copyDisk(), n.a.copyDisk()}
 		m.runGroup(n.a, n.b, n.x)
 		m.network = nil
 		for index, node := range []*modelNode{n.b, n.x} {
 			m.boot(node, backups[index])
 			m.join(node, n.a.id, n.d.id, n.e.id)
 		}
-		// Node a, the only holder of the last entry, fails before the two have caught up.
-		clear(m.committed)
+		// Node a, the only holder of the last entry, fails before the two have caught up, and returns without it.
 		m.runGroup(m.nodes[1:]...)
-		if !slices.ContainsFunc(m.nodes[1:], (*modelNode).isLeader) {
-			panic("the four running nodes elected no leader")
+		if slices.ContainsFunc(m.nodes[1:], (*modelNode).isLeader) {
+			panic("the four running nodes elected a leader without the only holder")
+		}
+		clear(m.committed)
+		m.boot(n.a, backups[2])
+		m.network = nil
+		m.runGroup(m.nodes...)
+		if !slices.ContainsFunc(m.nodes, (*modelNode).isLeader) {
+			panic("the five nodes elected no leader")
 		}
 	})
 }
@@ -205,7 +211,9 @@ func TestRunningNodesRecoverBeforeTheyApplyAnUncertainEntry(t *testing.T) {
 				_, last := c.getProcess(follower).storage.getPosition()
 				return last.Index > lastIndex || !c.getProcess(leader).GetState().IsLeader
 			})
+			stopAnswers := func() {}
 			if c.nodes[follower].isIsolated.Store(isLate); isLate {
+				stopAnswers = c.answerOnlyPolls(follower, c.copyDirectory(follower))
 				c.stop(leader)
 				restarted = append(restarted, leader)
 			}
@@ -215,10 +223,21 @@ func TestRunningNodesRecoverBeforeTheyApplyAnUncertainEntry(t *testing.T) {
 			for _, index := range restarted {
 				c.waitForRecovery(index)
 			}
+			stopAnswers()
 			c.nodes[follower].isIsolated.Store(false)
 			c.verify()
 		})
 	}
+}
+
+func TestTornLogsNeedNoReplacementForADestroyedMember(t *testing.T) {
+	c := newRecordingCluster(t, 5)
+	c.writeAndStop()
+	c.tearLog(0)
+	c.tearLog(1)
+	c.startNodes(0, 1, 2, 3)
+	c.declareDestroyed([]int{0, 1, 2, 3}, "n5")
+	c.verify()
 }
 
 // Two of a command's three holders lose it, while the third is unreachable.
@@ -256,7 +275,7 @@ func TestLogThatMayHaveLostEntriesIsNotIntact(t *testing.T) {
 			for _, index := range slices.Concat(lagging, damaged) {
 				c.start(index)
 			}
-			for range 3 { // longer than proofTimeout and an election
+			for range 3 {
 				c.requireBlocked()
 			}
 			c.start(holder)

@@ -40,8 +40,10 @@ type hello struct {
 	Incarnations []incarnation `field:"10"`
 	// NeedsBarrier makes the acceptor of purposeCheckpoint pass a read barrier first.
 	NeedsBarrier bool `field:"11"`
-	// IsProbe asks the acceptor of purposePoll for its report without any effect. One of feature version 2 ignores it.
+	// IsProbe asks the acceptor of purposePoll for its report without any effect.
 	IsProbe bool `field:"12"`
+	// Clock is the sender's wall clock, in Unix microseconds.
+	Clock int64 `field:"13"`
 }
 
 // welcome is the acceptor's first frame.
@@ -55,10 +57,12 @@ type welcome struct {
 	Version version.Number `field:"4"`
 	// Incarnations is the sender's incarnationTable.
 	Incarnations []incarnation `field:"5"`
-	// Instance is the acceptor's, or 0 if it has none or is of feature version 2.
+	// Instance is the acceptor's, or 0 if it has none.
 	Instance instanceID `field:"6"`
 	// IsProbe means that the acceptor has honoured hello.IsProbe.
 	IsProbe bool `field:"7"`
+	// Clock is as in hello.
+	Clock int64 `field:"8"`
 }
 
 // envelope is a frame of a control or data connection.
@@ -88,13 +92,16 @@ type envelope struct {
 	// FinalCommit, in the messages of an election, is the last entry that the sender committed in a term that it has stopped leading.
 	FinalCommit *entryID `field:"14"`
 	// CanLead, in a heartbeat's response, means that the follower is current, and that neither its disk nor its machine is slow.
-	CanLead bool `field:"15"`
+	CanLead      bool             `field:"15"`
+	Declarations declarationTable `field:"16"`
 }
 
 // keepalive shows that the sender's process runs.
 type keepalive struct {
 	// Term is one in which the sender leads or follows the receiver, or 0.
 	Term uint64 `field:"1"`
+	// Clock is as in hello, or 0.
+	Clock int64 `field:"2"`
 }
 
 // peerMessage is the part of raftpb.Message that crosses the network.

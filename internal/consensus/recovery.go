@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
-	"sync/atomic"
 )
 
 // instanceID names one life of a cluster, from its bootstrap on empty disks.
@@ -27,8 +25,6 @@ type identity struct {
 	Owner nodeID `field:"5"`
 	// CopiedEnd is the end of the log when the disk last changed its Owner. This node has not accepted the entries up to it.
 	CopiedEnd entryID `field:"6"`
-	// IsLogEndDamaged is set from when disk.Log.IsEndDamaged is found until the log has caught up.
-	IsLogEndDamaged bool `field:"7"`
 	// IsCopy is set from when disk.Store.IsCopy is found until the node has passed a read barrier.
 	IsCopy bool `field:"8"`
 }
@@ -42,15 +38,13 @@ type report struct {
 	// CanVouch means that this process is proven, and that its log has reached the floor.
 	// The disk then holds everything that the node has ever acknowledged.
 	CanVouch bool `field:"6"`
-	// CommittedIndex is that of joinDecision.committed on a node that has joined and is still unproven, or 0.
-	// A build of feature version 2 takes it in place of its own proof.
-	CommittedIndex uint64 `field:"7"`
 	// Accepted lists the last accepted entry of each recent term; see recordAcceptance.
 	Accepted []entryID `field:"8"`
-	// HasAcceptedField is false in a report of feature version 2.
+	// HasAcceptedField is always true. A build of feature version 3 ignores Accepted without it.
 	HasAcceptedField bool `field:"9"`
 	// Checkpoint is the last entry of the node's checkpoint.
-	Checkpoint entryID `field:"10"`
+	Checkpoint   entryID          `field:"10"`
+	Declarations declarationTable `field:"11"`
 }
 
 // joinDecision is how a restarted node may take part.
@@ -63,7 +57,7 @@ type joinDecision struct {
 	floor entryID
 	// isCreation means that no disk of the cluster has ever held an entry.
 	isCreation bool
-	// isUnproven means that too few peers can vouch, so that floor may lack committed entries.
+	// isUnproven means that too few peers can vouch, so that floor lacks any committed entry that every disk has lost.
 	isUnproven bool
 	// isFromCopies is Restart.IsFromCopies.
 	isFromCopies bool
@@ -71,17 +65,23 @@ type joinDecision struct {
 	boots []bootID
 	// committed is the last entry that the reports prove to be committed.
 	committed entryID
-	// isProofIncomplete means that the peers that did not answer might prove a later one.
-	isProofIncomplete bool
+	// declarations includes those that the peers know, and this poll's own.
+	declarations declarationTable
 }
 
+// The commands with which an operator ends a JoinWait.
+const (
+	RestoreCommand = "cutover restore --from-data-dir"
+	DeclareCommand = "cutover member declare-destroyed"
+)
+
 var (
-	// errTooFewReports means that the node must poll again.
-	errTooFewReports = errors.New("too few peers have answered with an intact disk")
-	// errNeedsRestore is an errTooFewReports that no further answer can end.
-	errNeedsRestore = fmt.Errorf("%w: a majority of the data directories is copied, empty or corrupt, so acknowledged "+
-		"writes may be missing; bring back the original directories, or accept the loss with "+
-		"`cutover restore --from-data-dir DIR`", errTooFewReports)
+	// errTooFewReports means that the node must poll again. The next two errors wrap it.
+	errTooFewReports  = errors.New("too few peers have answered with an intact disk")
+	errMembersMissing = fmt.Errorf("%w: a missing member may hold the only copy of an acknowledged write; "+
+		"start it, or if its disk is lost run `%s`", errTooFewReports, DeclareCommand)
+	errNeedsRestore = fmt.Errorf("%w: a majority of the data directories is copied, empty or corrupt, "+
+		"so acknowledged writes may be missing", errTooFewReports)
 	errOtherInstance = errors.New("the data directory belongs to an earlier instance of this cluster, " +
 		"which has since been created again on empty disks; move the directory away to join the new one")
 	errOnlyCopyDamaged = errors.New("the data of this one-node cluster is corrupt and no peer has a copy; " +
@@ -91,82 +91,85 @@ var (
 // decideJoin decides from the answers to one poll whether node self, which has
 // the report own, can join its cluster of size members.
 //
-// No disk is trusted to be current. Every vote or acknowledgement that mattered
-// was shared with a quorum, so the node needs answers from enough peers to
-// intersect every quorum. A peer that knows its disk to be incomplete does not count.
-func decideJoin(self nodeID, size int, own report, reports []report) (joinDecision, error) {
+// No disk is trusted to be current, and a committed entry must survive while one disk holds it. So the floor must cover
+// either every disk, or enough peers that can vouch to intersect every quorum. Nothing less suffices: the members that
+// cannot vouch are then a quorum, which may have committed an entry that only a silent one of them still holds.
+func decideJoin(self nodeID, size int, own report, answers map[nodeID]report, declared declaration) (joinDecision, error) {
 	if size == 1 && own.Identity.IsDamaged {
 		return joinDecision{}, errOnlyCopyDamaged
 	}
-	quorumSize := getQuorumSize(size)
-	instance, isUnused := own.Identity.Instance, own.isUnused()
-	for _, other := range reports {
+	instance, err := chooseInstance(size, own, answers)
+	if err != nil {
+		return joinDecision{}, err
+	}
+	decision := joinDecision{identity: own.Identity, term: own.Term}
+	// logs holds the disks that count. The others are as good as empty.
+	var logs []report
+	if own.Identity.Instance == instance {
+		logs, decision.declarations = append(logs, own), own.Declarations
+	} else {
+		decision.identity = identity{Instance: instance, IsDamaged: own.Identity.IsDamaged}
+	}
+	isUnused := own.isUnused() && len(declared.members) == 0
+	for _, other := range answers {
 		isUnused = isUnused && other.isUnused()
-		candidate := other.Identity.Instance
-		count := countComplete(reports, candidate)
-		if candidate != own.Identity.Instance && count >= quorumSize && own.Last.Index > 0 {
-			return joinDecision{}, errOtherInstance
+		if other.Identity.Instance == instance {
+			decision.declarations = decision.declarations.merge(other.Declarations)
 		}
-		if count >= quorumSize || instance == 0 || own.Identity.Instance == 0 && count > countComplete(reports, instance) {
+	}
+	if own.Last.Index > 0 && decision.declarations.isMissedBy(self, own.Declarations) {
+		return joinDecision{}, errDeclaredDestroyed
+	}
+	voucherCount := 0
+	for _, peer := range slices.Sorted(maps.Keys(answers)) {
+		other := answers[peer]
+		if other.Identity.Instance != instance || decision.declarations.isMissedBy(peer, other.Declarations) {
+			continue
+		}
+		if other.CanVouch && other.Identity.IsComplete {
+			voucherCount++
+		}
+		decision.boots, logs = append(decision.boots, other.Boot), append(logs, other)
+		decision.identity.InitialCommand = cmp.Or(decision.identity.InitialCommand, other.Identity.InitialCommand)
+		decision.term, decision.floor = max(decision.term, other.Term), getLaterEntry(decision.floor, other.Last)
+	}
+	requiredCount, missingCount := size-getQuorumSize(size)+1, size-1-len(answers)-len(declared.members)
+	decision.isCreation = isUnused && missingCount == 0
+	decision.isUnproven = voucherCount < requiredCount && !decision.isCreation
+	decision.isFromCopies = decision.isUnproven && countOriginals(logs) < requiredCount
+	decision.committed = findCommittedEntry(size, logs)
+	decision.declarations = decision.declarations.withDeclaration(declared)
+	switch completeCount := countComplete(logs, instance); {
+	case voucherCount >= requiredCount, missingCount == 0 && completeCount >= requiredCount:
+		// The complete disks intersect every quorum, so no committed entry is known to be lost.
+		return decision, nil
+	case decision.isCreation && (instance != 0 || self == 1):
+		// No disk holds any entry. The first node draws the instance id.
+		decision.identity.IsComplete = true
+		return decision, nil
+	case isUnused:
+		return joinDecision{}, fmt.Errorf("%w: creating the cluster needs every node", errTooFewReports)
+	case completeCount+missingCount < requiredCount:
+		return joinDecision{}, errNeedsRestore
+	}
+	return joinDecision{}, errMembersMissing
+}
+
+// chooseInstance returns the instance that the node with the report own must join, or 0 if no disk has one.
+func chooseInstance(size int, own report, answers map[nodeID]report) (instanceID, error) {
+	instance, reports := own.Identity.Instance, slices.Collect(maps.Values(answers))
+	for _, peer := range slices.Sorted(maps.Keys(answers)) {
+		candidate := answers[peer].Identity.Instance
+		count := countComplete(reports, candidate)
+		hasQuorum := count >= getQuorumSize(size)
+		if hasQuorum && candidate != own.Identity.Instance && own.Last.Index > 0 {
+			return 0, errOtherInstance
+		}
+		if hasQuorum || instance == 0 || own.Identity.Instance == 0 && count > countComplete(reports, instance) {
 			instance = candidate
 		}
 	}
-	decision := joinDecision{identity: own.Identity, term: own.Term}
-	if instance != own.Identity.Instance {
-		decision.identity = identity{Instance: instance, IsDamaged: own.Identity.IsDamaged}
-	}
-	voucherCount := 0
-	var logs []report
-	if own.Identity.Instance == instance {
-		logs = append(logs, own)
-	}
-	for _, other := range reports {
-		if other.Identity.Instance == instance {
-			if other.CanVouch && other.Identity.IsComplete {
-				voucherCount++
-			}
-			decision.boots, logs = append(decision.boots, other.Boot), append(logs, other)
-			decision.identity.InitialCommand = cmp.Or(decision.identity.InitialCommand, other.Identity.InitialCommand)
-			decision.term = max(decision.term, other.Term)
-			if decision.floor.isBefore(other.Last) {
-				decision.floor = other.Last
-			}
-		}
-	}
-	completeCount := countComplete(reports, instance)
-	requiredCount := size - quorumSize + 1
-	decision.isCreation = isUnused && len(reports) == size-1
-	decision.isUnproven = voucherCount < requiredCount && !decision.isCreation
-	decision.isFromCopies = decision.isUnproven && countOriginals(logs) < requiredCount &&
-		slices.ContainsFunc(logs, func(log report) bool { return log.Identity.IsCopy })
-	decision.committed = findCommittedEntry(size, logs, 0)
-	decision.isProofIncomplete = decision.isUnproven && decision.committed.isBefore(findCommittedEntry(size, logs, size-1-len(reports)))
-	decision.committed = adoptEarlierProof(decision.committed, logs)
-	if completeCount >= requiredCount {
-		if count := countUndamaged(logs); count < requiredCount && len(reports) < size-1 {
-			// A peer that has not answered may hold the only copy of a committed entry.
-			return joinDecision{}, fmt.Errorf("%w: %d of %d answered; with this node's, %d logs have an undamaged end, and joining needs %d of those or every node",
-				errTooFewReports, len(reports), size-1, count, requiredCount)
-		}
-		return decision, nil
-	}
-	if len(reports) == size-1 {
-		// Every disk is accounted for. One of them holds each committed entry
-		// unless a whole quorum is incomplete.
-		if decision.identity.IsComplete && completeCount+1 >= requiredCount {
-			return decision, nil
-		}
-		// No disk holds any entry. The first node draws the instance id.
-		if isUnused && (instance != 0 || self == 1) {
-			decision.identity.IsComplete = true
-			return decision, nil
-		}
-	}
-	if !isUnused && countComplete(logs, instance)+size-1-len(reports) < requiredCount {
-		return joinDecision{}, errNeedsRestore
-	}
-	return joinDecision{}, fmt.Errorf("%w: %d of %d answered, %d of them intact; joining needs %d intact, and creating the cluster needs every node",
-		errTooFewReports, len(reports), size-1, completeCount, min(requiredCount, size-1))
+	return instance, nil
 }
 
 // isUnused reports whether the node is not known ever to have held an entry.
@@ -194,72 +197,4 @@ func countOriginals(reports []report) int {
 		}
 	}
 	return count
-}
-
-// countUndamaged returns the number of reports whose disks show no sign of lost entries.
-func countUndamaged(reports []report) int {
-	count := 0
-	for _, other := range reports {
-		if other.Identity.IsComplete && !other.Identity.IsLogEndDamaged {
-			count++
-		}
-	}
-	return count
-}
-
-// reporter answers polls, at any time and without the loop.
-type reporter struct {
-	boot    bootID
-	storage *logStorage
-	// pollCount is stamp.PollCount.
-	pollCount atomic.Uint64
-	// canVouch is report.CanVouch.
-	canVouch atomic.Bool
-	// committedIndex is report.CommittedIndex.
-	committedIndex atomic.Uint64
-
-	mutex    sync.Mutex
-	identity identity
-	// pollers holds the process of each peer that polled last.
-	pollers map[nodeID]bootID
-}
-
-func newReporter(boot bootID, stored identity, storage *logStorage) *reporter {
-	return &reporter{boot: boot, storage: storage, identity: stored, pollers: map[nodeID]bootID{}}
-}
-
-// answerPoll raises pollCount before it reads the log, so whatever this node
-// acknowledges is either in the report or stamped with the new count.
-func (r *reporter) answerPoll(peer nodeID, boot bootID) report {
-	r.mutex.Lock()
-	if r.pollers[peer] != boot {
-		r.pollers[peer] = boot
-		r.pollCount.Add(1)
-	}
-	r.mutex.Unlock()
-	return r.getReport()
-}
-
-func (r *reporter) getReport() report {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	canVouch := r.canVouch.Load() // before the log is read, so that the log has reached the floor
-	term, last := r.storage.getPosition()
-	return report{
-		Identity: r.identity, Term: term, Last: last, Boot: r.boot, CanVouch: canVouch, CommittedIndex: r.committedIndex.Load(),
-		Accepted: r.storage.listAccepted(), HasAcceptedField: true, Checkpoint: r.storage.getCheckpointID(),
-	}
-}
-
-// listPollers returns the process of each peer that polled last.
-func (r *reporter) listPollers() []bootID {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return slices.Collect(maps.Values(r.pollers))
-}
-
-func (r *reporter) setIdentity(value identity) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.identity = value
 }

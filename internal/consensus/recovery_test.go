@@ -206,6 +206,7 @@ func TestWholeClusterRestartsUnderLoad(t *testing.T) {
 		for index := 1; index < 5; index++ {
 			c.start(index)
 		}
+		c.declareDestroyed([]int{1, 2, 3, 4}, "n1")
 		c.waitForWrites(20)
 		stopLoad()
 		c.verify()

@@ -92,7 +92,7 @@ type replica struct {
 	liveness liveness
 }
 
-func newReplica(self nodeID, storage *logStorage, own stamp, decision joinDecision, logger *slog.Logger) (*replica, error) {
+func newReplica(self nodeID, storage *logStorage, own stamp, decision joinDecision, getClockTerm func() uint64, logger *slog.Logger) (*replica, error) {
 	rawNode, err := raft.NewRawNode(&raft.Config{
 		ID:                        uint64(self),
 		ElectionTick:              electionTicks,

@@ -3,7 +3,6 @@ package consensus
 import (
 	"math"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -20,8 +19,6 @@ func isFreshStep(previousTerm, nextTerm uint64) bool {
 	return nextTerm > previousTerm+maxOrdinaryTermStep
 }
 
-func getClockTerm() uint64 { return uint64(max(time.Now().UnixMilli(), 0)) }
-
 // restartRecord decides when a leader appends Config.NewRestartCommand.
 //
 // A node is unproven if its poll found too few peers that can vouch, and says so in every stamp.
@@ -32,7 +29,7 @@ func getClockTerm() uint64 { return uint64(max(time.Now().UnixMilli(), 0)) }
 // A command covers only the processes that are known to have started before it was proposed.
 // An earlier one, committed or not, may itself come from the old disks.
 //
-// Each command gets a term of its own, taken from the clock, so that a history that old disks
+// Each command gets a term of its own, taken from the members' median clock, so that a history that old disks
 // have lost shares no later term with the new one. A node that still holds it is then never elected.
 // Raft replaces that node's lost entries, unless it has applied them; see isHistoryAbandoned.
 //

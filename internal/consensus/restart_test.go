@@ -1,18 +1,23 @@
 package consensus
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/consensus/disk"
+	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -97,18 +102,52 @@ func TestLateNodeSharesTheRestartCommand(t *testing.T) {
 	c.startAll()
 	c.write(0, 1)
 	c.stopAll()
-	for index := range 4 {
-		c.start(index)
-	}
-	for index := range 4 {
-		c.waitForRecovery(index)
-	}
+	c.startWithoutLast(c.nodes[4].directory)
 	c.write(0, 100)
 	expected := c.listRestarts(0, 0)
 	c.start(4)
 	c.waitForRecovery(4)
 	if actual := c.listRestarts(4, 0); len(expected) == 0 || !slices.Equal(actual, expected) {
 		t.Fatalf("the late node has the restart commands %v, expected %v and at least one", actual, expected)
+	}
+}
+
+// startWithoutLast starts every node but the last. That one answers their polls from directory, and takes no further part.
+func (c *testCluster) startWithoutLast(directory string) {
+	last := len(c.nodes) - 1
+	stopAnswers := c.answerOnlyPolls(last, directory)
+	for index := range last {
+		c.start(index)
+	}
+	for index := range last {
+		c.waitForRecovery(index)
+	}
+	stopAnswers()
+}
+
+// answerOnlyPolls stands in for a node with directory, until the result is called. The node's own process
+// may go on meanwhile, as behind a partition. The peers never learn of another incarnation.
+func (c *testCluster) answerOnlyPolls(index int, directory string) (stop func()) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	testsupport.RequireNoError(c.t, err)
+	logger := slog.New(slog.DiscardHandler)
+	store, err := OpenDisk(c.t.Context(), c.format, directory, logger)
+	testsupport.RequireNoError(c.t, err)
+	n, err := Open(Config{
+		Cluster: c.name, Node: c.peers[index].Name, Peers: c.peers, Listener: listener,
+		Dial: network.DialTCP, Disk: store, Machine: &listMachine{}, Logger: logger,
+	})
+	testsupport.RequireNoError(c.t, err)
+	n.incarnations = newIncarnationTable(n.members.self, len(c.peers), time.Unix(0, 1))
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var group errgroup.Group
+	group.Go(func() error { return n.transport.acceptConnections(ctx, &group) })
+	c.nodes[index].substituteAddress.Store(new(listener.Addr().String()))
+	return func() {
+		c.nodes[index].substituteAddress.Store(nil)
+		cancel()
+		_ = group.Wait() // the error of ctx
+		testsupport.RequireNoError(c.t, store.Close())
 	}
 }
 
@@ -142,7 +181,7 @@ func TestRunningMinorityRecordsRestoreOfMajority(t *testing.T) {
 	}
 }
 
-// The last node misses a restore of the others. Both histories continue the same backup with an election.
+// The last node misses a restore of the others, whose polls an empty replacement answers. Both histories continue the same backup with an election.
 func TestNodeThatMissedARestoreNeverMixesHistories(t *testing.T) {
 	t.Parallel()
 	for _, state := range []string{"running", "checkpointed", "logged", "behind the trimmed log"} {
@@ -173,9 +212,7 @@ func TestNodeThatMissedARestoreNeverMixesHistories(t *testing.T) {
 				c.stop(index)
 				c.restoreDirectory(index, backup)
 			}
-			for index := range backups {
-				c.start(index)
-			}
+			c.startWithoutLast(t.TempDir())
 			c.acknowledged = nil
 			c.write(0, 40)
 			for index := 0; isTrimmed && index < len(backups); index++ {
@@ -272,15 +309,13 @@ func (c *testCluster) extendLog(index int, lastIndex uint64) {
 	})
 }
 
-// startRestored starts the first nodeCount nodes and commits a command. If trimsLogs is set, it writes until their logs start after trimIndex.
+// startRestored starts the first nodeCount nodes, beside an empty replacement of the last one, and commits a command. If trimsLogs is set, it writes until their logs start after trimIndex.
 func (c *testCluster) startRestored(nodeCount int, trimsLogs bool, trimIndex uint64) {
 	if trimsLogs {
 		c.useSmallLimits()
 	}
 	c.acknowledged = nil
-	for index := range nodeCount {
-		c.start(index)
-	}
+	c.startWithoutLast(c.t.TempDir())
 	c.write(0, 1)
 	for index := 0; trimsLogs && index < nodeCount; index++ {
 		testsupport.WaitUntil(c.t, testTimeout, "the log is trimmed", func() bool {

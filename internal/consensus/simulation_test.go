@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 var (
@@ -28,24 +30,49 @@ func (m *model) pickGroup(first *modelNode, count int) []*modelNode {
 	return group
 }
 
-// restart reboots node with its current disk, or, within the protocol's
-// assumptions, with an old or an empty one: either one old disk, or fewer empty
-// ones than a quorum, until they have caught up.
+// restart reboots node with its current disk, or with an old or an empty one if canReplaceDisk allows that.
 func (m *model) restart(node *modelNode) {
-	lossCounts := map[diskLoss]int{}
-	for _, other := range m.nodes {
-		if other != node {
-			lossCounts[other.loss]++
-		}
+	var contents modelDisk
+	choice := m.random.IntN(5)
+	if choice < 3 && len(node.backups) > 0 {
+		contents = node.backups[len(node.backups)-1-m.random.IntN(min(len(node.backups), 2))]
 	}
-	contents := node.copyDisk()
-	switch choice := m.random.IntN(5); {
-	case choice < 2 && lossCounts[lossOld]+lossCounts[lossEmpty] == 0 && len(node.backups) > 0:
-		contents, node.loss = node.backups[len(node.backups)-1-m.random.IntN(min(len(node.backups), 2))], lossOld
-	case choice < 4 && lossCounts[lossOld] == 0 && lossCounts[lossEmpty]+1 < getQuorumSize(len(m.nodes)):
-		contents, node.loss = modelDisk{}, lossEmpty
+	if choice == 4 || !m.canReplaceDisk(node, contents) {
+		contents = node.copyDisk()
 	}
 	m.boot(node, contents)
+}
+
+// canReplaceDisk reports whether the protocol's assumptions hold if node gets contents: fewer incomplete disks than a
+// quorum, and at least one disk for each entry that is committed, or that a leader may commit with the answers in flight.
+func (m *model) canReplaceDisk(node *modelNode, contents modelDisk) bool {
+	disks, incompleteCount := []modelDisk{contents}, 0
+	for _, other := range m.nodes {
+		if other != node {
+			disks = append(disks, other.copyDisk())
+		}
+	}
+	for _, remaining := range disks {
+		if !remaining.identity.IsComplete {
+			incompleteCount++
+		}
+	}
+	for position, entry := range node.syncedEntries {
+		isHeld := slices.ContainsFunc(disks, func(remaining modelDisk) bool {
+			return position < len(remaining.entries) && remaining.entries[position].GetTerm() == entry.GetTerm()
+		})
+		if !isHeld && (m.committed[entry.GetIndex()] == describeEntry(entry) || m.isInLeadersLog(entry)) {
+			return false
+		}
+	}
+	return incompleteCount < getQuorumSize(len(m.nodes))
+}
+
+func (m *model) isInLeadersLog(entry *raftpb.Entry) bool {
+	return slices.ContainsFunc(m.nodes, func(node *modelNode) bool {
+		term, _ := node.storage.Term(entry.GetIndex())
+		return node.isLeader() && term == entry.GetTerm()
+	})
 }
 
 // takeRandomStep mostly runs small groups for a few message delays, because the
@@ -155,7 +182,7 @@ func TestModel(t *testing.T) {
 
 func TestModelFindsOmittedRule(t *testing.T) {
 	t.Parallel()
-	for _, omitted := range []rule{ruleFloor, ruleEcho} {
+	for _, omitted := range []rule{ruleFloor, ruleEcho, ruleEveryMember} {
 		isFound := false
 		for seed := uint64(0); seed < 200 && !isFound; seed++ {
 			isFound = simulateSeed(seed, omitted) != ""

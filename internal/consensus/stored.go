@@ -41,7 +41,8 @@ type identityRecord struct {
 	// HasInitialCommandField is false in a record of release v0.1.0.
 	HasInitialCommandField bool `field:"3"`
 	// Group is zero in a record of feature version 2, and until a replaced directory has joined.
-	Group raftGroup `field:"4"`
+	Group        raftGroup        `field:"4"`
+	Declarations declarationTable `field:"5"`
 }
 
 type checkpointRecord struct {
@@ -54,8 +55,9 @@ type checkpointRecord struct {
 
 // storedState is what a node finds on its disk.
 type storedState struct {
-	identity identity
-	group    raftGroup
+	identity     identity
+	group        raftGroup
+	declarations declarationTable
 	// lacksInitialCommand means that release v0.1.0 wrote identity.
 	lacksInitialCommand bool
 	checkpoint          checkpoint
@@ -66,8 +68,8 @@ type storedState struct {
 	writeTerms []uint64
 	// commitIndex is a lower bound on what an earlier process has committed. It does not exceed the last index of entries.
 	commitIndex uint64
-	// lacksLog means that the directory has no log segment, and isLogEndDamaged is disk.Log.IsEndDamaged.
-	lacksLog, isLogEndDamaged bool
+	// lacksLog means that the directory has no log segment.
+	lacksLog bool
 	// hasObsoleteLog means that the log on disk does not reach the checkpoint, and must be reset before it is extended.
 	hasObsoleteLog bool
 }
@@ -90,15 +92,16 @@ func loadStoredState(store *disk.Store) (storedState, error) {
 	}
 	base := checkpointData.ID
 	stored := storedState{
-		identity:   identityData.Identity,
-		group:      identityData.Group,
-		checkpoint: checkpoint{id: base, root: disk.Root{Data: checkpointData.Data, Chunks: chunks}, freshStarts: checkpointData.FreshStarts},
-		term:       log.HardState.GetTerm(),
-		vote:       log.HardState.GetVote(),
-		entries:    log.Entries,
-		writeTerms: log.WriteTerms,
+		identity:     identityData.Identity,
+		group:        identityData.Group,
+		declarations: identityData.Declarations,
+		checkpoint:   checkpoint{id: base, root: disk.Root{Data: checkpointData.Data, Chunks: chunks}, freshStarts: checkpointData.FreshStarts},
+		term:         log.HardState.GetTerm(),
+		vote:         log.HardState.GetVote(),
+		entries:      log.Entries,
+		writeTerms:   log.WriteTerms,
 	}
-	stored.lacksLog, stored.isLogEndDamaged = !log.HasSegments, log.IsEndDamaged
+	stored.lacksLog = !log.HasSegments
 	if stored.lacksLog && stored.identity.IsComplete {
 		return storedState{}, fmt.Errorf("%w: the directory has an %q root but no log segment", disk.ErrCorrupt, identityRootName)
 	}
@@ -142,8 +145,9 @@ func loadRecord(store *disk.Store, name string, record any, version *uint32) ([]
 	return root.Chunks, nil
 }
 
-func saveIdentity(store *disk.Store, value identity, group raftGroup) error {
-	data := store.Format().Append(nil, &identityRecord{Version: recordVersion, Identity: value, HasInitialCommandField: true, Group: group})
+func saveIdentity(store *disk.Store, record identityRecord) error {
+	record.Version, record.HasInitialCommandField = recordVersion, true
+	data := store.Format().Append(nil, &record)
 	if err := store.SaveRoot(identityRootName, disk.Root{Data: data}); err != nil {
 		return fmt.Errorf("save root %q: %w", identityRootName, err)
 	}

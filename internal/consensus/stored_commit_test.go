@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/consensus/disk"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -19,14 +20,14 @@ func (f logCallback) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-// openFirstNode opens the stopped first node of c, and does not run it.
-func openFirstNode(t *testing.T, c *testCluster) *Node {
+// openNode opens a stopped node of c, and does not run it.
+func openNode(t *testing.T, c *testCluster, index int) *Node {
 	logger := slog.New(slog.DiscardHandler)
-	store, err := OpenDisk(t.Context(), c.format, c.nodes[0].directory, logger)
+	store, err := OpenDisk(t.Context(), c.format, c.nodes[index].directory, logger)
 	testsupport.RequireNoError(t, err)
 	t.Cleanup(func() { _ = store.Close() })
 	n, err := Open(Config{
-		Cluster: c.name, Node: c.peers[0].Name, Peers: c.peers, Listener: borrowedListener{c.nodes[0].listener},
+		Cluster: c.name, Node: c.peers[index].Name, Peers: c.peers, Listener: borrowedListener{c.nodes[index].listener},
 		Dial: network.DialTCP, Disk: store, Machine: &listMachine{}, Logger: logger,
 	})
 	testsupport.RequireNoError(t, err)
@@ -41,7 +42,7 @@ func TestStoredCommitIndexCoversNoReplacedEntry(t *testing.T) {
 	_, writtenIndex := c.writeDurably(0)
 	c.stopAll()
 	c.lowerCommitIndex(0, writtenIndex-1)
-	n := openFirstNode(t, c)
+	n := openNode(t, c, 0)
 	applier := newApplier(n)
 	l, err := newLoop(n, joinDecision{}, newAppender(n, applier), applier)
 	testsupport.RequireNoError(t, err)
@@ -62,4 +63,11 @@ func TestStoredCommitIndexCoversNoReplacedEntry(t *testing.T) {
 	if concurrent.GetCommit() >= last.Index {
 		t.Errorf("a concurrent write would store commit index %d, while the disk has the replaced entry at %d", concurrent.GetCommit(), last.Index)
 	}
+}
+
+// lowerCommitIndex leaves a stopped node's disk as after a power loss that preceded the record of any later commit index.
+func (c *testCluster) lowerCommitIndex(index int, commitIndex uint64) {
+	c.modifyStoredState(index, func(store *disk.Store, stored storedState) error {
+		return store.AppendLog(&raftpb.HardState{Term: &stored.term, Vote: &stored.vote, Commit: &commitIndex}, nil, true)
+	})
 }

@@ -105,8 +105,9 @@ func (t *transport) connect(ctx context.Context, peer nodeID, greeting hello) (*
 	greeting.Boot, greeting.Instance = t.node.reporter.boot, t.node.reporter.getReport().Identity.Instance
 	c := newConnection(ctx, socket, t.node.format)
 	greeting.Version, greeting.Incarnations = version.Current, t.node.incarnations.list()
+	greeting.Clock = t.node.clocks.readOwn().UnixMicro()
 	answer, err := sendHello(c, greeting, deadline)
-	isAdmitted := answer.IsProbe || t.node.incarnations.admitHandshake(peer, answer.Incarnations, greeting.Instance, cmp.Or(answer.Instance, answer.Report.Identity.Instance))
+	isAdmitted := answer.IsProbe || t.node.incarnations.admitHandshake(peer, answer.Incarnations, greeting.Instance, answer.Instance)
 	if err == nil {
 		if err = t.node.checkPeerVersion(peer, answer.Version); err != nil {
 			err = fmt.Errorf("%w: %w", errRefused, err)
@@ -119,6 +120,7 @@ func (t *transport) connect(ctx context.Context, peer nodeID, greeting hello) (*
 		t.logRefusal(peer, members.getPeer(peer).Address, err)
 		return nil, welcome{}, err
 	}
+	t.node.clocks.recordSample(peer, answer.Clock)
 	return c, answer, nil
 }
 
@@ -186,6 +188,7 @@ func (t *transport) serveConnection(ctx context.Context, socket net.Conn) error 
 		return nil
 	}
 	network.MarkInUse(socket)
+	t.node.clocks.recordSample(greeting.From, greeting.Clock)
 	switch greeting.Purpose {
 	case purposeCheckpoint:
 		return t.node.serveCheckpoint(ctx, c, greeting)
@@ -210,6 +213,7 @@ func (t *transport) answerHello(c *connection) (greeting hello, err error) {
 	}
 	answer := t.decideWelcome(greeting)
 	answer.Version, answer.Instance = version.Current, t.node.reporter.getReport().Identity.Instance
+	answer.Clock = t.node.clocks.readOwn().UnixMicro()
 	if err := c.writeFrame(&answer); err != nil {
 		return greeting, err
 	}

@@ -2,7 +2,9 @@ package metrics
 
 import (
 	"fmt"
+	"strings"
 
+	"github.com/zorvanne/cutover/internal/consensus"
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
@@ -36,6 +38,7 @@ func (n Node) writeMetrics(output sampleWriter) {
 	w.writeFlag("node_is_leader", "Whether this node is its cluster's Raft leader.", n.IsLeader)
 	w.writeFlag("node_is_primary", "Whether the cluster has write authority, as far as this node knows.", control.IsPrimary(n.Cluster))
 	w.writeFlag("node_is_serving", "Whether clients may use this node.", n.Serving)
+	writeJoinWait(w, "node", consensus.JoinWait{MissingMembers: n.MissingMembers, NeedsRestore: n.NeedsRestore})
 	w.writeGauge("node_raft_term", "The Raft term.", float64(n.Term))
 	w.writeGauge("node_epoch", "The migration epoch.", float64(control.Configuration.Epoch))
 	w.writeGauge("node_revision", "The latest revision that clients may see.", float64(n.Released.Revision))
@@ -72,4 +75,11 @@ func (n Node) writeMetrics(output sampleWriter) {
 			group.addLabel("state", state).writeGauge("node_sessions", "Sessions of a client group.", float64(count))
 		}
 	}
+}
+
+// writeJoinWait writes the metrics that nodes and orchestrator replicas share. prefix starts their names.
+func writeJoinWait(w sampleWriter, prefix string, wait consensus.JoinWait) {
+	w.writeFlag(prefix+"_needs_restore", "Whether most data directories of the group are copies, empty or corrupt.", wait.NeedsRestore)
+	w.addLabel("members", strings.Join(wait.MissingMembers, " ")).
+		writeGauge(prefix+"_missing_members", "Silent members without which this one cannot join.", float64(len(wait.MissingMembers)))
 }

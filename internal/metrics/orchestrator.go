@@ -29,6 +29,7 @@ func (o Orchestrator) checkReady() error { return checkRaftMember(o.Raft.Leader,
 func (o Orchestrator) writeMetrics(output sampleWriter) {
 	output.writeFlag("orchestrator_is_leader", "Whether this replica leads the orchestrator.", o.Raft.IsLeader)
 	output.writeGauge("orchestrator_raft_term", "The Raft term.", float64(o.Raft.Term))
+	writeJoinWait(output, "orchestrator", o.Raft.Wait)
 	for _, site := range o.Sites {
 		site.writeMetrics(output.addLabel("site", site.Name))
 	}

@@ -6,6 +6,7 @@ package orchestrator
 import (
 	"fmt"
 
+	"github.com/zorvanne/cutover/internal/consensus"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 )
 
@@ -22,7 +23,9 @@ type Replica struct {
 	IsLeader bool   `json:"is_leader"`
 	Term     uint64 `json:"term"`
 	// IsDiskFull is true if the replica has no space for its log.
-	IsDiskFull bool `json:"is_disk_full,omitempty"`
+	IsDiskFull     bool     `json:"is_disk_full,omitempty"`
+	ConnectedPeers []string `json:"connected_peers,omitempty"`
+	consensus.JoinWait
 }
 
 // StepError reports a step that was refused or interrupted. It may be issued again.

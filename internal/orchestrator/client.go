@@ -122,8 +122,8 @@ func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
 	return &status, nil
 }
 
-// ListFullDiskReplicas returns the names of the replicas that report a full disk within diskReportTimeout.
-func (c *Client) ListFullDiskReplicas(ctx context.Context) (names []string) {
+// DescribeReplicas returns the full disks and the waits that the replicas report within diskReportTimeout.
+func (c *Client) DescribeReplicas(ctx context.Context) (view core.OrchestratorView) {
 	ctx, cancel := context.WithTimeout(ctx, diskReportTimeout)
 	defer cancel()
 	replicas := make([]Replica, len(c.plan.Orchestrators))
@@ -134,10 +134,12 @@ func (c *Client) ListFullDiskReplicas(ctx context.Context) (names []string) {
 	group.Wait()
 	for _, replica := range replicas {
 		if replica.IsDiskFull {
-			names = append(names, replica.Name)
+			view.FullDiskReplicas = append(view.FullDiskReplicas, replica.Name)
 		}
+		view.ReplicaWait.MissingMembers = append(view.ReplicaWait.MissingMembers, replica.MissingMembers...)
+		view.ReplicaWait.NeedsRestore = view.ReplicaWait.NeedsRestore || replica.NeedsRestore
 	}
-	return names
+	return view
 }
 
 // GetAudit returns the audit records of site, oldest first.

@@ -61,7 +61,10 @@ func (d *siteDriver) run(ctx context.Context) {
 			!slices.Equal(planned.ListGateways(), d.site.ListGateways()) {
 			return
 		}
-		output := d.machine.Tick(core.Input{Now: time.Now(), State: current.State, Observation: d.observer.GetObservation(), Results: results})
+		output := d.machine.Tick(core.Input{
+			Now: time.Now(), ClockOffset: time.Until(d.server.node.GetMedianTime()),
+			State: current.State, Observation: d.observer.GetObservation(), Results: results,
+		})
 		results = nil
 		if output.Progress.Message != "" {
 			d.progress.Store(&output.Progress)

@@ -29,6 +29,7 @@ func (s *server) newHandler() http.Handler {
 	mux.HandleFunc("GET "+statusPath, s.requireLeader(s.handleStatus))
 	mux.HandleFunc("GET "+operationsPath, s.requireLeader(s.handleProgress))
 	mux.HandleFunc("POST "+operationsPath, s.requireLeader(s.handleSubmission))
+	mux.HandleFunc("POST "+declarationsPath, s.handleDeclaration)
 	mux.HandleFunc("GET "+auditPath, s.requireLeader(s.handleAudit))
 	return s.refuseForeignPages(mux)
 }
@@ -68,7 +69,10 @@ func (s *server) requireLeader(handler http.HandlerFunc) http.HandlerFunc {
 func (s *server) handleReplica(writer http.ResponseWriter, request *http.Request) {
 	isLeader := s.confirmLeadership(request.Context())
 	state := s.node.GetState()
-	writeJSON(writer, http.StatusOK, Replica{Name: s.config.Name, Leader: state.Leader, IsLeader: isLeader, Term: state.Term, IsDiskFull: isDiskFull(s.space)})
+	writeJSON(writer, http.StatusOK, Replica{
+		Name: s.config.Name, Leader: state.Leader, IsLeader: isLeader, Term: state.Term, IsDiskFull: isDiskFull(s.space),
+		ConnectedPeers: s.node.ListConnectedPeers(), JoinWait: state.Wait,
+	})
 }
 
 func (s *server) handleStatus(writer http.ResponseWriter, _ *http.Request) {

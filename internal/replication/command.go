@@ -30,6 +30,8 @@ type Command struct {
 	Compare *CompareCommand `field:"11"`
 	// Topology replaces Control.Topology if its version is higher. It has no effect below feature version 4.
 	Topology *Topology `field:"40"`
+	// Declaration goes to each node that has Status.MissingMembers. It is not logged.
+	Declaration *Declaration `field:"33"`
 	// MinRevision may accompany Resume or Transition. It is the lowest revision that the jump must reach, whatever the node's clock.
 	MinRevision kv.Revision `field:"12"`
 	// Ballot may accompany any command. By itself it only yields a status that follows every earlier command.
@@ -45,6 +47,13 @@ type FenceCommand struct {
 	Keyspace      kv.KeyspaceID `field:"3"`
 	// LaterEpoch becomes Control.LaterEpoch if it follows Configuration, also on a cluster that is already fenced.
 	LaterEpoch Epoch `field:"4"`
+}
+
+// Declaration is an operator's statement that the disks of the nodes Members are lost.
+type Declaration struct {
+	Members []string `field:"1"`
+	// UnixMicroseconds is when the operator made it. Every node must get the same value.
+	UnixMicroseconds uint64 `field:"2"`
 }
 
 // InitCommand creates a keyspace.

@@ -39,6 +39,10 @@ type Status struct {
 	Term     uint64 `field:"6" json:"term"`
 	// Recovering is true until a restarted node has caught up and may vote.
 	Recovering bool `field:"7" json:"recovering"`
+	// MissingMembers names the silent nodes without which this one cannot join, because they may hold the only copy of a write.
+	MissingMembers []string `field:"33" json:"missing_members,omitempty"`
+	// NeedsRestore means that this node cannot join, because most data directories are copies, empty or corrupt.
+	NeedsRestore bool `field:"34" json:"needs_restore,omitempty"`
 	// IsLagging means that the node is catching up from more than a second behind its leader.
 	IsLagging bool `field:"59" json:"is_lagging,omitempty"`
 	// Serving is kv.Notice.Serving.

@@ -21,6 +21,9 @@ const (
 
 // Execute implements replication.Endpoint.
 func (n *Node) Execute(ctx context.Context, command *replication.Command) (*replication.Status, error) {
+	if command.Declaration != nil {
+		return n.declareDestroyed(ctx, command.Declaration)
+	}
 	transition := command.Transition
 	if v := n.current.Load(); serving.NeedsCloseStandby(v.View, command) {
 		if err := n.checkStandbyIsClose(ctx, v); err != nil && serving.NeedsCloseStandby(n.GetView(), command) {
@@ -44,7 +47,8 @@ func (n *Node) Execute(ctx context.Context, command *replication.Command) (*repl
 		fault.Reach(PointTransitionProposed)
 	}
 	upgrade := state.GetControlUpgrade(command, n.raft.GetSupportedVersion())
-	result, err := n.commit(ctx, state.Command{Control: command, Upgrade: upgrade, UnixMicroseconds: time.Now().UnixMicro()}, nil)
+	now := n.raft.GetMedianTime().UnixMicro()
+	result, err := n.commit(ctx, state.Command{Control: command, Upgrade: upgrade, UnixMicroseconds: now}, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -135,7 +135,7 @@ func Open(config Config) (*Node, error) {
 	n.raft, err = consensus.Open(consensus.Config{
 		Cluster: string(config.Cluster), Node: config.Name, Peers: config.Peers, Listener: config.PeerListener,
 		Dial: config.DialPeer, Disk: config.Disk, Machine: (*replica)(n), InitialCommand: initialCommand,
-		NewRestartCommand: n.newRestartCommand, OnRecovered: n.finishRecovery, DecodeRequest: n.decodeRequest,
+		NewRestartCommand: n.newRestartCommand, OnRecovered: n.finishRecovery,
 		MemoryBytes: config.Space.MemoryBytes, Logger: config.Logger,
 	})
 	if err != nil {

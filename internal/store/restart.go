@@ -52,16 +52,7 @@ func (r *replayedRevisions) clearIfRecovered(raft *consensus.Node) {
 func (n *Node) newRestartCommand(details consensus.Restart) []byte {
 	restart := &state.RestartCommand{Keyspace: kv.KeyspaceID(n.getInstance()), FirstUncertain: n.replayed.findFirstAfter(details.ProvenIndex)}
 	upgrade := n.current.Load().GetRestartUpgrade()
-	return state.EncodeCommand(n.format, state.Command{Restart: restart, Upgrade: upgrade, UnixMicroseconds: time.Now().UnixMicro()})
-}
-
-// decodeRequest implements consensus.Config.DecodeRequest.
-func (n *Node) decodeRequest(encoded []byte) any {
-	var command state.Command
-	if err := state.DecodeCommand(n.format, encoded, &command); err != nil || command.Request == nil {
-		return nil
-	}
-	return command.Request
+	return state.EncodeCommand(n.format, state.Command{Restart: restart, Upgrade: upgrade, UnixMicroseconds: details.Time.UnixMicro()})
 }
 
 // finishRecovery implements consensus.Config.OnRecovered.

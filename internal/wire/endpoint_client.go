@@ -85,6 +85,9 @@ func (c *EndpointClient) Execute(ctx context.Context, request *replication.Comma
 	if request != nil && request.Init != nil {
 		return callEndpoint[replication.Status](ctx, c, mux.MethodInit, request.Init)
 	}
+	if request != nil && request.Declaration != nil {
+		return callEndpoint[replication.Status](ctx, c, mux.MethodDeclare, request.Declaration)
+	}
 	return callEndpoint[replication.Status](ctx, c, mux.MethodExecute, request)
 }
 

@@ -142,32 +142,16 @@ func (l *writeAheadLog) writeRecord(record *logRecord) error {
 	if uint64(len(frame)) > math.MaxUint32 {
 		return fmt.Errorf("record of %d bytes exceeds the limit of 4 GiB", len(frame))
 	}
-	frameSize := int64(len(frame))
-	frame = l.backend.appendEndMarker(frame, l.salt)
 	if cap(frame) <= maxRetainedBufferBytes {
 		l.buffer = frame
 	}
-	if err := l.writeFrame(frame); err != nil {
-		return err
-	}
-	l.size += frameSize
-	return nil
-}
-
-// writeFrame writes frame at offset l.size. SIGKILL can end a write between two pages, so the
-// header of a frame that spans several is written last: until then the old end marker stays valid.
-func (l *writeAheadLog) writeFrame(frame []byte) error {
-	lastWriteBytes, pageBytes := len(frame), int64(os.Getpagesize())
-	if l.size%pageBytes+int64(len(frame)) > pageBytes {
-		lastWriteBytes = l.backend.Framing.GetHeaderSize()
-	}
-	for offset := lastWriteBytes; offset < len(frame); offset += maxWriteBytes {
+	for offset := 0; offset < len(frame); offset += maxWriteBytes {
 		if _, err := l.file.WriteAt(frame[offset:min(offset+maxWriteBytes, len(frame))], l.size+int64(offset)); err != nil {
 			return err
 		}
 	}
-	_, err := l.file.WriteAt(frame[:lastWriteBytes], l.size)
-	return err
+	l.size += int64(len(frame))
+	return nil
 }
 
 // syncSegment discards the unsynced records if it fails. That is permanent unless the cause is a

@@ -79,11 +79,10 @@ func newCrashImage(t *testing.T, backend disk.Backend, syncedCount int) crashIma
 	defer closeStore(t, store)
 	testsupport.RequireNoError(t, store.ResetLog())
 	path := listLogFiles(t, backend, directory, ".log")[0]
-	endMarkerSize := backend.Framing.GetHeaderSize()
-	image := crashImage{entries: newEntries(1, 4, 1, 10), recordEnds: []int{len(readFile(t, path)) - endMarkerSize}}
+	image := crashImage{entries: newEntries(1, 4, 1, 10), recordEnds: []int{len(readFile(t, path))}}
 	for i := range image.entries {
 		testsupport.RequireNoError(t, store.AppendLog(newHardState(1, uint64(i)), image.entries[i:i+1], i < syncedCount))
-		image.recordEnds = append(image.recordEnds, len(readFile(t, path))-endMarkerSize)
+		image.recordEnds = append(image.recordEnds, len(readFile(t, path)))
 	}
 	image.directory, image.data = copyDirectory(t, directory), readFile(t, path)
 	image.segmentPath = listLogFiles(t, backend, image.directory, ".log")[0]
@@ -104,9 +103,6 @@ func TestTailTruncatedAtEveryByteIsDropped(t *testing.T) {
 			log, err := recoverLog(backend, image.directory)
 			testsupport.RequireNoError(t, err)
 			requireEntries(t, log.Entries, image.entries[:image.countWholeRecords(size)])
-			if log.IsEndDamaged != (size < len(image.data)) {
-				t.Fatalf("IsEndDamaged = %t with %d of %d bytes", log.IsEndDamaged, size, len(image.data))
-			}
 		}
 	})
 }
@@ -123,22 +119,7 @@ func TestBitFlipIsCorruptionOnlyInSyncedRecords(t *testing.T) {
 			} else {
 				testsupport.RequireNoError(t, err)
 				requireEntries(t, log.Entries, image.entries[:intactCount])
-				if !log.IsEndDamaged {
-					t.Fatalf("the damage at offset %d is not reported", offset)
-				}
 			}
-		}
-	})
-}
-
-func TestMissingLastSegmentIsADamagedEnd(t *testing.T) {
-	runForEachBackend(t, func(t *testing.T, backend disk.Backend) {
-		directory, entries := newSegmentedLog(t, backend, 3)
-		testsupport.RequireNoError(t, os.Remove(listLogFiles(t, backend, directory, ".log")[2]))
-		log, err := recoverLog(backend, directory)
-		testsupport.RequireNoError(t, err)
-		if requireEntries(t, log.Entries, entries[:2]); !log.IsEndDamaged {
-			t.Fatal("the missing segment is not reported")
 		}
 	})
 }

@@ -15,8 +15,6 @@ type segmentHeader struct {
 	Reset bool `field:"3"`
 	// State is the hard state at the start of the segment, so earlier segments can be dropped.
 	State hardState `field:"4"`
-	// HasEndMarker means that each write to the segment ends with an end marker; see Backend.appendEndMarker.
-	HasEndMarker bool `field:"5"`
 	// Identity is that of the segment's file. It counts while IdentityRecordID is the directory's identityRecord.ID.
 	Identity         fileIdentity `field:"6"`
 	IdentityRecordID uint64       `field:"7"`
@@ -50,19 +48,4 @@ func (s hardState) convertToRaft() *raftpb.HardState {
 
 func (e *logEntry) convertToRaft() *raftpb.Entry {
 	return &raftpb.Entry{Index: &e.Index, Term: &e.Term, Type: &e.Type, Data: e.Data}
-}
-
-// appendEndMarker appends the empty frame that follows the last record of a segment with salt. The next record overwrites it,
-// so a log that lacks it has lost its end, or was being written during a power loss. The inverted salt distinguishes it from a record.
-func (b *Backend) appendEndMarker(data []byte, salt uint64) []byte {
-	offset := len(data)
-	data = append(data, make([]byte, b.Framing.GetHeaderSize())...)
-	b.Framing.SealFrame(data[offset:], ^salt)
-	return data
-}
-
-// startsWithEndMarker reports whether data starts with the result of appendEndMarker for salt.
-func (b *Backend) startsWithEndMarker(data []byte, salt uint64) bool {
-	_, isValid := b.Framing.ParseFrame(data, ^salt)
-	return isValid
 }

@@ -77,7 +77,6 @@ func (l *writeAheadLog) replay(sequences []uint64) error {
 		}
 		if err == nil && i == len(sequences)-1 {
 			err = checkTail(l.backend, data, &contents)
-			recovered.IsEndDamaged = contents.header.HasEndMarker && !l.backend.startsWithEndMarker(data[contents.size:], contents.header.Salt)
 		}
 		if err != nil {
 			return fmt.Errorf("log segment %s: %w", path, err)

@@ -89,8 +89,7 @@ func (l *writeAheadLog) startSegment(reset bool) error {
 		l.sparePaths = append(l.sparePaths, l.newSparePath())
 	}
 	header := segmentHeader{
-		Salt: rand.Uint64(), PreviousSize: l.size, Reset: reset, State: l.state, HasEndMarker: true,
-		IdentityRecordID: l.identityRecordID,
+		Salt: rand.Uint64(), PreviousSize: l.size, Reset: reset, State: l.state, IdentityRecordID: l.identityRecordID,
 	}
 	path := l.getSegmentPath(sequence)
 	headerSize, err := l.installSegment(l.sparePaths[len(l.sparePaths)-1], sequence, header)
@@ -108,24 +107,12 @@ func (l *writeAheadLog) startSegment(reset bool) error {
 	if l.failure = MarkPermanent(errors.Join(err, SyncDirectory(l.directory))); l.failure != nil {
 		return l.failure
 	}
-	if len(l.segments) > 0 {
-		l.eraseEndMarker(sequence - 1)
-	}
 	if reset {
 		l.markSegmentsObsolete()
 	}
 	l.segments = append(l.segments, segment{sequence: sequence, identityRecordID: header.IdentityRecordID})
 	l.salt, l.size, l.syncedSize, l.recovered = header.Salt, headerSize, headerSize, nil
 	return nil
-}
-
-// eraseEndMarker makes the loss of a new segment detectable. sequence is that of the previous one, which has l.size valid bytes.
-// A failure or a power loss disables only that detection, so it neither syncs nor returns an error.
-func (l *writeAheadLog) eraseEndMarker(sequence uint64) {
-	if file, err := os.OpenFile(l.getSegmentPath(sequence), os.O_WRONLY, 0); err == nil {
-		_, _ = file.WriteAt(l.backend.startFrame(nil), l.size)
-		_ = file.Close()
-	}
 }
 
 // installSegment completes header with the spare's identity, and returns the size of its frame.
@@ -137,7 +124,7 @@ func (l *writeAheadLog) installSegment(sparePath string, sequence uint64, header
 	header.Identity, err = readFileIdentity(sparePath)
 	frame := l.backend.sealMessage(nil, &header, sequence)
 	if err == nil {
-		_, err = file.WriteAt(l.backend.appendEndMarker(frame, header.Salt), 0)
+		_, err = file.WriteAt(frame, 0)
 	}
 	if err == nil {
 		err = syncData(file)

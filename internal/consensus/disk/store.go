@@ -59,8 +59,6 @@ type Log struct {
 	WriteTerms []uint64
 	// HasSegments is false if the log has never been written, or all its files are missing.
 	HasSegments bool
-	// IsEndDamaged means that the last write was torn, or that synced records at the end are corrupt or missing. One disk cannot tell which.
-	IsEndDamaged bool
 }
 
 // Store is an open data directory. It is safe for concurrent use, and chunk and

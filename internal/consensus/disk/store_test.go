@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/consensus/disk"
 	"github.com/zorvanne/cutover/internal/consensus/disk/diskv2"
 	"github.com/zorvanne/cutover/test/testsupport"
@@ -171,7 +172,7 @@ func TestOpenRefusesOtherDirectories(t *testing.T) {
 		_, err = disk.Open(directory, backends[1-i])
 		requireError(t, err, disk.ErrWrongVersion)
 		marker := filepath.Join(directory, "CUTOVER-"+backend.Format.String())
-		testsupport.RequireNoError(t, os.Rename(marker+".2", marker+".1000"))
+		testsupport.RequireNoError(t, os.Rename(fmt.Sprint(marker, ".", version.Oldest), marker+".1000"))
 		_, err = disk.Open(directory, backend)
 		requireError(t, err, disk.ErrWrongVersion)
 

@@ -15,6 +15,8 @@ type AlertKind string
 
 // The kinds of alert.
 const (
+	AlertMemberMissing      AlertKind = "member_missing"
+	AlertRestoreNeeded      AlertKind = "restore_needed"
 	AlertUnproven           AlertKind = "unproven"
 	AlertQuarantined        AlertKind = "quarantined"
 	AlertDatabaseFull       AlertKind = "database_full"
@@ -45,6 +47,8 @@ var alertChecks = []struct {
 	kind  AlertKind
 	check func(*statusFacts) *refusal
 }{
+	{AlertRestoreNeeded, (*statusFacts).checkDisksAreOriginals},
+	{AlertMemberMissing, (*statusFacts).checkMembersAnswer},
 	{AlertUnproven, (*statusFacts).checkVouching},
 	{AlertQuarantined, (*statusFacts).checkQuarantineIsFinal},
 	{AlertDatabaseFull, (*statusFacts).checkDatabaseHasSpace},

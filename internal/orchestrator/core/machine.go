@@ -45,6 +45,8 @@ type Result struct {
 // Input is everything that a tick depends on.
 type Input struct {
 	Now time.Time
+	// ClockOffset is how far the median of the replicas' clocks is ahead of Now.
+	ClockOffset time.Duration
 	// State is the committed state. It must contain the machine's site.
 	State       State
 	Observation Observation
@@ -113,10 +115,12 @@ func NewMachine(site string, term Term) *Machine {
 type tick struct {
 	*Machine
 	*siteFacts
-	now     time.Time
-	elapsed time.Duration
-	state   State
-	durable SiteState
+	now time.Time
+	// medianTime is the median of the replicas' clocks.
+	medianTime time.Time
+	elapsed    time.Duration
+	state      State
+	durable    SiteState
 	// electing is true if either cluster is electing a leader or has just done so.
 	electing bool
 	// failedGate is the one that blocks the operation, or nil.
@@ -157,7 +161,7 @@ func (m *Machine) beginTick(input Input) *tick {
 	t := &tick{
 		Machine:   m,
 		siteFacts: newSiteFacts(durable.Site, durable.Settings, durable.Record, input.Observation),
-		now:       input.Now, elapsed: input.Now.Sub(m.lastTick),
+		now:       input.Now, elapsed: input.Now.Sub(m.lastTick), medianTime: input.Now.Add(input.ClockOffset),
 		state: input.State, durable: durable, next: durable.Record,
 	}
 	if t.elapsed > maxTickGap {

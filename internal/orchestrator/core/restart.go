@@ -9,7 +9,7 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// maxJumpAge is how far a jump may be behind the orchestrator's clock. It spares an ordinary restart a second jump.
+// maxJumpAge is how far a jump may be behind the replicas' median clock. It spares an ordinary restart a second jump.
 const maxJumpAge = 5 * time.Second
 
 // reconcileClusters decides about each cluster that has restarted, from disks of unknown age, or has lost its copy.
@@ -86,7 +86,7 @@ func (t *tick) sendResume(cluster *clusterFacts) {
 
 // getMinRevision returns the revision that a jump of cluster must reach, even if its nodes' clocks were set back.
 func (t *tick) getMinRevision(cluster *clusterFacts) kv.Revision {
-	revision := kv.Revision(t.now.Add(-maxJumpAge).UnixMicro())
+	revision := kv.Revision(t.medianTime.Add(-maxJumpAge).UnixMicro())
 	if other := t.getOtherCluster(cluster); !t.isForeign(other, other.latest) && !isComplete(cluster.latest, other.latest) {
 		return max(revision, other.latest.Position.Revision+1)
 	}

@@ -108,6 +108,7 @@ type OrchestratorView struct {
 	LogStall *LogStall
 	// FullDiskReplicas names the replicas that are known to have no space for their log.
 	FullDiskReplicas []string
+	ReplicaWait      ReplicaWait
 	// Orchestration is nil if the orchestrator did not answer or does not know the site.
 	Orchestration *Orchestration
 }

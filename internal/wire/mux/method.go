@@ -20,10 +20,12 @@ const (
 	MethodReadSeed
 	MethodStageSeed
 	MethodScan
-	// MethodInit is MethodExecute for the only command that an operator may send.
+	// MethodInit is MethodExecute for Command.Init, which an operator may send.
 	MethodInit
 	MethodReadBackup
 	MethodRestore
+	// MethodDeclare is MethodExecute for Command.Declaration, which an operator may send.
+	MethodDeclare
 	// MethodCount exceeds every method.
 	MethodCount
 )
@@ -68,6 +70,7 @@ var methods = [MethodCount]methodSpecification{
 	MethodStageSeed:    {"StageSeed", bulkLimits, false},
 	MethodScan:         {"Scan", controlLimits, false},
 	MethodInit:         {"Init", controlLimits, true},
+	MethodDeclare:      {"Declare", controlLimits, true},
 	MethodReadBackup:   {"ReadBackup", controlLimits, false},
 	MethodRestore:      {"Restore", bulkLimits, false},
 }

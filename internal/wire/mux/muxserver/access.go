@@ -18,7 +18,7 @@ var permittedMethods = map[security.Role][]mux.Method{
 	security.RoleGateway:      {mux.MethodDo, mux.MethodRenew},
 	security.RoleNode:         {mux.MethodForward, mux.MethodForwardRenew, mux.MethodConfirm, mux.MethodDo, mux.MethodRenew, mux.MethodGetStatus},
 	security.RoleOrchestrator: {mux.MethodGetStatus, mux.MethodExecute, mux.MethodScan},
-	security.RoleOperator:     {mux.MethodGetStatus, mux.MethodInit, mux.MethodReadBackup, mux.MethodRestore},
+	security.RoleOperator:     {mux.MethodGetStatus, mux.MethodInit, mux.MethodDeclare, mux.MethodReadBackup, mux.MethodRestore},
 	security.RoleMonitor:      {mux.MethodGetStatus},
 }
 

@@ -62,6 +62,7 @@ var handlers = [mux.MethodCount]handler{
 	mux.MethodReadBackup:   bindMethod(getArchiver, replication.Archiver.ReadBackup),
 	mux.MethodRestore:      bindMethod(getArchiver, replication.Archiver.Restore),
 	mux.MethodInit:         bindMethod(getEndpoint, executeInit),
+	mux.MethodDeclare:      bindMethod(getEndpoint, executeDeclaration),
 }
 
 func getService(backend *Backend) kv.Service { return backend.Service }
@@ -116,6 +117,10 @@ func forwardRequest(relay replication.Relay, call *serverCall, request *replicat
 
 func executeInit(endpoint replication.Endpoint, ctx context.Context, command *replication.InitCommand) (*replication.Status, error) { //nolint:revive // has the shape of a method expression
 	return endpoint.Execute(ctx, &replication.Command{Init: command})
+}
+
+func executeDeclaration(endpoint replication.Endpoint, ctx context.Context, declaration *replication.Declaration) (*replication.Status, error) { //nolint:revive // as above
+	return endpoint.Execute(ctx, &replication.Command{Declaration: declaration})
 }
 
 var errNotServed = kv.NewError(kv.CodeInvalidRequest, "the server at this address does not serve this call")

@@ -1,0 +1,143 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/consensus"
+	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/network/security"
+	"github.com/zorvanne/cutover/internal/orchestrator"
+	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/internal/plan/certs"
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// groupMember is a node of a cluster or a replica of the orchestrator.
+type groupMember interface {
+	getView(ctx context.Context) (memberView, error)
+	declareDestroyed(ctx context.Context, declaration consensus.Declaration) error
+}
+
+// memberView is what one member knows of its Raft group.
+type memberView struct {
+	name           string
+	connectedPeers []string
+	wait           consensus.JoinWait
+}
+
+type nodeMember struct {
+	client *wire.EndpointClient
+	// cluster is empty if any cluster may answer.
+	cluster kv.ClusterName
+}
+
+func (m nodeMember) getView(ctx context.Context) (memberView, error) {
+	status, err := m.client.GetStatus(ctx, nil)
+	if err != nil {
+		return memberView{}, err
+	}
+	if m.cluster != "" && status.Cluster != m.cluster {
+		return memberView{}, fmt.Errorf("node %s belongs to cluster %s, expected %s", status.Node, status.Cluster, m.cluster)
+	}
+	wait := consensus.JoinWait{MissingMembers: status.MissingMembers, NeedsRestore: status.NeedsRestore}
+	return memberView{name: status.Node, connectedPeers: status.ConnectedPeers, wait: wait}, nil
+}
+
+func (m nodeMember) declareDestroyed(ctx context.Context, declaration consensus.Declaration) error {
+	_, err := m.client.Execute(ctx, &replication.Command{Declaration: new(replication.Declaration(declaration))})
+	return err
+}
+
+type replicaMember struct {
+	client  *orchestrator.Client
+	address string
+}
+
+func (m replicaMember) getView(ctx context.Context) (memberView, error) {
+	replica, err := m.client.GetReplica(ctx, m.address)
+	return memberView{name: replica.Name, connectedPeers: replica.ConnectedPeers, wait: replica.JoinWait}, err
+}
+
+func (m replicaMember) declareDestroyed(ctx context.Context, declaration consensus.Declaration) error {
+	return m.client.DeclareDestroyed(ctx, m.address, declaration)
+}
+
+// memberGroupOptions selects one Raft group.
+type memberGroupOptions struct {
+	planOptions
+	cluster, protocol string
+	endpoints         []string
+	isOrchestrator    bool
+}
+
+func addMemberGroupFlags(command *cobra.Command) *memberGroupOptions {
+	var options memberGroupOptions
+	flags := command.Flags()
+	flags.StringVar(&options.path, "plan", defaultPlanPath, "plan `file`")
+	flags.StringVar(&options.site, "site", "", "`name` of the site of --cluster; required if the plan has several")
+	flags.StringVar(&options.cluster, "cluster", "", "`name` of a cluster in the plan")
+	flags.BoolVar(&options.isOrchestrator, "orchestrator", false, "the orchestrator's replicas, instead of --cluster")
+	flags.StringSliceVar(&options.endpoints, "endpoints", nil, "comma-separated `addresses` of all nodes of one cluster, instead of --plan")
+	flags.StringVar(&options.protocol, "protocol", "", "protocol of --endpoints: v1 or v2")
+	addIdentityFlag(flags)
+	command.MarkFlagsOneRequired("cluster", "orchestrator", "endpoints")
+	command.MarkFlagsMutuallyExclusive("cluster", "orchestrator", "endpoints")
+	command.MarkFlagsMutuallyExclusive("plan", "endpoints")
+	command.MarkFlagsRequiredTogether("endpoints", "protocol")
+	return &options
+}
+
+func (o *memberGroupOptions) connectMembers(command *cobra.Command) (members []groupMember, closeAll func(), err error) {
+	if command.Flags().Changed("endpoints") {
+		format, formatError := codec.ParseFormat(o.protocol)
+		policy, policyError := loadPolicy(command, "", certs.AnyOperator)
+		if err := errors.Join(formatError, policyError); err != nil {
+			return nil, nil, err
+		}
+		dial := policy.Credentials.WrapDialer(network.DialTCP, security.Identity{Role: security.RoleNode})
+		members, closeAll = connectNodes(plan.Cluster{Version: format, Endpoints: o.endpoints}, dial)
+		return members, closeAll, nil
+	}
+	migration, sites, err := o.loadSites(o.isOrchestrator)
+	if err != nil {
+		return nil, nil, err
+	}
+	dial, err := newOperatorDialer(command, migration)
+	if err != nil {
+		return nil, nil, err
+	}
+	if o.isOrchestrator {
+		client := orchestrator.NewClient(migration, dial)
+		for _, address := range migration.Orchestrators {
+			members = append(members, replicaMember{client: client, address: address})
+		}
+		return members, client.Close, nil
+	}
+	for _, planned := range []plan.Cluster{sites[0].Source, sites[0].Target} {
+		if planned.Name == kv.ClusterName(o.cluster) {
+			members, closeAll = connectNodes(planned, dial)
+			return members, closeAll, nil
+		}
+	}
+	return nil, nil, fmt.Errorf("--cluster is %q; site %s has the clusters %s and %s",
+		o.cluster, sites[0].Name, sites[0].Source.Name, sites[0].Target.Name)
+}
+
+func connectNodes(planned plan.Cluster, dial network.DialFunc) (members []groupMember, closeAll func()) {
+	for _, endpoint := range planned.Endpoints {
+		client := wire.NewEndpointClient(planned.Version, endpoint, dial)
+		members = append(members, nodeMember{client: client, cluster: planned.Name})
+	}
+	return members, func() {
+		for _, member := range members {
+			member.(nodeMember).client.Close()
+		}
+	}
+}
