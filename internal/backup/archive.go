@@ -109,7 +109,10 @@ func (a *Archive) readFile() error {
 			return err
 		}
 	}
-	a.header.Position.Revision = a.Revision
+	if a.reader.Metadata == nil {
+		// The file counts as one change, because sequence 0 is that of an empty cluster.
+		a.header.Position = replication.Position{Sequence: 1, Revision: a.Revision}
+	}
 	a.certain = a.header.Control.GetCopy(replication.Fingerprint{Position: a.header.Position, Digest: a.header.Digest}, a.header.Position).History
 	for event := range a.listLatest(a.Revision) {
 		a.KeyCount++
