@@ -9,7 +9,9 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"github.com/zorvanne/cutover/internal/consensus"
 	"github.com/zorvanne/cutover/internal/consensus/disk"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 const submissionEntry = "\x01" + `{"submission": {"id": "a", "sites": ["s"], "step": {"action": "run"}, "plan": {"orchestrators": ["h:1"], "sites": [{
@@ -100,4 +102,15 @@ func FuzzApplyEntry(f *testing.F) {
 			checkRestoreEqualsState(t, log)
 		}
 	})
+}
+
+func TestRestartFromCopiesMarksTheSitesUntilTheirAdoption(t *testing.T) {
+	log := newDecisionLog(slog.New(slog.DiscardHandler))
+	testsupport.RequireNoError(t, log.Apply(1, [][]byte{[]byte(submissionEntry)}))
+	for index, isFromCopies := range []bool{false, true, false} {
+		testsupport.RequireNoError(t, log.Apply(2, [][]byte{encodeRestart(consensus.Restart{IsFromCopies: isFromCopies})}))
+		if record := log.getSnapshot().Sites["s"].Record; !record.IsUnproven || record.IsCopied != (index > 0) {
+			t.Errorf("after restart %d, IsUnproven is %t and IsCopied %t", index, record.IsUnproven, record.IsCopied)
+		}
+	}
 }

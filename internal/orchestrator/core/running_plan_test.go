@@ -69,3 +69,13 @@ func TestSubmissionRefusesAGroupThatNoClientCanHave(t *testing.T) {
 		t.Errorf("got error %v, expected one about the name", err)
 	}
 }
+
+func TestResumeReportsTheReplacedPlan(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.runSteps("run --retire")
+	s.plan.BakeTime = new(time.Hour)
+	s.expectOutcome(s.submitStep("resume"), OutcomeDone, "replaced the plan (", "bake_time")
+	if message := s.waitForOutcome(s.Name, s.submitStep("resume")).Message; strings.Contains(message, "replaced") {
+		t.Errorf("a resume with the same plan reports %q", message)
+	}
+}

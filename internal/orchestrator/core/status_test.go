@@ -217,3 +217,12 @@ func TestEachSuggestedCommandGetsTheSiteFlag(t *testing.T) {
 		t.Errorf("got %q, expected %q", actual, expected)
 	}
 }
+
+func TestStatusRepeatsAMoveThatLeftAClientOnTheSource(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.stuckCounts["billing"] = 1
+	s.expectOutcome(s.submitStep("run"), OutcomeInterrupted, "still on cluster old")
+	if next, expected := s.describeSite().Next, "cutover move billing"; next != expected {
+		t.Errorf("next is %q, expected %q", next, expected)
+	}
+}
