@@ -36,7 +36,8 @@ which also says what would be lost.
 --primary makes a cluster the sole primary, with whatever it holds. It fences the
 other cluster first. If that one does not answer and may be the primary, --destroyed
 states that none of its nodes will run again. Every lease ends, and locks wait for
-twice --longest-ttl, so that each holder in the lost history has given up.
+twice --longest-ttl, or the longest TTL among them if that is more, so that each
+holder in the lost history has given up.
 
 --discard erases a quarantined standby, and must name exactly the revisions that
 only it holds.

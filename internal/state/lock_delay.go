@@ -10,9 +10,10 @@ import (
 // A lost history may have granted a lock that this one shows as free, or released one that it shows as held.
 // So every lease ends, and no lock is granted until each former holder has seen its lease lapse. See journal/lock-delay.md.
 
-// endLeasesOfLostHistory follows the jump of a takeover. longestTTL bounds the TTL of every holder of a lock.
+// endLeasesOfLostHistory follows the jump of a takeover. longestTTL bounds the TTL of the leases that this copy lacks.
 func (m *Machine) endLeasesOfLostHistory(longestTTL time.Duration) {
 	for _, stored := range m.leases.Capture()() {
+		longestTTL = max(longestTTL, time.Duration(stored.TTLSeconds)*time.Second)
 		change := &replication.Change{}
 		m.revokeLease(stored.ID, false, change)
 		m.emit(change)

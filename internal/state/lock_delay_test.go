@@ -92,3 +92,12 @@ func TestJumpGivesALeaseItsWholeTTLOnBothClusters(t *testing.T) {
 	s.target.advanceLeaseClock(time.Second)
 	requireEqual(t, "the number of leases a second later", s.target.getView().LeaseCount, 0)
 }
+
+func TestLockDelayCoversALeaseThatExceedsTheStatedTTL(t *testing.T) {
+	s := newSiteAtCurrentVersion(t)
+	s.source.requireApply(s.newWrite(kv.Request{Grant: &kv.GrantRequest{TTLSeconds: 30}}))
+	s.takeOver(s.source, time.Second)
+	s.source.advanceLeaseClock(replication.GetLockDelay(30 * time.Second))
+	s.source.requireApply(s.newGrant())
+	requireCode(t, s.source.Apply(new(s.newLockRequest())), kv.CodeLockDelay)
+}

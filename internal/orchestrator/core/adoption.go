@@ -60,6 +60,10 @@ func (f *siteFacts) checkAdoption() *refusal {
 			return refuseTemporarily(failed.next, "the site's current epoch cannot be determined: %s", failed.reason)
 		}
 	}
+	if f.record.Transition.To.Epoch == 0 && f.target.isRestored() && f.source.getPhase() == replication.PhaseEmpty {
+		return refusePermanently("write a plan with cluster "+string(f.target.Name)+" as its source",
+			"cluster %s %s, and is a standalone primary", f.target.Name, DescribeRestore(f.target.latest.Control.Restore))
+	}
 	if observed := f.getObservedConfiguration(); f.record.Transition.To.Epoch == 0 && observed.Primary != f.source.Name && observed.Primary != f.target.Name {
 		return refuseTemporarily("check whether the plan swaps source and target; a new source needs `cutover init`",
 			"cluster %s is %s with primary %q, expected it to be the primary", f.source.Name, f.source.getPhase(), observed.Primary)

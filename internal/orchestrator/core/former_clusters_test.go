@@ -102,13 +102,6 @@ func TestRefusedPlansAddNoFormerCluster(t *testing.T) {
 	}
 }
 
-// replaceKeyspace makes c the standalone primary of another keyspace, and keeps its instance.
-func (c *fakeCluster) replaceKeyspace() {
-	c.log, c.control = nil, replication.Control{
-		Phase: replication.PhaseReady, Link: replication.Link{Keyspace: 8}, Configuration: replication.Configuration{Epoch: 1, Primary: c.Name},
-	}
-}
-
 func TestOnlyAFreshAnswerOfAnotherClusterSuspendsPolls(t *testing.T) {
 	other := &replication.Status{Cluster: "third"}
 	for name, test := range map[string]struct {

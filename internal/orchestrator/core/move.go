@@ -147,6 +147,10 @@ func (t *tick) completeMove(group string, destination *clusterFacts) {
 		t.finishTask("%q is routed to %s, but %s", group, destination.Name, uncounted)
 		return
 	}
+	if group == kv.AllGroups {
+		t.finishTask("new groups start on %s", destination.Name)
+		return
+	}
 	t.finishTask("%q is on %s", group, destination.Name)
 }
 

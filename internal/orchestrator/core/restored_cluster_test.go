@@ -149,3 +149,12 @@ func TestOrchestratorThatRestartsDuringATakeoverFencesTheFormerPrimary(t *testin
 		t.Errorf("the source is %s, expected fenced", phase)
 	}
 }
+
+func TestNewLogDoesNotSuggestAnInitBesideARestoredTarget(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.target.control = s.source.control
+	s.source.eraseDisks()
+	s.target.control.Configuration = replication.Configuration{Epoch: 101, Primary: s.target.Name}
+	s.target.control.Restore.UnixMicroseconds = 1
+	s.expectOutcome(s.submitStep("seed"), OutcomeRefused, "cluster new was restored", "as its source")
+}
