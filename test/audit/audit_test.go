@@ -60,6 +60,8 @@ type auditRun struct {
 	recorder       *recorder
 	actors         []*actor
 	stalls         *testsupport.StallMeter
+	// acceptsLoss lets waitForWrites run the override for a cluster that is known to have lost writes.
+	acceptsLoss bool
 	// faultMutex is held for reading during each fault.
 	faultMutex sync.RWMutex
 }
@@ -201,14 +203,12 @@ func (r *auditRun) recordMigration(bridgeRestarts []func(context.Context) error)
 	r.completeSteps(ctx, stepSeed, moves[random.IntN(len(moves))], stepPromote)
 	r.destroyTarget(ctx, random)
 	stopUnauthorizedClients()
-	if r.recordRetireRefusals(ctx, random) {
+	if r.recordRetireRefusal(ctx, random) {
 		if r.losesSource() {
 			r.loseSource(ctx, random)
-			retire := stepLastRetire
-			retire.AbandonsSource = true
-			r.completeSteps(ctx, stepMoveAll, retire)
+			r.completeSteps(ctx, stepMoveAll, core.Step{Action: core.ActionRetire, AbandonsSource: true})
 		} else {
-			r.completeSteps(ctx, stepSeed, stepMoveAll, stepPromote, stepLastRetire)
+			r.retireBesideStockClient(ctx, stopFaults)
 		}
 	}
 	stopFaults()

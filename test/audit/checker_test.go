@@ -34,6 +34,8 @@ type checker struct {
 	// valueRevisions holds the revisions at which each value was put.
 	valueRevisions map[string][]int64
 	firstSeenAt    map[int64]time.Duration
+	// isRenumbered has the events that only give a key's version a new revision.
+	isRenumbered map[entry]bool
 }
 
 func newChecker(r *record) *checker {
@@ -91,6 +93,9 @@ func (c *checker) replayRevisions() {
 		for _, event := range c.revisions[revision] {
 			previous := c.getEntry(event.Key, revision)
 			c.versions[event.Key] = append(c.versions[event.Key], event)
+			if c.isRenumbered[event] {
+				continue
+			}
 			if event.Version == 0 {
 				c.require(previous.Version > 0, "P1 version chain", "%+v deletes a missing key", event)
 				continue
@@ -216,7 +221,7 @@ func (c *checker) checkOperations() {
 	}
 	for key, versions := range c.versions {
 		for _, event := range versions {
-			if strings.HasPrefix(key, dataPrefix) && !claimed[event.ModRevision] {
+			if strings.HasPrefix(key, dataPrefix) && !claimed[event.ModRevision] && !c.isRenumbered[event] {
 				if event.Version == 0 {
 					unknownDeleteCounts[key]--
 				}

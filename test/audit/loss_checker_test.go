@@ -3,11 +3,13 @@
 package audit_test
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
 	"sort"
 	"strings"
+	"time"
 )
 
 // lossChecker judges a record with declared losses. Each loss starts a branch at an earlier revision, so the history
@@ -22,8 +24,8 @@ type lossChecker struct {
 type historyPath struct {
 	// lastRevisions gives the last revision that the path has of each of its branches.
 	lastRevisions map[int]int64
-	// hiddenEvents has the deletions of leased keys that precede a BaseRevision, at the revision before it.
-	hiddenEvents map[int64][]entry
+	// hiddenEvents has what each loss changed before its BaseRevision: it deleted leased keys, and renumbered others.
+	hiddenEvents []entry
 }
 
 func checkLossRecord(r *record) []violation {
@@ -71,23 +73,28 @@ func (c *lossChecker) findLastRevision(branch int) (last int64) {
 	return last
 }
 
+// findHighestRevision returns the highest revision that any client knew before a time.
+func (c *lossChecker) findHighestRevision(before time.Duration) (highest int64) {
+	for revision, seenAt := range c.firstSeenAt {
+		if seenAt < before {
+			highest = max(highest, revision)
+		}
+	}
+	for _, o := range c.Operations {
+		if o.End < before {
+			highest = max(highest, o.Revision)
+		}
+	}
+	return highest
+}
+
 // checkRevisionReuse requires that each branch starts above all that clients knew at its loss, and that no two writes
 // or fencing tokens have one revision.
 func (c *lossChecker) checkRevisionReuse() (isValid bool) {
 	const rule = "revision reused"
 	violationCount := len(c.violations)
 	for _, loss := range c.Losses {
-		var highest int64
-		for revision, seenAt := range c.firstSeenAt {
-			if seenAt < loss.FailedAt {
-				highest = max(highest, revision)
-			}
-		}
-		for _, o := range c.Operations {
-			if o.End < loss.FailedAt {
-				highest = max(highest, o.Revision)
-			}
-		}
+		highest := c.findHighestRevision(loss.FailedAt)
 		c.require(loss.BaseRevision > highest, rule, "%s continues at revision %d, but a client had seen %d",
 			loss.Name, loss.BaseRevision, highest)
 	}
@@ -114,14 +121,13 @@ func (c *lossChecker) checkBranch(branch int) (isFound bool) {
 		if kept < loss.MinKeptRevision || kept > loss.MaxKeptRevision {
 			continue
 		}
-		deletions, isEqual := compareWithBase(parent.listEntries(rootPrefix, kept), loss)
+		hiddenEvents, isEqual := c.compareWithBase(parent.listEntries(rootPrefix, kept), loss)
 		if !isEqual {
 			continue
 		}
-		path := historyPath{maps.Clone(c.paths[parentBranch].lastRevisions), map[int64][]entry{}}
-		maps.Copy(path.hiddenEvents, c.paths[parentBranch].hiddenEvents)
+		path := c.paths[parentBranch]
+		path.lastRevisions, path.hiddenEvents = maps.Clone(path.lastRevisions), slices.Concat(path.hiddenEvents, hiddenEvents)
 		path.lastRevisions[parentBranch], path.lastRevisions[branch] = kept, c.findLastRevision(branch)
-		path.hiddenEvents[loss.BaseRevision-1] = deletions
 		violations := c.checkPath(branch, path)
 		if !isFound || len(violations) < len(bestViolations) {
 			best, bestViolations, isFound = path, violations, true
@@ -136,20 +142,37 @@ func (c *lossChecker) checkBranch(branch int) (isFound bool) {
 	return isFound
 }
 
-// compareWithBase reports whether the BaseEntries of loss are kept without some leased keys, and returns their deletions.
-func compareWithBase(kept []entry, loss lossRecord) (deletions []entry, isEqual bool) {
-	var remaining []entry
-	for _, keptEntry := range kept {
-		isLeased := slices.ContainsFunc([]string{lockPrefix, leasePrefix, keptPrefix}, func(prefix string) bool {
-			return strings.HasPrefix(keptEntry.Key, prefix)
-		})
-		if isLeased && !slices.Contains(loss.BaseEntries, keptEntry) {
-			deletions = append(deletions, entry{Key: keptEntry.Key, ModRevision: loss.BaseRevision - 1})
-		} else {
-			remaining = append(remaining, keptEntry)
-		}
+// compareWithBase reports whether loss may have turned the entries kept into its BaseEntries, and returns the events that would.
+func (c *lossChecker) compareWithBase(kept []entry, loss lossRecord) (hiddenEvents []entry, isEqual bool) {
+	base := map[string]entry{}
+	for _, baseEntry := range loss.BaseEntries {
+		base[baseEntry.Key] = baseEntry
 	}
-	return deletions, slices.Equal(remaining, loss.BaseEntries)
+	highest := c.findHighestRevision(loss.FailedAt)
+	matchesRevision := func(before, after int64) bool {
+		return before == after || loss.MayRenumber && highest < after && after <= loss.BaseRevision
+	}
+	var previousBefore, previousAfter int64
+	for _, before := range slices.SortedFunc(slices.Values(kept), compareModRevisions) {
+		after, found := base[before.Key]
+		delete(base, before.Key)
+		isLeased := slices.ContainsFunc([]string{lockPrefix, leasePrefix, keptPrefix}, func(prefix string) bool {
+			return strings.HasPrefix(before.Key, prefix)
+		})
+		switch {
+		case !found && isLeased:
+			hiddenEvents = append(hiddenEvents, entry{Key: before.Key, ModRevision: loss.BaseRevision - 1})
+			continue
+		case after.Value != before.Value || after.Version != before.Version,
+			!matchesRevision(before.CreateRevision, after.CreateRevision) || !matchesRevision(before.ModRevision, after.ModRevision),
+			cmp.Compare(previousBefore, before.ModRevision) != cmp.Compare(previousAfter, after.ModRevision):
+			return nil, false
+		case after != before:
+			hiddenEvents = append(hiddenEvents, after)
+		}
+		previousBefore, previousAfter = before.ModRevision, after.ModRevision
+	}
+	return hiddenEvents, len(base) == 0
 }
 
 // replayPath returns a checker of r that has the events of path. A watch that crosses a hidden event has missed it.
@@ -164,9 +187,12 @@ func (c *lossChecker) replayPath(path historyPath, r *record) *checker {
 		}
 	}
 	replayed.findGaps()
-	maps.Copy(replayed.revisions, path.hiddenEvents)
-	replayed.eventRevisions = slices.AppendSeq(replayed.eventRevisions, maps.Keys(path.hiddenEvents))
-	slices.Sort(replayed.eventRevisions)
+	replayed.isRenumbered = map[entry]bool{}
+	for _, event := range path.hiddenEvents {
+		replayed.revisions[event.ModRevision] = append(slices.Clip(replayed.revisions[event.ModRevision]), event)
+		replayed.isRenumbered[event] = event.Version > 0
+	}
+	replayed.eventRevisions = slices.Sorted(maps.Keys(replayed.revisions))
 	replayed.replayRevisions()
 	return replayed
 }
@@ -204,7 +230,7 @@ func (c *lossChecker) checkPath(branch int, path historyPath) []violation {
 	return replayed.violations
 }
 
-func compareModRevisions(a, b entry) int { return int(a.ModRevision - b.ModRevision) }
+func compareModRevisions(a, b entry) int { return cmp.Compare(a.ModRevision, b.ModRevision) }
 
 // truncateWatch removes what watch received after revision last.
 func truncateWatch(watch watchRecord, last int64) watchRecord {
@@ -232,8 +258,9 @@ func (c *lossChecker) selectOperations(branch int, path historyPath) (selected [
 		switch o.Outcome {
 		case outcomeAcknowledged:
 			isAnswered = c.isOnPath(path, o.Revision)
-			if !isAnswered && !c.mayHaveOtherAttempt(o, branch) {
-				continue
+			own := c.getBranch(o.Revision)
+			if !isAnswered && (own == 0 || o.Start > c.Losses[own-1].ServedAt) {
+				continue // All of its attempts were on its own branch.
 			}
 		case outcomeCompacted:
 			isAnswered = c.getBranch(o.ReadRevision) == branch
@@ -246,14 +273,6 @@ func (c *lossChecker) selectOperations(branch int, path historyPath) (selected [
 		selected = append(selected, o)
 	}
 	return selected
-}
-
-// mayHaveOtherAttempt reports whether o, whose acknowledged revision is not on the path of branch, may be on it anyway:
-// because o was sent before its own branch served, or is in the uncommitted part of a copy.
-func (c *lossChecker) mayHaveOtherAttempt(o operation, branch int) bool {
-	own := c.getBranch(o.Revision)
-	return own > 0 && o.Start < c.Losses[own-1].ServedAt ||
-		slices.ContainsFunc(c.Losses[:branch], func(loss lossRecord) bool { return o.Start < loss.CopiedAt })
 }
 
 // selectLeases returns the leases whose fate replayed shows. A loss must end every earlier lease, before its TTL too.

@@ -76,6 +76,14 @@ func TestCheckerJudgesRecordsWithDeclaredLosses(t *testing.T) {
 		r.FinalEntries[0] = entry{dataPrefix + "0", "0 lost", 4, base + 3, 3}
 		appendEvent(r, r.FinalEntries[0])
 	}
+	// renumberBase gives new revisions to the kept writes at revisions 4 and 2.
+	renumberBase := func(r *record, later, earlier int64) {
+		r.Watches, r.Losses[0].MayRenumber = r.Watches[:crossingWatchIndex], true
+		entries := r.Losses[0].BaseEntries
+		entries[0].CreateRevision, entries[0].ModRevision, entries[1].CreateRevision, entries[1].ModRevision = later, later, earlier, earlier
+		r.Watches[laterWatchIndex].Batches[0].Events[1].CreateRevision, r.FinalEntries[0].CreateRevision = later, later
+		r.Operations[laterReadIndex].Entries[0], r.FinalEntries[1] = entries[0], entries[1]
+	}
 	// restoreLostBranch adds a second loss, which continues from revision 5 of the branch that the first has lost.
 	restoreLostBranch := func(r *record, baseEntry entry) {
 		second := base + 1_000_000
@@ -93,7 +101,10 @@ func TestCheckerJudgesRecordsWithDeclaredLosses(t *testing.T) {
 		plant      func(*record)
 	}{
 		{"valid", "", func(*record) {}},
-		{"uncommitted write of a copy takes effect", "", func(r *record) { repeatLostPut(r); r.Losses[0].CopiedAt = 25 }},
+		{"last write of a data directory is renumbered", "", func(r *record) { renumberBase(r, base, 2) }},
+		{"all writes of a data directory are renumbered", "", func(r *record) { renumberBase(r, base, base-1) }},
+		{"renumbering changes the order", "P1 declared loss", func(r *record) { renumberBase(r, base-1, base) }},
+		{"renumbering reuses a lost revision", "P1 declared loss", func(r *record) { renumberBase(r, 6, 2) }},
 		{"backup of a lost branch is restored", "", func(r *record) { restoreLostBranch(r, getEvent(r, 5)) }},
 		{"backup of a lost branch has another's key", "P1 declared loss", func(r *record) { restoreLostBranch(r, r.FinalEntries[0]) }},
 		{"write before the backup is lost", "P1 declared loss", func(r *record) {
@@ -141,7 +152,6 @@ func TestCheckerJudgesRecordsWithDeclaredLosses(t *testing.T) {
 			put.End, put.Revision, put.HadEffect, put.Outcome = 160, 0, false, outcomeRejected
 		}},
 		{"lost write takes effect again", "P6 no extra write", repeatLostPut},
-		{"write after a copy takes effect again", "P6 no extra write", func(r *record) { repeatLostPut(r); r.Losses[0].CopiedAt = 15 }},
 		{"lease survives the restore", "P7 dead lease", func(r *record) {
 			r.Losses[0].BaseEntries, r.FinalEntries = append(r.Losses[0].BaseEntries, getEvent(r, 3)), append(r.FinalEntries, getEvent(r, 3))
 		}},

@@ -14,7 +14,10 @@ import (
 	"github.com/zorvanne/cutover/internal/harness/testbed"
 )
 
+const overrideFlagsPattern = `( --destroyed \w+)?( --without-orchestrator)?`
+
 var (
+	lossAlertPattern  = regexp.MustCompile(`ALERT unproven.*cutover recover --primary \w+` + overrideFlagsPattern)
 	statusLinePattern = regexp.MustCompile(`(?m)^(  (writes|rollback|decided|last recovery|ALERT) .*|  (source|target|third) +v\d +\w+|next: .*)`)
 	numberPattern     = regexp.MustCompile(`[\d.]+m?s?| +`)
 )
@@ -57,8 +60,30 @@ func (r *auditRun) waitForStatus(pattern string) (match string) {
 // runOverride runs the override that matches pattern, once an alert names it.
 func (r *auditRun) runOverride(pattern string) {
 	r.t.Helper()
-	alert := r.waitForStatus(`ALERT.*cutover recover ` + pattern)
-	r.completeCommands(alert[strings.LastIndex(alert, "recover "):])
+	r.runNamedOverride(r.waitForStatus(`ALERT.*cutover recover ` + pattern + overrideFlagsPattern))
+}
+
+// runNamedOverride runs the override with which text ends.
+func (r *auditRun) runNamedOverride(text string) {
+	r.t.Helper()
+	line := text[strings.LastIndex(text, "recover "):]
+	if !strings.Contains(line, "--primary") {
+		r.completeCommands(line)
+		return
+	}
+	start := r.recorder.getTime()
+	r.completeCommands(fmt.Sprint(line, " --longest-ttl ", longTTL))
+	override := faultRecord{Start: start, End: r.recorder.getTime()}
+	r.recorder.updateRecord(func(record *record) { record.Overrides = append(record.Overrides, override) })
+}
+
+// acceptNamedLoss runs "recover --primary" if the status names it.
+func (r *auditRun) acceptNamedLoss(ctx context.Context) {
+	r.t.Helper()
+	output, _ := r.runCommand(ctx, "status")
+	if alert := lossAlertPattern.FindString(output); alert != "" {
+		r.runNamedOverride(alert)
+	}
 }
 
 // logStatusChanges logs what an operator would read, whenever more than its numbers change.

@@ -175,8 +175,8 @@ type lossRecord struct {
 	Name string
 	// The branch must continue from one revision between MinKeptRevision and MaxKeptRevision.
 	MinKeptRevision, MaxKeptRevision int64
-	// CopiedAt is the end of the copy of a data directory, or 0. Its uncommitted writes may take effect on the branch.
-	CopiedAt time.Duration
+	// MayRenumber permits the last kept writes to get new revisions, in the same order, above all lost ones.
+	MayRenumber bool
 	// FailedAt precedes the failure of the previous primary, and ServedAt follows the first reply from the branch.
 	FailedAt, ServedAt time.Duration
 	// BaseRevision is the first readable revision of the branch, and BaseEntries the state at it.
@@ -201,7 +201,9 @@ type record struct {
 	Refusals    []refusalRecord
 	// Steps lists the steps whose outcome reached their caller.
 	Steps, AuditLog []stepResult
-	Losses          []lossRecord
+	// Overrides has the period of each "recover --primary" that is not among Losses. It revokes every lease.
+	Overrides []faultRecord
+	Losses    []lossRecord
 	// LostDeletions lists the deletions that a restore has lost.
 	LostDeletions []entry
 	// BackupAt is when the backup of a restore began, or 0. What was seen before is common to all branches.

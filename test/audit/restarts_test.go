@@ -62,18 +62,26 @@ func (r *auditRun) reachState(state string) {
 	r.completeCommands(strings.FieldsFunc(state, func(c rune) bool { return c == ',' })...)
 }
 
-// waitForWrites requires every client to write, without any command of the operator.
+// waitForWrites requires every client to write, without any command of the operator unless r.acceptsLoss.
 func (r *auditRun) waitForWrites() {
 	r.t.Helper()
 	for _, a := range r.actors {
-		r.requireSuccess(testbed.WaitUntil(r.t.Context(), progressTimeout, func(context.Context) error {
-			if put := a.recordOperation(operation{Kind: kindPut, Key: dataPrefix + a.name, Value: a.createValue(0)}, time.Second); !put.HadEffect {
-				return fmt.Errorf("%s cannot write: %s", a.name, put.Error)
-			}
-			return nil
-		}))
+		r.waitForWrite(a)
 	}
 	r.logEvent("every client has written")
+}
+
+func (r *auditRun) waitForWrite(a *actor) {
+	r.t.Helper()
+	r.requireSuccess(testbed.WaitUntil(r.t.Context(), progressTimeout, func(ctx context.Context) error {
+		if put := a.recordOperation(operation{Kind: kindPut, Key: dataPrefix + a.name, Value: a.createValue(0)}, time.Second); !put.HadEffect {
+			if r.acceptsLoss {
+				r.acceptNamedLoss(ctx)
+			}
+			return fmt.Errorf("%s cannot write: %s", a.name, put.Error)
+		}
+		return nil
+	}))
 }
 
 func restartRoles(roles ...testbed.Role) func(*auditRun) {
@@ -156,6 +164,7 @@ func restoreDuringRun(r *auditRun) {
 	start := r.killRoles(source, target)
 	restore()
 	start()
+	r.waitForWrites()
 	if output := <-outputs; !strings.Contains(output, "interrupted") {
 		r.t.Errorf("cutover run was not interrupted, although the move of group_1 is lost:\n%s", output)
 	}
@@ -279,6 +288,7 @@ var restartCases = []restartCase{
 	{name: "source and orchestrator are restored from before the retire", state: moved, inject: restoreRetiredSource(source, orchestrators)},
 	{name: "target is restored from before the retire", state: promoted, isLossy: true, inject: func(r *auditRun) {
 		restoreRoles(retired, target)(r)
+		r.waitForWrites()
 		r.runOverride(`--discard \d+-\d+`)
 	}},
 	{name: "retired source takes over from a restored target", state: moved, isLossy: true, isRevived: true, inject: func(r *auditRun) {
@@ -316,8 +326,7 @@ var restartCases = []restartCase{
 		var lastMirrored int64
 		_, err := fmt.Sscanf(r.waitForStatus(`after revision \d+`), "after revision %d", &lastMirrored)
 		r.requireSuccess(err)
-		next := r.waitForStatus(`next: bring back cluster source.*cutover recover --primary target`)
-		r.completeCommands(next[strings.LastIndex(next, "recover "):])
+		r.runNamedOverride(r.waitForStatus(`next: bring back cluster source.*cutover recover --primary target --destroyed source`))
 		r.waitForWrites()
 		startSource()
 		r.requireQuarantineOfUnmirroredWrites(lastMirrored)
@@ -340,13 +349,13 @@ var restartCases = []restartCase{
 	{name: "restarted target takes over without an orchestrator", state: promoted, inject: func(r *auditRun) {
 		startOthers := r.killWithRestart(target, source, orchestrators)
 		defer startOthers()
-		r.runOverride(`--primary target --without-orchestrator`)
+		r.runOverride(`--primary target --destroyed source --without-orchestrator`)
 		r.waitForWrites()
 	}},
 	{name: "restarted source takes over without an orchestrator", state: async, inject: func(r *auditRun) {
 		startOthers := r.killWithRestart(source, target, orchestrators)
 		defer startOthers()
-		r.runOverride(`--primary source --without-orchestrator`)
+		r.runOverride(`--primary source --destroyed target --without-orchestrator`)
 		r.waitForWrites()
 	}},
 	{name: "site forgets a forced rollback", state: async, isLossy: true, isDefault: true, inject: forgetForcedRollback("")},
@@ -377,14 +386,11 @@ func TestRestartsAndRestores(t *testing.T) {
 		}
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			// With an even seed the etcd clients list only the gateways, which a retire requires.
 			seed := *firstSeed + uint64(index)
-			if strings.Contains(c.name, "retire") {
-				seed *= 2
-			} else if c.isSecond {
-				seed *= 4 // Without TLS too.
+			if c.isSecond {
+				seed *= 4 // Without TLS, and with etcd clients that list only the gateways.
 			}
-			r := &auditRun{t: t, seed: seed, binary: binary, recorder: &recorder{startedAt: time.Now()}}
+			r := &auditRun{t: t, seed: seed, binary: binary, acceptsLoss: c.isLossy, recorder: &recorder{startedAt: time.Now()}}
 			r.startTopology()
 			r.requireSuccess(r.monitor.WaitUntilReady(t.Context()))
 			if c.isSecond {
@@ -449,6 +455,14 @@ func (r *auditRun) recordRestart(c restartCase) {
 // checkRestartRecord is checkRecord for the surviving history. If c.isLossy, what a jump skipped may have been acknowledged,
 // but no watch may continue past it, and no revision or fencing token may be assigned again.
 func checkRestartRecord(r record, c restartCase) []violation {
+	r.Leases = slices.Clone(r.Leases)
+	for index := range r.Leases {
+		for _, override := range r.Overrides {
+			if lease := &r.Leases[index]; lease.ValidUntil-shortTTL < override.End {
+				lease.ValidUntil, lease.IsAbandoned = min(lease.ValidUntil, override.Start), true
+			}
+		}
+	}
 	if !c.isLossy {
 		return checkRecord(&r)
 	}
@@ -510,7 +524,6 @@ func checkRestartRecord(r record, c restartCase) []violation {
 		previousHolds[hold.Name] = hold
 	}
 	all.checkOrder()
-	r.Leases = slices.Clone(r.Leases)
 	for index := range r.Leases {
 		r.Leases[index].ValidUntil = 0 // A renewal may be lost. A lease that is kept alive must still survive.
 	}

@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"strings"
 	"time"
 
@@ -14,12 +13,6 @@ import (
 	"github.com/zorvanne/cutover/internal/harness/testbed"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 )
-
-// dependentHost is the address of the etcd client that knows only the source. It counts as a recent
-// caller after it has stopped, so the last retire abandons that host, and no other.
-const dependentHost = "127.0.0.2"
-
-var stepLastRetire = core.Step{Action: core.ActionRetire, AbandonedEtcdHosts: dependentHost}
 
 func (r *auditRun) recordStep(ctx context.Context, step core.Step) (core.Progress, error) {
 	progress, err := r.monitor.Orchestrator.RunStep(ctx, r.getSite().Name, step, nil)
@@ -76,36 +69,40 @@ func (r *auditRun) recordRefusal(ctx context.Context, step core.Step, expectedTe
 	return refusal.IsRefused
 }
 
-// recordRetireRefusals orders a retire while a client that knows only the source is connected, once for each kind of
-// client, and kills one leader meanwhile. No other fault runs, because a retire may drop a source that is lost.
-// It reports whether both were refused.
-func (r *auditRun) recordRetireRefusals(ctx context.Context, random *rand.Rand) bool {
+// recordRetireRefusal orders a retire while a library client that knows only the source is connected, and kills one
+// leader meanwhile. No other fault runs, because a retire may drop a source that is lost. It reports whether it was refused.
+func (r *auditRun) recordRetireRefusal(ctx context.Context, random *rand.Rand) bool {
 	r.faultMutex.Lock()
 	defer r.faultMutex.Unlock()
 	const dependentGroup = "unplanned"
-	recordAttempt := func(name, expectedText string, connect func(*actor) (disconnect func())) bool {
-		r.requireSuccess(r.monitor.WaitUntilReady(ctx))
-		r.requireSuccess(r.retrySteps(ctx, progressTimeout, stepSeed, stepMoveAll, stepPromote))
-		dependent := r.createActor(name)
-		defer connect(dependent)()
-		dependent.recordOperation(operation{Kind: kindRead, Key: dataPrefix, MustSucceed: true}, progressTimeout)
-		start, stop := r.startGroup(random.Uint64())
-		defer stop()
-		start(dependent.runRequests)
-		start(func(ctx context.Context, random *rand.Rand) {
-			sleepFor(ctx, drawDuration(random, time.Second))
-			target := []string{scenario.TargetOldLeader, scenario.TargetOrchestrator}[random.IntN(2)]
-			r.logEvent("fault: kill %s", target)
-			defer r.recorder.beginFault(true)()
-			defer r.testbed.ResolveTarget(ctx, r.monitor, target, random).Kill()()
-			sleepFor(ctx, time.Second)
-		})
-		return r.recordRefusal(ctx, stepRetire, expectedText)
-	}
-	return recordAttempt("dependent_stock", dependentHost, func(a *actor) func() {
-		a.gate.dialer.LocalAddr = &net.TCPAddr{IP: net.ParseIP(dependentHost)}
-		return r.connectStock(a, r.createStockConfig(r.getSite().Source.Endpoints))
-	}) && recordAttempt("dependent_library", dependentGroup, func(a *actor) func() {
-		return r.connectLibrary(a, dependentGroup, r.getSite().Source)
+	r.requireSuccess(r.monitor.WaitUntilReady(ctx))
+	r.requireSuccess(r.retrySteps(ctx, progressTimeout, stepSeed, stepMoveAll, stepPromote))
+	dependent := r.createActor("dependent_library")
+	defer r.connectLibrary(dependent, dependentGroup, r.getSite().Source)()
+	dependent.recordOperation(operation{Kind: kindRead, Key: dataPrefix, MustSucceed: true}, progressTimeout)
+	start, stop := r.startGroup(random.Uint64())
+	defer stop()
+	start(dependent.runRequests)
+	start(func(ctx context.Context, random *rand.Rand) {
+		sleepFor(ctx, drawDuration(random, time.Second))
+		target := []string{scenario.TargetOldLeader, scenario.TargetOrchestrator}[random.IntN(2)]
+		r.logEvent("fault: kill %s", target)
+		defer r.recorder.beginFault(true)()
+		defer r.testbed.ResolveTarget(ctx, r.monitor, target, random).Kill()()
+		sleepFor(ctx, time.Second)
 	})
+	return r.recordRefusal(ctx, stepRetire, dependentGroup)
+}
+
+// retireBesideStockClient retires the source under faults, while an etcd client that knows only the source sends requests.
+// Once stopFaults has returned, that client must be served.
+func (r *auditRun) retireBesideStockClient(ctx context.Context, stopFaults func()) {
+	dependent := r.createActor("dependent_stock")
+	defer r.connectStock(dependent, r.createStockConfig(r.getSite().Source.Endpoints))()
+	start, stop := r.startGroup(8)
+	defer stop()
+	start(dependent.runRequests)
+	r.completeSteps(ctx, stepSeed, stepMoveAll, stepPromote, stepRetire)
+	stopFaults()
+	r.waitForWrite(dependent)
 }
