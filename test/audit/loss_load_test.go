@@ -88,11 +88,11 @@ func (a *actor) recordHold(ctx context.Context, name string, kind operationKind,
 	c.releaseKey(releaseCtx)
 }
 
-// runRival keeps contending for name.
+// runRival keeps contending for name. It completes its last attempt, so that it leaves no key to expire.
 func (a *actor) runRival(ctx context.Context, random *rand.Rand, name string) {
 	for ; ctx.Err() == nil; sleepFor(ctx, drawDuration(random, 100*time.Millisecond)) {
 		duration := drawDuration(random, 300*time.Millisecond)
-		a.recordHold(ctx, name, kindLock, func(elapsed time.Duration) bool { return elapsed > duration })
+		a.recordHold(context.WithoutCancel(ctx), name, kindLock, func(elapsed time.Duration) bool { return elapsed > duration })
 	}
 }
 

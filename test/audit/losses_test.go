@@ -119,7 +119,7 @@ func (r *lossRun) recordLoss(phase lossPhase, prepare func(lossPhase) lossPlan) 
 		start(func(_ context.Context, random *rand.Rand) {
 			waitIfFree(isPrepared)
 			sleepFor(holdCtx, drawDuration(random, 2*time.Second))
-			h.holdUntil(holdCtx, sync.OnceFunc(func() { r.logEvent("DEBUG %s holds %s", h.name, h.lockName); heldCount.Add(1); close(isHeld) }))
+			h.holdUntil(holdCtx, sync.OnceFunc(func() { heldCount.Add(1); close(isHeld) }))
 		})
 		for _, rival := range []*actor{r.actors[index%libraryCount], r.actors[libraryCount+index%stockCount]} {
 			start(func(ctx context.Context, random *rand.Rand) {
