@@ -165,6 +165,9 @@ func (o *Options) validate() error {
 		return fmt.Errorf("the clock error must not be negative, got %v", o.ClockError)
 	}
 	for index, step := range steps {
+		if o.Plan != nil && (step.Action == scenario.StepBackup || step.Action == scenario.StepRestore) {
+			return fmt.Errorf("steps[%d] is a %s, which an existing topology does not allow", index, step.Action)
+		}
 		for _, event := range step.Events {
 			if o.Plan != nil && (event.HitsProcesses() || event.AtPoint != "") {
 				return fmt.Errorf("steps[%d] has a %s event that involves processes, which an existing topology does not allow", index, event.Action)

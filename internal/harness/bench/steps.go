@@ -89,7 +89,12 @@ func (r *run) runStep(ctx, eventCtx context.Context, index int, step scenario.St
 		err = r.waitForTarget(ctx, time.Until(record.Start.Add(record.Timeout)).Round(time.Millisecond))
 	default:
 		stepCtx, cancel := context.WithDeadline(ctx, record.Start.Add(record.Timeout))
-		err = r.runOnSites(func(s *site) error { return r.completeStep(stepCtx, s, step) })
+		err = r.runOnSites(func(s *site) error {
+			if step.Action == scenario.StepRestore {
+				return r.restoreSite(stepCtx, s)
+			}
+			return r.completeStep(stepCtx, s, step)
+		})
 		cancel()
 	}
 	record.End = time.Now()
@@ -131,6 +136,9 @@ func (r *run) completeStep(ctx context.Context, s *site, step scenario.Step) err
 }
 
 func (r *run) issueStep(ctx context.Context, s *site, step scenario.Step) error {
+	if step.Action == scenario.StepBackup {
+		return r.backUpSite(ctx, s)
+	}
 	command := core.Step{Action: stepActions[step.Action]}
 	destination, movesClients := destinations[step.Action]
 	if movesClients {

@@ -35,7 +35,7 @@ var committedNames = []string{
 var recoveryNames = []string{
 	"source-wiped", "source-wiped-etcd-clients", "source-restored", "source-restored-etcd-clients",
 	"source-restored-before-seed", "source-restored-before-promote", "source-restored-after-rollback",
-	"target-wiped", "target-restored", "orchestrators-wiped", "orchestrators-restored",
+	"site-restored", "target-wiped", "target-restored", "orchestrators-wiped", "orchestrators-restored",
 	"retired-source-returns", "retired-source-restored", "retired-source-restored-etcd-clients",
 }
 

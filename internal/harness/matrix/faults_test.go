@@ -53,7 +53,7 @@ func TestSeededPartOfTheMatrix(t *testing.T) {
 	const scale, coresPerCase = 0.01, 5
 	names := []string{
 		"split-ownership", "retention-limit", "mirror-lag", "herd-unpaced", "herd-paced", "target-destroyed",
-		"source-wiped", "source-restored", "matrix-001", "matrix-002", "matrix-003",
+		"source-wiped", "source-restored", "site-restored", "matrix-001", "matrix-002", "matrix-003",
 	}
 	all, err := matrix.ListCases(scenarioDirectory, scale, *matrixSeed)
 	testsupport.RequireNoError(t, err)

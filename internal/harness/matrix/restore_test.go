@@ -25,7 +25,10 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-const watchedKey = "watched"
+const (
+	watchedKey = "watched"
+	lockTTL = 10 * time.Second
+)
 
 // revisionReader returns the revisions of a watch's next events, or kv.ErrCompacted.
 type revisionReader func() ([]kv.Revision, error)
@@ -102,7 +105,7 @@ func (s *restoreSite) writeUnderLock(count int) (token kv.Revision, revisions []
 	writer, err := client.New(s.ctx, s.config)
 	testsupport.RequireNoError(s.t, err)
 	defer writer.Close()
-	lease, err := writer.Grant(s.ctx, time.Minute)
+	lease, err := writer.Grant(s.ctx, lockTTL)
 	testsupport.RequireNoError(s.t, err)
 	token, err = concurrency.NewLock(lease, "lock").Lock(s.ctx)
 	testsupport.RequireNoError(s.t, err)
@@ -220,7 +223,9 @@ func TestRestoredSolePrimaryReusesNoRevisionAndEndsWatches(t *testing.T) {
 		var restartTarget func()
 		written := s.checkRestore(kept, lost, func() {
 			restartTarget = s.bed.Select(0, testbed.RoleTarget).Kill()
+			time.Sleep(3 * time.Second) // The orchestrator logs the primary's position every second.
 			restore()
+			s.completeSteps(core.Step{Action: core.ActionRecover, Primary: s.Source.Name, Destroyed: s.Target.Name, LongestTTL: lockTTL})
 		})
 		restartTarget()
 

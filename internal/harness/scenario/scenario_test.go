@@ -111,6 +111,8 @@ func TestParseNamesTheLineOfAnError(t *testing.T) {
 		{"action: kill", "action: delay", "line 19: steps[0].events[0].delay_ms is required"},
 		{"action: kill, target: old_leader", "action: backup, target: old_leader", "line 19: steps[0].events[0].target must be one of"},
 		{"action: kill, target: old_leader", "action: restore_backup, target: old_cluster", "line 19: steps[0].events[0] restores old_cluster, but no earlier step"},
+		{"action: seed", "action: restore", "steps[0] is a restore, which revokes every lease"},
+		{"action: seed", "action: backup\n    expect_refusal: true", "expect_refusal does not apply to backup"},
 		{"action: seed", "action: seed\n    keep_processes: true", "line 17: steps[0].keep_processes does not apply to seed"},
 		{"target: mirror", "target: apple", "line 20: steps[0].events[1].at_point_target is required"},
 		{"watch_count: 0", "watch_count: 0.5", "line 22: limits.max_compacted_watch_count must be a whole number"},

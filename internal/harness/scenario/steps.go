@@ -21,6 +21,10 @@ const (
 	StepResume   StepAction = "resume"
 	// StepStartTarget starts the target, the bridges and the orchestrators under load.
 	StepStartTarget StepAction = "start_target"
+	// StepBackup runs "cutover backup".
+	StepBackup StepAction = "backup"
+	// StepRestore cuts off all clients, takes a backup, erases both clusters, and runs "cutover restore" on the source.
+	StepRestore StepAction = "restore"
 )
 
 // commandActions are the steps that an orchestrator executes.
@@ -29,7 +33,7 @@ var commandActions = []StepAction{StepSeed, StepVerify, StepCutover, StepPromote
 // AllGroups is the step target that selects every group.
 const AllGroups = "all"
 
-// Step is one command to the orchestrator, a wait, or the start of the target.
+// Step is one command to the orchestrator, a wait, the start of the target, a backup or a restore.
 type Step struct {
 	Action   StepAction `yaml:"action"`
 	Target   string     `yaml:"target"`
@@ -68,7 +72,7 @@ const (
 	EventRestoreOldDisk EventAction = "restore_old_disk"
 	// EventCorruptDisk restarts the target after overwriting bytes in its files.
 	EventCorruptDisk EventAction = "corrupt_disk"
-	// EventBackup copies the data directories of a whole Raft group.
+	// EventBackup emulates a snapshot of the volumes of a whole Raft group.
 	EventBackup EventAction = "backup"
 	// EventRestoreBackup restarts the target from its latest EventBackup.
 	EventRestoreBackup EventAction = "restore_backup"

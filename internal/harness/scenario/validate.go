@@ -155,7 +155,7 @@ func (s *Scenario) validateStep(at cursor, step *Step) {
 		s.validateEvent(item, &step.Events[i])
 	}
 	action := step.Action
-	if !checkOneOf(at.getField("action"), action, append([]StepAction{StepWait, StepStartTarget}, commandActions...)...) {
+	if !checkOneOf(at.getField("action"), action, append([]StepAction{StepWait, StepStartTarget, StepBackup, StepRestore}, commandActions...)...) {
 		return
 	}
 	if target := at.getField("target"); action == StepCutover || action == StepRollback {
@@ -169,7 +169,12 @@ func (s *Scenario) validateStep(at cursor, step *Step) {
 		pattern.check(err == nil, "must be a regular expression: %v", err)
 	}
 	at.getField("keep_processes").checkUnused(!step.KeepProcesses || action == StepRetire, action)
-	at.getField("expect_refusal").checkUnused(!step.ExpectRefusal || action != StepWait && action != StepStartTarget, action)
+	at.getField("expect_refusal").checkUnused(!step.ExpectRefusal || slices.Contains(commandActions, action), action)
+	if action == StepRestore {
+		hasLeases := slices.ContainsFunc(slices.Collect(maps.Values(s.Groups)), func(g *Group) bool { return g != nil && len(g.Leases) > 0 })
+		at.check(!hasLeases, "is a restore, which revokes every lease, but a group has leases")
+		at.check(s.SiteCount == 1, "is a restore, which needs site_count 1, got %d", s.SiteCount)
+	}
 	duration, timeout := at.getField("duration_s"), at.getField("timeout_s")
 	if action != StepWait {
 		timeout.checkPositive(float64(step.Timeout))

@@ -7,13 +7,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/zorvanne/cutover/internal/consensus/disk"
 )
 
-const (
-	corruptionBytes = 64
-	// fileIdentitiesName is the file by which a node detects that its data directory is a copy.
-	fileIdentitiesName = "file-identities"
-)
+const corruptionBytes = 64
 
 func (processes Processes) selectWithDisks() Processes {
 	return slices.DeleteFunc(slices.Clone(processes), func(p *Process) bool { return p.DataDirectory == "" })
@@ -71,7 +69,7 @@ func (processes Processes) CopyDisks() (restore func() error, err error) {
 		return nil, err
 	}
 	for _, path := range copies.Paths {
-		if err := os.RemoveAll(filepath.Join(path, fileIdentitiesName)); err != nil {
+		if err := os.RemoveAll(filepath.Join(path, disk.IdentitiesName)); err != nil {
 			return nil, err
 		}
 	}
