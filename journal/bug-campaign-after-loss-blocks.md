@@ -20,4 +20,5 @@ Both programs make the same calls on the same value: a failed `Proclaim`, a `Cam
 needs it kept. Only a `Campaign` that waits or fails separates them, which is this bug again: a program for `f45320d` would never lead again.
 Nor does the calling goroutine or its context: one candidate may campaign in one goroutine and resign from another at its shutdown. So no fix keeps the released API.
 
-**Tests.** `TestCampaignAfterAFailedProclaimWinsAgain`. `TestFormerLeadersResignSparesASharedElection` is expected to fail.
+**Tests.** `TestCampaignAfterAFailedProclaimWinsAgain`. `TestResignAfterAnotherGoroutinesCampaignSparesIt` is expected to fail.
+[`Election.Acquire`](shared-election-holds.md) does not have the problem.

@@ -12,4 +12,4 @@ clock readings; no machine's clock was changed.
 
 **Cost.** After such steps, `Err` reports the lapse for up to a third of the TTL longer.
 
-**Test.** `TestLapseOutlastsAWallClockThatStepsBack` in `client`.
+**Test.** `TestLapseLastsUntilARenewal` in `client`.

@@ -21,3 +21,5 @@ and programs for `f45320d` have none. This is an argument; no code was tried.
 
 **Test.** `TestStartComparesADistantCluster` in `client/internal/route`.
 `TestKnownIssueStartIgnoresAClusterOver500MillisecondsAway` is expected to fail.
+
+A client with [a pinned keyspace](keyspace-pin.md) refuses a source that holds another.

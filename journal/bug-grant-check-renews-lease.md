@@ -14,3 +14,5 @@ The library still renews if the read shows no lease or another grant, because th
 **Cost.** A second request if the lease has ended. Unlike a renewal, the read waits for admission, as does the read of the key before it.
 
 **Tests.** `TestReplacementOfAnOwnKeyRenewsNoLease` in `client/concurrency`, and `TestHolderDoesNotAdoptALaterLeaseWithItsID` in `internal/store`.
+
+**Superseded.** With [a tag in each key](lock-key-ownership.md) the library no longer checks the grant.

@@ -13,3 +13,5 @@ clock. `CLOCK_BOOTTIME` was rejected: it exists only on Linux, and can miss the 
 **Cost.** A forward step of the wall clock by most of a TTL lapses a lease until its next renewal, which loses its locks.
 
 **Test.** `TestLeaseLapsesDuringASuspend` in `client`.
+
+**Superseded** by [the boot clock](lease-validity-clock.md).

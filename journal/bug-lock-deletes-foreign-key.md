@@ -1,4 +1,4 @@
-# An acquisition deleted the key of a holder with the same lease id (partly fixed)
+# An acquisition deleted the key of a holder with the same lease id
 
 **Found by** a model tester of the clients, on real processes.
 
@@ -31,3 +31,5 @@ Every program for `f45320d` that lists or watches such a range would get keys th
 
 **Tests.** `TestKeyOfAnotherUserOfTheLeaseIDIsKept` and the three `TestUnknownOutcomeSpares` tests, whose subtest `equal value` is expected to fail.
 `TestReleasedKeyThatARestoreRevivesIsReplaced` had modelled the restore as a plain put, which is this bug's trigger. It now loses an acknowledged release, with the same assertion.
+
+**Superseded.** [A tag in each key](lock-key-ownership.md) replaces the recorded revisions and the comparison of values, and closes the open case.

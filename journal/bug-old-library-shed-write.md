@@ -12,3 +12,5 @@ although they were stored.
 **Cost.** That library ignores `RetryAfter`, and retries at its own pace.
 
 **Test.** `TestFirstReleaseGetsARetriedCodeForAShedRequest` in `internal/wire`.
+
+**Superseded.** A server now refuses the library of v0.1.0 at the handshake (`TestSessionOfFirstReleaseIsRefused`).
