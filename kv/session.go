@@ -42,7 +42,7 @@ type Session interface {
 type ClientID uint64
 
 // GatewayGroup is the group of the gateways' own connections. Its route also
-// tells the source's nodes to drain their etcd clients.
+// tells the source's nodes to forward the watches of their etcd clients.
 const GatewayGroup = "etcd-gateway"
 
 // Hello opens a session.
@@ -50,6 +50,7 @@ type Hello struct {
 	Client ClientID `field:"1"`
 	Group  string   `field:"2"`
 	// Unmanaged marks a stock etcd client, which has no group and follows no assignment.
+	// With GatewayGroup it marks a node that forwards such clients to a gateway.
 	Unmanaged bool `field:"3"`
 	// Address is the client's network address. The server sets it, unless a gateway has.
 	Address string `field:"4"`

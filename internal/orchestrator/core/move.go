@@ -22,7 +22,7 @@ const (
 	// maxAdmissionBacklog is how much admission may be outstanding before the pace drops.
 	maxAdmissionBacklog = 500 * time.Millisecond
 	// etcdConnectionCost is how many library clients one etcd connection counts for in the pace:
-	// it reconnects, and its client resumes watches one at a time, on several nodes in turn.
+	// its watches are attached again on the node's pool, a gateway and a node of the target.
 	etcdConnectionCost = 3
 	// drainTimeout is how long a step waits for responsive clients after the fence.
 	drainTimeout = 30 * time.Second
