@@ -11,10 +11,6 @@ const (
 	LibraryNode EtcdLibrary = "npm etcd3"
 )
 
-// MinClientv3TTLSeconds is the shortest TTL that clientv3 is granted. It renews 0.5 s after a third of the TTL, takes 0.5 s to reopen
-// a stream, and gives up one TTL after the last answer. With the 2 s for which a migration step may stall, it needs 4.5 s.
-const MinClientv3TTLSeconds = 5
-
 // HostClients describes the stock etcd clients of one library on one host, as one node or gateway sees them.
 type HostClients struct {
 	Host            string      `field:"1" json:"host"`

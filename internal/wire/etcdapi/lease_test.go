@@ -14,6 +14,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/kv"
@@ -170,4 +171,13 @@ func TestShortestClientv3LeaseOutlastsAStallOfTwoSeconds(t *testing.T) {
 		_, isRenewed = <-renewals
 	})
 	requireEqual(t, "renewal after the stall", isRenewed, true)
+}
+
+func TestShortestTTLIsTheSameForEveryLibrary(t *testing.T) {
+	f := newFixture(t)
+	for _, connection := range []*grpc.ClientConn{f.ActiveConnection(), connectNpm(t, f.Endpoints()[0])} {
+		granted, err := pb.NewLeaseClient(connection).LeaseGrant(f.ctx, &pb.LeaseGrantRequest{TTL: 2})
+		testsupport.RequireNoError(t, err)
+		requireEqual(t, "TTL", granted.TTL, 5)
+	}
 }
