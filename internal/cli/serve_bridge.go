@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -22,6 +23,7 @@ import (
 
 func newServeBridgeCommand() *cobra.Command {
 	var planPath, siteName, name string
+	var progressInterval time.Duration
 	command := &cobra.Command{
 		Use:     "bridge",
 		Short:   "Run one bridge, which seeds, mirrors and relays between a site's clusters, and serves its etcd gateway",
@@ -43,19 +45,20 @@ func newServeBridgeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return serveBridge(command.Context(), site, name, policy)
+			return serveBridge(command.Context(), site, name, policy, progressInterval)
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&planPath, "plan", "", "plan file")
 	flags.StringVar(&siteName, "site", "", "site in the plan (default: the only one)")
 	flags.StringVar(&name, "name", "", "name of this bridge in the plan")
+	addProgressIntervalFlag(command, &progressInterval)
 	cobra.CheckErr(command.MarkFlagRequired("plan"))
 	cobra.CheckErr(command.MarkFlagRequired("name"))
 	return command
 }
 
-func serveBridge(ctx context.Context, site plan.Site, name string, policy security.Policy) error {
+func serveBridge(ctx context.Context, site plan.Site, name string, policy security.Policy, progressInterval time.Duration) error {
 	addresses, err := site.GetBridge(name)
 	if err != nil {
 		return err
@@ -102,14 +105,14 @@ func serveBridge(ctx context.Context, site plan.Site, name string, policy securi
 			return wireserver.Serve(ctx, site.Target.Version, targetListener, wireserver.Backend{Relay: source})
 		},
 		func(ctx context.Context) error {
-			return serveGateway(ctx, site, addresses, policy, source, target, gatewayQueue, etcdClients)
+			return serveGateway(ctx, site, addresses, policy, source, target, gatewayQueue, etcdClients, progressInterval)
 		},
 	)
 }
 
 // serveGateway only waits for ctx if the bridge has no gateway.
 func serveGateway(ctx context.Context, site plan.Site, addresses plan.Bridge, policy security.Policy, source, target *cluster.Client,
-	queue *admission.Queue, etcdClients *etcdconn.Table,
+	queue *admission.Queue, etcdClients *etcdconn.Table, progressInterval time.Duration,
 ) error {
 	if addresses.Gateway == "" {
 		<-ctx.Done()
@@ -121,5 +124,6 @@ func serveGateway(ctx context.Context, site plan.Site, addresses plan.Bridge, po
 	}
 	defer listener.Close()
 	dial := certs.NewSiteDialer(policy.Credentials, network.NewDialer(network.ClassClient), site)
-	return gateway.Serve(ctx, site, addresses, listener, dial, source, target, queue, etcdClients, newServerLogger().With("site", site.Name, "gateway", addresses.Name))
+	return gateway.Serve(ctx, site, addresses, listener, dial, source, target, queue, etcdClients, progressInterval,
+		newServerLogger().With("site", site.Name, "gateway", addresses.Name))
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -25,6 +26,7 @@ type gatewayOptions struct {
 	planPath, siteName, name, listen string
 	keyspace                         uint64
 	inheritedIdentity                string
+	progressInterval                 time.Duration
 	// cluster replaces the plan.
 	cluster plan.Cluster
 }
@@ -53,6 +55,7 @@ nothing, so any machine can run one. Give it a plan, or the one cluster that rem
 	flags.Uint64Var(&options.keyspace, "keyspace", 0, "without a plan, serve no keyspace with another `id`")
 	flags.StringVar(&options.inheritedIdentity, "inherited-identity", "",
 		"show clients the retired nodes' certificate in this `directory`, which names their addresses")
+	addProgressIntervalFlag(command, &options.progressInterval)
 	cobra.CheckErr(command.MarkFlagRequired("name"))
 	command.MarkFlagsOneRequired("plan", "endpoints")
 	command.MarkFlagsMutuallyExclusive("plan", "endpoints")
@@ -132,7 +135,8 @@ func serveStandaloneGateway(command *cobra.Command, options gatewayOptions) erro
 	return runTogether(command.Context(),
 		func(ctx context.Context) error { return bridge.WatchFeatureVersion(ctx, source, target) },
 		func(ctx context.Context) error {
-			return gateway.Serve(ctx, site, addresses, listener, dial, source, target, queue, &etcdconn.Table{IsGateway: true}, logger)
+			return gateway.Serve(ctx, site, addresses, listener, dial, source, target, queue, &etcdconn.Table{IsGateway: true},
+				options.progressInterval, logger)
 		},
 	)
 }

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -32,6 +33,7 @@ const nodeHeapBytes = 8 << 30
 var errRoleFlagRemoved = errors.New("the flag no longer exists; remove it. An existing data directory keeps its data, and a new source needs `cutover init` once")
 
 type nodeOptions struct {
+	progressInterval                     time.Duration
 	version                              codec.Format
 	cluster, name, listen, dataDirectory string
 	peers                                map[string]string
@@ -65,6 +67,7 @@ func newServeNodeCommand() *cobra.Command {
 	flags.StringToStringVar(&options.peers, "peers", nil, "name=host:port of every node's Raft listener, this one included")
 	flags.StringSliceVar(&options.etcdEndpoints, "etcd-endpoints", nil, "host:port of every v1 node and every gateway of the site; etcd's MemberList fails without it")
 	flags.StringVar(&options.dataDirectory, "data-dir", "", "directory for the log and checkpoints")
+	addProgressIntervalFlag(command, &options.progressInterval)
 	addSpaceFlags(flags, &options.space)
 	for _, name := range []string{"version", "cluster", "name", "peers", "data-dir"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))

@@ -13,3 +13,13 @@ func TestServeNodeRefusesRoleFlag(t *testing.T) {
 		t.Fatalf("--role returned %v; expected an error that names cutover init", err)
 	}
 }
+
+func TestServeRefusesAShortProgressInterval(t *testing.T) {
+	for _, role := range []string{"node", "bridge", "gateway"} {
+		command := newRootCommand()
+		command.SetArgs([]string{"serve", role, "--etcd-progress-interval", "1ms"})
+		if err := command.ExecuteContext(t.Context()); err == nil || !strings.Contains(err.Error(), "at least 100ms") {
+			t.Errorf("serve %s returned %v; expected an error that names the minimum", role, err)
+		}
+	}
+}

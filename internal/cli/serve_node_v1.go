@@ -90,7 +90,8 @@ func (f *v1Frontend) getUnusableReason() string {
 
 func (f *v1Frontend) newMember() etcdapi.Member {
 	return etcdapi.Member{
-		Cluster: f.options.cluster, Name: f.options.name,
+		ProgressNotifyInterval: f.options.progressInterval,
+		Cluster:                f.options.cluster, Name: f.options.name,
 		ClientURLs: []string{security.GetURL(f.listener, f.options.listen)},
 		SiteURLs:   security.ListURLs(f.listener, f.options.etcdEndpoints...),
 		GetStatus:  f.getMemberStatus,

@@ -52,7 +52,7 @@ func TestRefusalsAtTheSessionLimitAreLogged(t *testing.T) {
 	defer stop()
 	stopped := make(chan error, 1)
 	go func() {
-		stopped <- gateway.Serve(ctx, s.Site, s.Bridges[0], listener, network.DialTCP, s.monitor.Source, s.monitor.Target, admission.NewQueue(), &etcdconn.Table{IsGateway: true}, slog.New(slog.NewTextHandler(&output, nil)))
+		stopped <- gateway.Serve(ctx, s.Site, s.Bridges[0], listener, network.DialTCP, s.monitor.Source, s.monitor.Target, admission.NewQueue(), &etcdconn.Table{IsGateway: true}, 0, slog.New(slog.NewTextHandler(&output, nil)))
 	}()
 	var connections []net.Conn
 	startTime := time.Now()

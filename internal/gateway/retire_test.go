@@ -83,7 +83,7 @@ func TestNextMigrationKeepsMembersAndClusterID(t *testing.T) {
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
 	serving.Go(func() {
-		if err := gateway.Serve(t.Context(), next, next.Bridges[0], listener, network.DialTCP, s.monitor.Target, target, admission.NewQueue(), &etcdconn.Table{IsGateway: true}, slog.New(slog.DiscardHandler)); err != nil {
+		if err := gateway.Serve(t.Context(), next, next.Bridges[0], listener, network.DialTCP, s.monitor.Target, target, admission.NewQueue(), &etcdconn.Table{IsGateway: true}, 0, slog.New(slog.DiscardHandler)); err != nil {
 			t.Error(err)
 		}
 	})

@@ -34,8 +34,9 @@ const siteStateInterval = 50 * time.Millisecond
 // It completes no handshake until it has reached a cluster, so clients use their other endpoints. It closes listener.
 // The caller keeps source and target, the clients of the site's clusters, polling. Serve runs queue, in which requests wait.
 // etcdClients tracks the connections. logger gets the refusals at the limit of client connections.
+// progressInterval is etcdapi.Member.ProgressNotifyInterval.
 func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net.Listener, dial network.DialFunc, source, target *cluster.Client,
-	queue *admission.Queue, etcdClients *etcdconn.Table, logger *slog.Logger,
+	queue *admission.Queue, etcdClients *etcdconn.Table, progressInterval time.Duration, logger *slog.Logger,
 ) error {
 	defer listener.Close()
 	startupContext, endStartup := context.WithCancel(ctx)
@@ -66,7 +67,8 @@ func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net
 		sourceURLs = security.ListURLs(listener, site.Source.Endpoints...)
 	}
 	member := etcdapi.Member{
-		Cluster: string(site.Source.Name), Name: bridge.Name, ClientURLs: []string{security.GetURL(listener, bridge.Gateway)},
+		ProgressNotifyInterval: progressInterval,
+		Cluster:                string(site.Source.Name), Name: bridge.Name, ClientURLs: []string{security.GetURL(listener, bridge.Gateway)},
 		SiteURLs: append(security.ListURLs(listener, site.ListGateways()...), sourceURLs...),
 		WriteSnapshot: func(ctx context.Context, output io.Writer) error {
 			return cluster.WriteBackup(ctx, output, source, target)

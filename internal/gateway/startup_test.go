@@ -33,7 +33,7 @@ func TestGatewayThatStartsIsolatedClosesConnections(t *testing.T) {
 	stopped := make(chan error, 1)
 	go func() {
 		stopped <- gateway.Serve(t.Context(), s.Site, s.Bridges[0], listener, dial, s.monitor.Source, s.monitor.Target,
-			admission.NewQueue(), &etcdconn.Table{IsGateway: true}, slog.New(slog.DiscardHandler))
+			admission.NewQueue(), &etcdconn.Table{IsGateway: true}, 0, slog.New(slog.DiscardHandler))
 	}()
 	t.Cleanup(func() { testsupport.RequireNoError(t, <-stopped) })
 
@@ -56,7 +56,7 @@ func TestGatewayServesOnlyThePinnedKeyspace(t *testing.T) {
 	pinned := s.Site
 	pinned.Keyspace, pinned.Target.Endpoints = 7, nil
 	err = gateway.Serve(s.ctx, pinned, s.Bridges[0], listener, network.DialTCP, s.monitor.Source, s.monitor.Target,
-		admission.NewQueue(), &etcdconn.Table{IsGateway: true}, slog.New(slog.DiscardHandler))
+		admission.NewQueue(), &etcdconn.Table{IsGateway: true}, 0, slog.New(slog.DiscardHandler))
 	if !errors.Is(err, client.ErrKeyspaceMismatch) {
 		t.Errorf("Serve returned %v, expected ErrKeyspaceMismatch", err)
 	}
