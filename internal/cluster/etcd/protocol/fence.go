@@ -1,0 +1,120 @@
+package protocol
+
+import (
+	"errors"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// ErrReservedKey refuses a request that names a reserved key, or a range that starts at one.
+var ErrReservedKey = errors.New("the key is reserved for the migration")
+
+// Clip returns a copy of request in which no range reaches the reserved keys. Filtering the response instead would
+// falsify counts and limits, and a delete of all keys would remove the fence.
+func Clip(request *pb.TxnRequest) (*pb.TxnRequest, error) {
+	clipped := proto.CloneOf(request)
+	return clipped, clipTransaction(clipped)
+}
+
+func clipTransaction(request *pb.TxnRequest) error {
+	var err error
+	for _, compare := range request.Compare {
+		err = errors.Join(err, clipRange(compare.Key, &compare.RangeEnd))
+	}
+	for _, operation := range slices.Concat(request.Success, request.Failure) {
+		switch typed := operation.Request.(type) {
+		case *pb.RequestOp_RequestRange:
+			err = errors.Join(err, clipRange(typed.RequestRange.Key, &typed.RequestRange.RangeEnd))
+		case *pb.RequestOp_RequestDeleteRange:
+			err = errors.Join(err, clipRange(typed.RequestDeleteRange.Key, &typed.RequestDeleteRange.RangeEnd))
+		case *pb.RequestOp_RequestPut:
+			err = errors.Join(err, clipRange(typed.RequestPut.Key, new([]byte)))
+		case *pb.RequestOp_RequestTxn:
+			err = errors.Join(err, clipTransaction(typed.RequestTxn))
+		}
+	}
+	if err != nil {
+		return ErrReservedKey
+	}
+	return nil
+}
+
+func clipRange(key []byte, end *[]byte) error {
+	if IsReserved(key) {
+		return ErrReservedKey
+	}
+	if string(*end) == "\x00" || IsReserved(*end) {
+		*end = []byte(ReservedStart)
+	}
+	return nil
+}
+
+// IsReadOnly reports whether etcd answers request without a log entry. Such a request is sent without a fence, and the
+// epoch is confirmed afterwards.
+func IsReadOnly(request *pb.TxnRequest) bool {
+	isWrite := func(operation *pb.RequestOp) bool { return operation.GetRequestRange() == nil }
+	return !slices.ContainsFunc(request.Success, isWrite) && !slices.ContainsFunc(request.Failure, isWrite)
+}
+
+// Wrap returns a transaction that executes request only in epoch, and otherwise has not succeeded.
+// It needs two more operations than request under etcd's --max-txn-ops.
+func Wrap(epoch Epoch, request *pb.TxnRequest) *pb.TxnRequest {
+	return addFence(epoch, requireAnchors(request))
+}
+
+func addFence(epoch Epoch, request *pb.TxnRequest) *pb.TxnRequest {
+	return &pb.TxnRequest{
+		Compare: []*pb.Compare{compareValue(epochKey, pb.Compare_EQUAL, epoch)},
+		Success: []*pb.RequestOp{newNested(request)},
+	}
+}
+
+// requireAnchors makes each put with a lease fail the whole transaction if that lease has no anchor.
+func requireAnchors(request *pb.TxnRequest) *pb.TxnRequest {
+	rewriteBranch := func(operations []*pb.RequestOp) []*pb.RequestOp {
+		operations = slices.Clone(operations)
+		for index, operation := range operations {
+			if nested := operation.GetRequestTxn(); nested != nil {
+				operations[index] = newNested(requireAnchors(nested))
+			}
+			if put := operation.GetRequestPut(); put.GetLease() != 0 {
+				failing := newPut(string(put.Key), nil, AbsentLeaseID)
+				failing.GetRequestPut().IgnoreValue = put.IgnoreValue
+				operations[index] = newNested(&pb.TxnRequest{
+					Compare: []*pb.Compare{compareModRevision(getAnchorKey(put.Lease), pb.Compare_GREATER, 0)},
+					Success: []*pb.RequestOp{operation},
+					Failure: []*pb.RequestOp{failing},
+				})
+			}
+		}
+		return operations
+	}
+	return &pb.TxnRequest{
+		Compare: request.Compare, Success: rewriteBranch(request.Success), Failure: rewriteBranch(request.Failure),
+	}
+}
+
+// Unwrap returns the response to request, given the response to Wrap's transaction, which has succeeded.
+func Unwrap(request *pb.TxnRequest, wrapped *pb.TxnResponse) *pb.TxnResponse {
+	response := wrapped.Responses[0].GetResponseTxn()
+	response.Header = wrapped.Header
+	removeAnchorResponses(request, response)
+	return response
+}
+
+func removeAnchorResponses(request *pb.TxnRequest, response *pb.TxnResponse) {
+	operations := request.Failure
+	if response.Succeeded {
+		operations = request.Success
+	}
+	for index, operation := range operations {
+		nested := response.Responses[index].GetResponseTxn()
+		if operation.GetRequestTxn() != nil {
+			removeAnchorResponses(operation.GetRequestTxn(), nested)
+		} else if nested != nil {
+			response.Responses[index] = nested.Responses[0]
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package protocol
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+// An anchor is a reserved key that is attached to a lease and holds its TTL. A lease exists for clients exactly while
+// its anchor does, so its grant and its end are ordinary revisions. A lease without an anchor has no keys, and expires
+// without a revision.
+const (
+	anchorPrefix = ReservedStart + "lease/"
+	anchorEnd    = ReservedStart + "lease0"
+)
+
+// AbsentLeaseID is never granted. A put with it fails as a put with an ended lease does.
+const AbsentLeaseID = math.MinInt64
+
+// Lease is an anchored lease. TTL is in seconds.
+type Lease struct{ ID, TTL int64 }
+
+func getAnchorKey(leaseID int64) string { return fmt.Sprintf("%s%016x", anchorPrefix, uint64(leaseID)) }
+
+func isAnchor(key []byte) bool { return string(key) >= anchorPrefix && string(key) < anchorEnd }
+
+// NewAnchorRequest returns the fenced write that anchors lease, which the primary has just granted. Its only response
+// is a transaction's, which has not succeeded if the lease already has an anchor.
+func NewAnchorRequest(epoch Epoch, lease Lease) *pb.TxnRequest {
+	key := getAnchorKey(lease.ID)
+	return addFence(epoch, &pb.TxnRequest{
+		Compare: []*pb.Compare{compareModRevision(key, pb.Compare_EQUAL, 0)},
+		Success: []*pb.RequestOp{newPut(key, encodeValue(lease.TTL), lease.ID)},
+	})
+}
+
+// NewLeasesRequest returns the read that ParseLeases decodes.
+func NewLeasesRequest() *pb.TxnRequest {
+	return &pb.TxnRequest{Success: []*pb.RequestOp{newRange(anchorPrefix, anchorEnd)}}
+}
+
+// ParseLeases returns the leases in the response to NewLeasesRequest, in ascending order of TTL.
+func ParseLeases(response *pb.TxnResponse) ([]Lease, error) {
+	pairs := response.Responses[0].GetResponseRange().Kvs
+	leases := make([]Lease, len(pairs))
+	for index, pair := range pairs {
+		leases[index].ID = pair.Lease
+		if err := decodeValue(pair.Key, pair.Value, &leases[index].TTL); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortStableFunc(leases, func(a, b Lease) int { return cmp.Compare(a.TTL, b.TTL) })
+	return leases, nil
+}
+
+// RenewalSchedule says when a bridge renews each lease of a standby. A late renewal costs a new seed, never data.
+// The zero value has renewed nothing.
+type RenewalSchedule struct {
+	dueTimes map[int64]time.Duration
+}
+
+// ListDue returns the ids of those leases that need a renewal at now, and forgets every lease that is not in leases.
+func (s *RenewalSchedule) ListDue(leases []Lease, now time.Duration) []int64 {
+	var dueIDs []int64
+	dueTimes := make(map[int64]time.Duration, len(leases))
+	for _, lease := range leases {
+		dueTimes[lease.ID] = s.dueTimes[lease.ID]
+		if dueTimes[lease.ID] <= now {
+			dueIDs = append(dueIDs, lease.ID)
+		}
+	}
+	s.dueTimes = dueTimes
+	return dueIDs
+}
+
+// RecordRenewal takes the TTL with which the standby answered a renewal that was sent at sendTime.
+func (s *RenewalSchedule) RecordRenewal(leaseID, ttl int64, sendTime time.Duration) {
+	s.dueTimes[leaseID] = sendTime + time.Duration(ttl)*(time.Second/4)
+}

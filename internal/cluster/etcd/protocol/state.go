@@ -1,0 +1,175 @@
+// Package protocol holds the decisions of a migration between two unmodified etcd clusters. It does no I/O and reads
+// no clock. journal/etcd-mirror-protocol.md explains why it is safe.
+package protocol
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+// ReservedStart is the first reserved key. Every later key is reserved too, so a clipped range is still one range.
+const ReservedStart = "\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xffcutover/"
+
+const (
+	epochKey  = ReservedStart + "epoch"
+	cursorKey = ReservedStart + "cursor"
+)
+
+// IsReserved reports whether key belongs to the migration.
+func IsReserved(key []byte) bool { return string(key) >= ReservedStart }
+
+// Side names one of the two clusters.
+type Side uint8
+
+// The sides.
+const (
+	Source Side = iota
+	Target
+)
+
+// GetOther returns the opposite side.
+func (s Side) GetOther() Side { return 1 - s }
+
+func (s Side) String() string { return [...]string{"source", "target"}[s] }
+
+// Mode says how a primary depends on its standby.
+type Mode uint8
+
+// The modes.
+const (
+	// ModeStandalone has no standby.
+	ModeStandalone Mode = iota
+	// ModeSeeding waits for a snapshot to be taken and restored.
+	ModeSeeding
+	ModeAsync
+	// ModeSync releases only what the standby holds, and renews leases on both clusters.
+	ModeSync
+	// ModeDraining is ModeSync in which gateways hold revocations, which cannot be fenced.
+	ModeDraining
+)
+
+// Epoch is the value of the epoch key. The mirror copies it like any other key.
+type Epoch struct {
+	// Number is the first field, so that encoded epochs compare by it.
+	Number  uint64
+	Primary Side
+	Mode    Mode
+	// Tenure is the Number with which Primary became the primary.
+	Tenure uint64
+	// Link is the Number of the latest seed, handover or takeover. It identifies one mirror in one direction.
+	Link uint64
+	// Base is the revision of Link's snapshot, or 0 if Link has none.
+	Base int64
+}
+
+// IsSync reports whether results wait for the standby.
+func (e Epoch) IsSync() bool { return e.Mode >= ModeSync }
+
+// Cursor is the value of the cursor key, which the mirror does not copy.
+type Cursor struct {
+	Link uint64
+	// Revision is the last one replayed, or 0 before the first.
+	Revision int64
+	// IsClosed means that Revision is a handover, after which Link replays nothing.
+	IsClosed bool
+}
+
+// State is the result of one linearizable read of a cluster's reserved keys.
+type State struct {
+	Side     Side
+	Revision int64
+	// Epoch and Cursor are zero if their keys are absent.
+	Epoch             Epoch
+	Cursor            Cursor
+	CursorModRevision int64
+	// AnchorTTL is the TTL of the lease that NewStateRequest named, or 0 if that lease has no anchor.
+	AnchorTTL int64
+}
+
+// isCursorMisplaced reports whether a stray revision made the last replayed transaction take another revision.
+func (s State) isCursorMisplaced() bool {
+	return s.Cursor.Revision != 0 && s.Cursor.Revision != s.CursorModRevision
+}
+
+// IsPrimary reports whether the cluster may assign revisions in s.Epoch.
+func (s State) IsPrimary() bool {
+	return s.Epoch.Number != 0 && s.Epoch.Primary == s.Side && !s.isCursorMisplaced()
+}
+
+// GetPosition returns the revision through which the cluster holds the history of the primary of epoch.Link.
+func (s State) GetPosition(epoch Epoch) (position int64, found bool) {
+	switch {
+	case s.Cursor.Link != epoch.Link || s.isCursorMisplaced():
+		return 0, false
+	case s.Cursor.Revision == 0:
+		return max(epoch.Base, s.CursorModRevision), epoch.Mode != ModeSeeding
+	}
+	return s.Cursor.Revision, true
+}
+
+// ErrDiverged means that the standby has a revision that the primary did not assign, and needs a new seed.
+var ErrDiverged = errors.New("the standby has a stray revision")
+
+// ErrNoLink means that the standby does not follow the link in question, or has reached its end.
+var ErrNoLink = errors.New("the standby does not follow this link")
+
+// CheckStandby returns the cluster's position if it can replay the next revision of epoch.Link.
+func (s State) CheckStandby(epoch Epoch) (int64, error) {
+	if s.Cursor.Link != epoch.Link || epoch.Mode == ModeSeeding || s.IsPrimary() {
+		return 0, ErrNoLink
+	}
+	position, found := s.GetPosition(epoch)
+	if !found || s.Revision != position {
+		return 0, fmt.Errorf("%w: the %s is at revision %d, and its cursor at %d", ErrDiverged, s.Side, s.Revision,
+			max(position, s.Cursor.Revision))
+	}
+	return position, nil
+}
+
+// NewStateRequest returns the read that ParseState decodes. Unless leaseID is 0, it includes that lease's anchor.
+// The transaction is flat and read-only, so it is linearizable without a log entry.
+func NewStateRequest(leaseID int64) *pb.TxnRequest {
+	if leaseID == 0 {
+		return stateRequest
+	}
+	return &pb.TxnRequest{Success: append(slices.Clip(stateRequest.Success), newRange(getAnchorKey(leaseID), ""))}
+}
+
+// stateRequest is shared, and never modified.
+var stateRequest = &pb.TxnRequest{Success: []*pb.RequestOp{newRange(epochKey, ""), newRange(cursorKey, "")}}
+
+// ParseState decodes side's response to NewStateRequest.
+func ParseState(side Side, response *pb.TxnResponse) (State, error) {
+	state := State{Side: side, Revision: response.Header.Revision}
+	for index, value := range []any{&state.Epoch, &state.Cursor, &state.AnchorTTL}[:len(response.Responses)] {
+		for _, pair := range response.Responses[index].GetResponseRange().Kvs {
+			if err := decodeValue(pair.Key, pair.Value, value); err != nil {
+				return State{}, err
+			}
+			if string(pair.Key) == cursorKey {
+				state.CursorModRevision = pair.ModRevision
+			}
+		}
+	}
+	return state, nil
+}
+
+func encodeValue(value any) []byte {
+	data, err := binary.Append(nil, binary.BigEndian, value)
+	if err != nil {
+		panic(err) // Every reserved value has a fixed size.
+	}
+	return data
+}
+
+func decodeValue(key, data []byte, value any) error {
+	size, err := binary.Decode(data, binary.BigEndian, value)
+	if err != nil || size != len(data) {
+		return fmt.Errorf("reserved key %q has a value of %d bytes, expected %d", key, len(data), binary.Size(value))
+	}
+	return nil
+}

@@ -1,0 +1,193 @@
+package etcd
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+)
+
+const (
+	// catchUpRevisionCount is what etcd sends to a lagging watch in one round. A round takes at least 100 ms.
+	catchUpRevisionCount = 1000
+	// maxWatchCount bounds the staggered watches that share a round.
+	maxWatchCount = 16
+	// maxResponseCount and maxQueuedBytes bound the watch responses that wait for Read. A larger one waits alone.
+	maxResponseCount = 1024
+	maxQueuedBytes   = 16 << 20
+	// probeInterval separates two reads that tell an idle member from one that has stopped.
+	probeInterval = 250 * time.Millisecond
+)
+
+type queuedResponse struct {
+	revisions []protocol.Revision
+	size      int64
+}
+
+// watchReader reads one member's history with watches.
+type watchReader struct {
+	member *grpc.ClientConn
+	// recordResult is that of Client.selectMember.
+	recordResult func(error)
+	cancel       context.CancelFunc
+	// responses is closed once err is set.
+	responses   chan queuedResponse
+	err         error
+	freeBytes   *semaphore.Weighted
+	contactTime time.Time
+}
+
+// OpenReader implements Cluster.
+func (c *Client) OpenReader(ctx context.Context, after int64) Reader {
+	reader := &watchReader{responses: make(chan queuedResponse, maxResponseCount), freeBytes: semaphore.NewWeighted(maxQueuedBytes)}
+	reader.member, reader.recordResult = c.selectMember()
+	ctx, reader.cancel = context.WithCancel(ctx)
+	go func() {
+		defer close(reader.responses)
+		for reader.err == nil {
+			after, reader.err = reader.readRound(ctx, after)
+		}
+	}()
+	return reader
+}
+
+func (r *watchReader) Close() {
+	r.cancel()
+	for range r.responses {
+		// The goroutine closes the channel when it ends.
+	}
+}
+
+func (r *watchReader) Read(ctx context.Context, timeout time.Duration) ([]protocol.Revision, error) {
+	revisions, err := r.takeQueued(timeout)
+	switch {
+	case len(revisions) > 0:
+		// Before 3.4.34 and 3.5.16, a lagging watch silently omits the deletes of the revision of the last compaction.
+		_, err = r.readHead(ctx, revisions[0].Number-1)
+	case err == nil && time.Since(r.contactTime) < probeInterval:
+		return nil, nil
+	case err == nil:
+		_, err = r.readHead(ctx, 0)
+	}
+	r.recordResult(err)
+	r.contactTime = time.Now()
+	if err != nil {
+		return nil, err
+	}
+	return revisions, nil
+}
+
+// takeQueued waits for one response, and adds those that are queued behind it.
+func (r *watchReader) takeQueued(timeout time.Duration) ([]protocol.Revision, error) {
+	var taken queuedResponse
+	select {
+	case <-time.After(timeout):
+		return nil, nil
+	case taken = <-r.responses:
+	}
+	if taken.revisions == nil {
+		return nil, r.err
+	}
+	for range len(r.responses) {
+		next := <-r.responses
+		taken = queuedResponse{append(taken.revisions, next.revisions...), taken.size + next.size}
+	}
+	r.freeBytes.Release(taken.size)
+	return taken.revisions, nil
+}
+
+// readHead returns the member's revision. It fails if the revision readable has been compacted.
+func (r *watchReader) readHead(ctx context.Context, readable int64) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	request := &pb.RangeRequest{Key: []byte(protocol.ReservedStart), Revision: readable, Serializable: true}
+	response, err := pb.NewKVClient(r.member).Range(ctx, request)
+	return response.GetHeader().GetRevision(), err
+}
+
+// readRound queues revisions after the given one, and returns the last. One lagging watch gets too few revisions a second
+// to catch up with a busy cluster, so a backlog is read by watches whose start revisions are staggered.
+func (r *watchReader) readRound(ctx context.Context, after int64) (int64, error) {
+	head, err := r.readHead(ctx, 0)
+	if err != nil {
+		return after, err
+	}
+	// A member that has lost its leader ends such streams, which would otherwise stay silent.
+	ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	streams := make([]pb.Watch_WatchClient, min(max(head-after, 0)/catchUpRevisionCount+1, maxWatchCount))
+	for index := range streams {
+		if streams[index], err = r.openWatch(ctx, after+1+int64(index)*catchUpRevisionCount); err != nil {
+			return after, err
+		}
+	}
+	for index, stream := range streams {
+		isLast, end := index == len(streams)-1, after+catchUpRevisionCount
+		for isLast || after < end {
+			response, err := stream.Recv()
+			if err != nil {
+				return after, err
+			}
+			revisions, err := splitRevisions(response, after)
+			if err != nil {
+				return after, err
+			}
+			if !isLast {
+				revisions = revisions[:min(int64(len(revisions)), end-after)]
+			}
+			if len(revisions) == 0 {
+				continue
+			}
+			size := min(int64(proto.Size(response)), maxQueuedBytes)
+			if err := r.freeBytes.Acquire(ctx, size); err != nil {
+				return after, err
+			}
+			r.responses <- queuedResponse{revisions, size}
+			after += int64(len(revisions))
+			if isLast && response.Header.Revision-after > catchUpRevisionCount {
+				return after, nil
+			}
+		}
+	}
+	return after, nil
+}
+
+func (r *watchReader) openWatch(ctx context.Context, start int64) (pb.Watch_WatchClient, error) {
+	stream, err := pb.NewWatchClient(r.member).Watch(ctx)
+	if err != nil {
+		return nil, err
+	}
+	create := &pb.WatchCreateRequest{Key: []byte{0}, RangeEnd: []byte{0}, StartRevision: start}
+	return stream, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
+}
+
+// splitRevisions groups the events of response, which must continue without a gap after the given revision.
+func splitRevisions(response *pb.WatchResponse, after int64) ([]protocol.Revision, error) {
+	if response.CompactRevision != 0 {
+		return nil, rpctypes.ErrGRPCCompacted
+	}
+	if response.Canceled {
+		return nil, fmt.Errorf("etcd cancelled the watch after revision %d: %q", after, response.CancelReason)
+	}
+	var revisions []protocol.Revision
+	for _, event := range response.Events {
+		last := after + int64(len(revisions))
+		if number := event.Kv.ModRevision; number == last+1 {
+			revisions = append(revisions, protocol.Revision{Number: number})
+		} else if number != last || len(revisions) == 0 {
+			return nil, fmt.Errorf("the watch went from revision %d to %d: %w", last, number, rpctypes.ErrGRPCCompacted)
+		}
+		current := &revisions[len(revisions)-1]
+		current.Events = append(current.Events, event)
+	}
+	return revisions, nil
+}

@@ -1,0 +1,182 @@
+package etcdmirror
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/zorvanne/cutover/internal/cluster/etcd"
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+)
+
+// maxWriteDelay is the promised bound on a call, in a run without faults.
+const maxWriteDelay = 2 * time.Second
+
+// operation is a transaction as its client saw it.
+type operation struct {
+	value    string
+	request  *pb.TxnRequest
+	response *pb.TxnResponse
+	err      error
+	// minRevision is the highest that any client had seen when the request was sent.
+	minRevision int64
+}
+
+// hold is a lock that was acquired at revision. Its holder relies on it until deadline.
+type hold struct {
+	key      string
+	revision int64
+	deadline time.Duration
+}
+
+// observations is what the clients saw.
+type observations struct {
+	operations []operation
+	holds      []*hold
+	watched    []protocol.Revision
+	// seenTimes holds for each revision the time at which a client first saw it or a later one.
+	seenTimes []time.Duration
+	// longestCall is measured only without faults.
+	longestCall time.Duration
+}
+
+func (o *observations) getSeenRevision() int64 { return int64(len(o.seenTimes) - 1) }
+
+func (s *simulation) recordSeen(revision int64) {
+	for s.getSeenRevision() < revision {
+		s.seenTimes = append(s.seenTimes, s.now)
+	}
+}
+
+func (s *simulation) recordCall(name string, start time.Duration, err error) {
+	if s.hasFaults || s.ctx.Err() != nil {
+		return
+	}
+	s.longestCall = max(s.longestCall, s.now-start)
+	if s.now-start > maxWriteDelay || err != nil && !errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) {
+		s.reportViolation("disruption without a fault: a %s took %v, with error %v", name, s.now-start, err)
+	}
+}
+
+func (s *simulation) reportViolation(format string, arguments ...any) {
+	if s.violation == "" {
+		s.violation = fmt.Sprintf("at %v: ", s.now) + fmt.Sprintf(format, arguments...)
+		s.stop()
+	}
+}
+
+// executeTxn applies a transaction on side. A valid cursor must prove that the histories are equal.
+func (s *simulation) executeTxn(side protocol.Side, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	cluster, other := s.clusters[side], s.clusters[side.GetOther()]
+	if protocol.IsReadOnly(request) {
+		return cluster.executeTxn(request)
+	}
+	before := cluster.getState(side)
+	response, err := cluster.executeTxn(request)
+	after := cluster.getState(side)
+	revision := after.Revision
+	switch {
+	case after.Cursor == before.Cursor || after.Cursor.Revision == 0:
+	case before.Cursor.Revision != 0 && before.Cursor.Revision != before.CursorModRevision:
+		s.reportViolation("a stray revision did not stop the mirror: the %s replayed a second revision after it", side)
+	case after.Cursor.Revision != revision:
+	case revision > other.getRevision() || cluster.history[revision].digest != other.history[revision].digest:
+		s.reportViolation("silent divergence: the %s has a valid cursor at revision %d, and another history", side, revision)
+	}
+	return response, err
+}
+
+func listClientPairs(pairs []*mvccpb.KeyValue) []*mvccpb.KeyValue {
+	return selectRange(pairs, []byte(allKeys), []byte(protocol.ReservedStart))
+}
+
+func areEqual[M proto.Message](a, b []M) bool {
+	return slices.EqualFunc(a, b, func(a, b M) bool { return proto.Equal(a, b) })
+}
+
+// checkObservations compares what the clients saw with the history of the last primary.
+func (s *simulation) checkObservations(final *model) {
+	if s.getSeenRevision() > final.getRevision() {
+		s.reportViolation("lost write: clients saw revision %d of %d", s.getSeenRevision(), final.getRevision())
+		return
+	}
+	written := map[string]int64{}
+	for revision, entry := range final.history {
+		for _, event := range entry.events {
+			value := string(event.Kv.Value)
+			if event.Type != mvccpb.PUT || protocol.IsReserved(event.Kv.Key) {
+				continue
+			}
+			if written[value] != 0 {
+				s.reportViolation("repeated write: %s at revisions %d and %d", value, written[value], revision)
+			}
+			written[value] = int64(revision)
+		}
+	}
+	for _, record := range s.operations {
+		s.checkOperation(final, record, written[record.value])
+	}
+	for _, revision := range s.watched {
+		events := slices.DeleteFunc(slices.Clone(final.history[revision.Number].events), func(event *mvccpb.Event) bool {
+			return protocol.IsReserved(event.Kv.Key)
+		})
+		if !areEqual(revision.Events, events) {
+			s.reportViolation("wrong event: revision %d had %v, expected %v", revision.Number, revision.Events, events)
+		}
+	}
+	for _, held := range s.holds {
+		s.checkHold(final, held)
+	}
+}
+
+// checkOperation executes the request again, on the clients' keys alone and the leases that have an anchor.
+// writeRevision is where final has the operation's value, or 0.
+func (s *simulation) checkOperation(final *model, record operation, writeRevision int64) {
+	if record.err != nil {
+		if writeRevision != 0 && !errors.Is(record.err, etcd.ErrUnknownOutcome) {
+			s.reportViolation("wrong answer: %s failed with %v, and is at revision %d", record.value, record.err, writeRevision)
+		}
+		return
+	}
+	revision := record.response.Header.Revision
+	if revision < record.minRevision {
+		s.reportViolation("stale read: revision %d after a client had seen %d", revision, record.minRevision)
+	}
+	if record.value != "" && record.response.Succeeded {
+		if writeRevision != revision {
+			s.reportViolation("lost write: %s was acknowledged at revision %d, and is at %d", record.value, revision, writeRevision)
+		}
+		revision--
+	}
+	// Only the last revision of the history is read, so the others stay empty.
+	reference := &model{history: make([]modelRevision, revision+1, revision+2), leases: map[int64]modelLease{}}
+	reference.history[revision].pairs = listClientPairs(final.history[revision].pairs)
+	for _, pair := range final.history[revision].pairs {
+		if protocol.IsReserved(pair.Key) {
+			reference.leases[pair.Lease] = modelLease{}
+		}
+	}
+	if expected, err := reference.executeTxn(record.request); !proto.Equal(record.response, expected) {
+		s.reportViolation("wrong answer: %v returned %v, expected %v with error %v", record.request, record.response, expected, err)
+	}
+}
+
+// checkHold requires that no client saw the lock free while its holder relied on it. Otherwise it could have two holders.
+func (s *simulation) checkHold(final *model, held *hold) {
+	for revision := held.revision + 1; revision <= s.getSeenRevision(); revision++ {
+		if len(selectRange(final.history[revision].pairs, []byte(held.key), nil)) > 0 {
+			continue
+		}
+		if s.seenTimes[revision] < held.deadline {
+			s.reportViolation("two holders: %s of revision %d was seen free at %v, and was promised until %v",
+				held.key, held.revision, s.seenTimes[revision], held.deadline)
+		}
+		return
+	}
+}

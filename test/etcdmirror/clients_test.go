@@ -1,0 +1,135 @@
+package etcdmirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/zorvanne/cutover/internal/cluster/etcd"
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+)
+
+const requestTimeout = 3 * time.Second
+
+// gatewayInstance is one life of a gateway process. ctx ends with it.
+type gatewayInstance struct {
+	*etcd.Gateway
+	ctx context.Context
+}
+
+// chooseGateway returns a random gateway and the context of one request to it.
+func (s *simulation) chooseGateway() (context.Context, *etcd.Gateway) {
+	chosen := s.gateways[s.random.IntN(len(s.gateways))]
+	return s.withTimeout(chosen.ctx, requestTimeout), chosen.Gateway
+}
+
+// sendTxn records a client's transaction. A write's value is unique.
+func (s *simulation) sendTxn(value string, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	ctx, gateway := s.chooseGateway()
+	record := operation{value: value, request: request, minRevision: s.getSeenRevision()}
+	start := s.now
+	record.response, record.err = gateway.Txn(ctx, request)
+	s.recordCall("transaction", start, record.err)
+	if record.err == nil {
+		s.recordSeen(record.response.Header.Revision)
+	}
+	s.operations = append(s.operations, record)
+	return record.response, record.err
+}
+
+func (s *simulation) newValue() string {
+	s.valueCount++
+	return fmt.Sprint("value-", s.valueCount)
+}
+
+// runWriter writes to keys after the locks' keys, so that its open-ended deletes reach only the reserved keys.
+func (s *simulation) runWriter() {
+	key, value := fmt.Sprint("x", s.random.IntN(4)), s.newValue()
+	request := []*pb.TxnRequest{
+		newTxn(newPut(key, value, 0)),
+		newTxn(newPut(key, value, 0), newRange(allKeys, allKeys)),
+		newCreate(key, value, 0),
+		newTxn(newPut("w", value, 0), newDelete(key, allKeys)),
+		newTxn(newNested(newTxn(newPut(key, value, 0))), newNested(newTxn(newDelete(key, "")))),
+	}[s.random.IntN(5)]
+	_, _ = s.sendTxn(value, request)
+	s.sleep(s.drawDuration(200 * time.Millisecond))
+}
+
+func (s *simulation) runReader() {
+	_, _ = s.sendTxn("", newTxn(newRange(allKeys, allKeys)))
+	s.sleep(s.drawDuration(200 * time.Millisecond))
+}
+
+func (s *simulation) runCompactor() {
+	s.sleep(s.drawDuration(3 * time.Second))
+	ctx, gateway := s.chooseGateway()
+	_ = gateway.Compact(ctx, s.getSeenRevision())
+}
+
+// newWatcher returns one step of a watcher, which resumes on another gateway at each step.
+func (s *simulation) newWatcher() func() {
+	after := int64(1)
+	return func() {
+		ctx, gateway := s.chooseGateway()
+		err := gateway.Watch(ctx, after, func(revision protocol.Revision) {
+			if revision.Number != after+1 {
+				s.reportViolation("watch gap: revision %d follows %d", revision.Number, after)
+			}
+			after = revision.Number
+			s.recordSeen(after)
+			s.watched = append(s.watched, revision)
+		})
+		if errors.Is(err, rpctypes.ErrGRPCCompacted) {
+			after = s.getSeenRevision()
+		}
+	}
+}
+
+// runHolder takes a lock with a new lease, and holds it until it revokes the lease or learns of its end. Unless
+// leaseID is 0, every lease has that id, and is never revoked: on plain etcd too a late revocation ends the next one.
+func (s *simulation) runHolder(key string, leaseID int64) {
+	s.sleep(s.drawDuration(300 * time.Millisecond))
+	ctx, gateway := s.chooseGateway()
+	start := s.now
+	lease, err := gateway.Grant(ctx, protocol.Lease{ID: leaseID, TTL: minTTL + 3*s.random.Int64N(2)})
+	s.recordCall("grant", start, err)
+	if err != nil {
+		return
+	}
+	held := &hold{key: key, deadline: start + time.Duration(lease.TTL)*time.Second}
+	value := s.newValue()
+	if response, err := s.sendTxn(value, newCreate(key, value, lease.ID)); err == nil && response.Succeeded {
+		held.revision = response.Header.Revision
+		s.holds = append(s.holds, held)
+	}
+	for ttl := lease.TTL; ttl > 0 && s.ctx.Err() == nil; {
+		if leaseID == 0 && s.drawChance(0.25) {
+			held.deadline = min(held.deadline, s.now)
+			ctx, gateway = s.chooseGateway()
+			start = s.now
+			s.recordCall("revocation", start, gateway.Revoke(ctx, lease.ID))
+			break
+		}
+		s.sleep(s.drawDuration(700 * time.Millisecond))
+		if s.drawChance(0.3) {
+			s.sleep(time.Duration(ttl)*time.Second + s.drawDuration(time.Second)) // The holder pauses.
+		}
+		ctx, gateway = s.chooseGateway()
+		start = s.now
+		renewedTTL, err := gateway.Renew(ctx, lease.ID)
+		s.recordCall("renewal", start, err)
+		if err == nil {
+			ttl = renewedTTL
+		}
+		if err == nil && ttl > 0 {
+			held.deadline = max(held.deadline, start+time.Duration(ttl)*time.Second)
+		}
+	}
+	value = s.newValue()
+	_, _ = s.sendTxn(value, newTxn(newPut("late", value, lease.ID)))
+}

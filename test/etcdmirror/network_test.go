@@ -1,0 +1,179 @@
+package etcdmirror
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/zorvanne/cutover/internal/cluster/etcd"
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+)
+
+const callTimeout = 400 * time.Millisecond
+
+// process is a gateway, a bridge or an orchestrator, with its own faults.
+type process struct {
+	*simulation
+	pausedUntil time.Duration
+	// cutUntil is indexed by side.
+	cutUntil [2]time.Duration
+	// restart ends the process's tasks and starts new ones, without any state.
+	restart func()
+}
+
+func (p *process) getSite() etcd.Site {
+	return etcd.Site{Clock: p, Clusters: [2]etcd.Cluster{connection{p, protocol.Source}, connection{p, protocol.Target}}}
+}
+
+func (p *process) GetTime() time.Duration { return p.now }
+
+func (p *process) Sleep(ctx context.Context, duration time.Duration) error {
+	p.sleep(duration)
+	p.waitForResume()
+	return ctx.Err()
+}
+
+func (p *process) waitForResume() {
+	for p.now < p.pausedUntil {
+		p.sleep(p.pausedUntil - p.now)
+	}
+}
+
+// connection is an etcd.Cluster and an etcd.Transport.
+type connection struct {
+	*process
+	side protocol.Side
+}
+
+// transmit loses or delays a message in either direction. A delay can outlast several epochs and a seed.
+func (c connection) transmit(deliver func()) {
+	if c.now < c.cutUntil[c.side] || c.drawChance(c.lossRate) {
+		return
+	}
+	delay := c.drawDuration(c.latency)
+	if c.drawChance(c.lossRate) {
+		delay += c.drawDuration(8 * time.Second)
+	}
+	c.schedule(delay, deliver)
+}
+
+// serve runs handle on the cluster once it has a leader. handle returns false to be called again later.
+func (c connection) serve(handle func(*model) bool) {
+	cluster := &c.clusters[c.side]
+	if c.ctx.Err() == nil && !cluster.isDestroyed && (c.now < cluster.leaderlessUntil || !handle(cluster.model)) {
+		c.schedule(25*time.Millisecond, func() { c.serve(handle) })
+	}
+}
+
+// call is one round trip. A request that has timed out may still be executed.
+func call[R any](ctx context.Context, c connection, isBlocked func(*model) bool, handle func(*model) (R, error)) (R, error) {
+	var result R
+	err := rpctypes.ErrGRPCTimeout
+	if ctx.Err() != nil {
+		return result, ctx.Err()
+	}
+	c.waitForWake(callTimeout, func(wake func()) {
+		c.transmit(func() {
+			c.serve(func(cluster *model) bool {
+				if isBlocked != nil && isBlocked(cluster) {
+					return false
+				}
+				reply, replyErr := handle(cluster)
+				c.transmit(func() {
+					result, err = reply, replyErr
+					wake()
+				})
+				return true
+			})
+		})
+	})
+	c.waitForResume()
+	return result, err
+}
+
+func (c connection) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	return call(ctx, c, nil, func(*model) (*pb.TxnResponse, error) { return c.executeTxn(c.side, request) })
+}
+
+func (c connection) Grant(ctx context.Context, lease protocol.Lease) (protocol.Lease, error) {
+	return call(ctx, c, nil, func(cluster *model) (protocol.Lease, error) {
+		if lease.ID == 0 {
+			lease.ID = c.random.Int64()
+		}
+		return cluster.grantLease(lease, c.now)
+	})
+}
+
+func (c connection) Revoke(ctx context.Context, leaseID int64) error {
+	_, err := call(ctx, c, nil, func(cluster *model) (any, error) { return nil, cluster.revokeLease(leaseID) })
+	return err
+}
+
+func (c connection) Renew(ctx context.Context, leaseIDs []int64) ([]int64, error) {
+	isBlocked := func(cluster *model) bool {
+		return slices.ContainsFunc(leaseIDs, func(leaseID int64) bool { return cluster.isOverdue(leaseID, c.now) })
+	}
+	return call(ctx, c, isBlocked, func(cluster *model) ([]int64, error) {
+		ttls := make([]int64, len(leaseIDs))
+		for index, leaseID := range leaseIDs {
+			ttls[index] = cluster.renewLease(leaseID, c.now)
+		}
+		return ttls, nil
+	})
+}
+
+func (c connection) Compact(ctx context.Context, revision int64) error {
+	_, err := call(ctx, c, nil, func(cluster *model) (any, error) { return nil, cluster.compactHistory(revision) })
+	return err
+}
+
+// Send is a proposal: it has no reply, may be repeated, and an election may keep only a prefix of it.
+func (c connection) Send(ctx context.Context, batch []protocol.Replay) error {
+	for isSent := ctx.Err() != nil; !isSent; isSent = !c.drawChance(10 * c.lossRate) {
+		kept := batch
+		if c.drawChance(c.lossRate) {
+			kept = batch[:c.random.IntN(len(batch))]
+		}
+		propose := func() {
+			c.serve(func(cluster *model) bool {
+				for _, replay := range kept {
+					for _, lease := range replay.Grants {
+						_, _ = cluster.grantLease(lease, c.now)
+					}
+					_, _ = c.executeTxn(c.side, replay.Transaction)
+				}
+				return true
+			})
+		}
+		c.transmit(propose)
+		if c.drawChance(10 * c.lossRate) {
+			c.schedule(c.drawDuration(8*time.Second), propose)
+		}
+	}
+	return ctx.Err()
+}
+
+type modelReader struct {
+	connection
+	ctx   context.Context
+	after int64
+}
+
+func (c connection) OpenReader(ctx context.Context, after int64) etcd.Reader {
+	return &modelReader{c, ctx, after}
+}
+
+func (r *modelReader) Read(_ context.Context, timeout time.Duration) ([]protocol.Revision, error) {
+	after, deadline := r.after, r.now+timeout
+	isBlocked := func(cluster *model) bool { return cluster.getRevision() <= after && r.now < deadline }
+	revisions, err := call(r.ctx, r.connection, isBlocked, func(cluster *model) ([]protocol.Revision, error) {
+		return cluster.readRevisions(after, 1+r.random.IntN(20))
+	})
+	r.after += int64(len(revisions))
+	return revisions, err
+}
+
+func (r *modelReader) Close() {}

@@ -1,0 +1,266 @@
+//go:build external
+
+package etcdmirror
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/zorvanne/cutover/internal/cluster/etcd"
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/harness/testbed"
+	"github.com/zorvanne/cutover/test/testsupport"
+)
+
+// The defaults are what .ci/install-tools builds.
+var (
+	sourceBinary  = flag.String("source-etcd", "../../bin/etcd", "the source's etcd")
+	targetBinary  = flag.String("target-etcd", "../../bin/etcd", "the target's etcd")
+	etcdutlBinary = flag.String("etcdutl", "../../bin/etcdutl", "the etcdutl of the target's version")
+)
+
+const waitTimeout = 30 * time.Second
+
+// realCluster is a cluster of etcd processes. Each has a loopback address of its own, so the ports are fixed.
+type realCluster struct {
+	tb                testing.TB
+	binary, directory string
+	hosts, addresses  []string
+	children          []*testbed.Child
+	// direct bypasses the code under test.
+	direct *clientv3.Client
+}
+
+func newRealCluster(tb testing.TB, binary string, memberCount int) *realCluster {
+	c := &realCluster{tb: tb, binary: binary, directory: tb.TempDir()}
+	subnet := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256))
+	for index := range memberCount {
+		c.hosts = append(c.hosts, fmt.Sprint(subnet, index+1))
+		c.addresses = append(c.addresses, c.hosts[index]+":2479")
+	}
+	return c
+}
+
+// listMemberFlags returns the flags that etcd and etcdutl share.
+func (c *realCluster) listMemberFlags(host string) []string {
+	var peers []string
+	for _, peer := range c.hosts {
+		peers = append(peers, peer+"=http://"+peer+":2480")
+	}
+	return []string{"--name", host, "--data-dir", filepath.Join(c.directory, host),
+		"--initial-cluster", strings.Join(peers, ","), "--initial-advertise-peer-urls", "http://" + host + ":2480"}
+}
+
+func (c *realCluster) start() {
+	for index, host := range c.hosts {
+		arguments := append(c.listMemberFlags(host), "--listen-peer-urls", "http://"+host+":2480",
+			"--listen-client-urls", "http://"+c.addresses[index], "--advertise-client-urls", "http://"+c.addresses[index])
+		child, err := testbed.StartChild(c.binary, arguments, filepath.Join(c.directory, host+".log"), func(output io.Reader) {
+			_, _ = io.Copy(io.Discard, output)
+		})
+		testsupport.RequireNoError(c.tb, err)
+		c.tb.Cleanup(child.Kill)
+		c.children = append(c.children, child)
+	}
+	client := c.newClient()
+	testsupport.WaitUntil(c.tb, waitTimeout, "etcd answers", func() bool {
+		_, err := client.Txn(c.tb.Context(), protocol.NewStateRequest(0))
+		return err == nil
+	})
+	var err error
+	c.direct, err = clientv3.New(clientv3.Config{Endpoints: c.addresses, Logger: zap.NewNop()})
+	testsupport.RequireNoError(c.tb, err)
+	c.tb.Cleanup(func() { c.direct.Close() })
+}
+
+func (c *realCluster) newClient() *etcd.Client {
+	client, err := etcd.NewClient(c.addresses, insecure.NewCredentials())
+	testsupport.RequireNoError(c.tb, err)
+	c.tb.Cleanup(client.Close)
+	return client
+}
+
+func (c *realCluster) killLeader() {
+	for index, address := range c.addresses {
+		status, err := c.direct.Status(c.tb.Context(), address)
+		testsupport.RequireNoError(c.tb, err)
+		if status.Leader == status.Header.MemberId {
+			c.children[index].Kill()
+			return
+		}
+	}
+	c.tb.Fatal("the cluster has no leader")
+}
+
+// restoreSnapshot starts the cluster from a snapshot of primary, and returns the snapshot's revision.
+func (c *realCluster) restoreSnapshot(primary *realCluster) int64 {
+	member, err := clientv3.New(clientv3.Config{Endpoints: primary.addresses[:1], Logger: zap.NewNop()})
+	testsupport.RequireNoError(c.tb, err)
+	defer member.Close()
+	_, err = member.Get(c.tb.Context(), "linearizable")
+	testsupport.RequireNoError(c.tb, err)
+	stream, err := member.SnapshotWithVersion(c.tb.Context())
+	testsupport.RequireNoError(c.tb, err)
+	snapshot, err := io.ReadAll(stream.Snapshot)
+	testsupport.RequireNoError(c.tb, err)
+	path := filepath.Join(c.directory, "snapshot.db")
+	testsupport.RequireNoError(c.tb, os.WriteFile(path, snapshot, 0o600))
+	runEtcdutl := func(arguments ...string) []byte {
+		command := exec.CommandContext(c.tb.Context(), *etcdutlBinary, append([]string{"snapshot"}, arguments...)...)
+		var log strings.Builder
+		command.Stderr = &log
+		output, err := command.Output()
+		if err != nil {
+			c.tb.Fatalf("%v: %v\n%s", command, err, &log)
+		}
+		return output
+	}
+	var status struct{ Revision int64 }
+	testsupport.RequireNoError(c.tb, json.Unmarshal(runEtcdutl("status", path, "--write-out", "json"), &status))
+	for _, host := range c.hosts {
+		runEtcdutl(append([]string{"restore", path}, c.listMemberFlags(host)...)...)
+	}
+	c.start()
+	return status.Revision
+}
+
+// realSite is two real clusters, with a gateway and an orchestrator in the test's process.
+type realSite struct {
+	tb       testing.TB
+	clusters [2]*realCluster
+	gateway  *etcd.Gateway
+	director *etcd.Director
+	decision protocol.Decision
+	// bridgeErrors receives the bridges' errors, unless it is full.
+	bridgeErrors chan error
+}
+
+func (s *realSite) GetDecision() protocol.Decision { return s.decision }
+
+func (s *realSite) Append(_ context.Context, _, next protocol.Decision) error {
+	s.decision = next
+	return nil
+}
+
+// startRealSite starts the source only.
+func startRealSite(tb testing.TB, memberCount int) *realSite {
+	s := &realSite{tb: tb, decision: protocol.NewDecision(1), bridgeErrors: make(chan error, 100)}
+	s.clusters = [2]*realCluster{newRealCluster(tb, *sourceBinary, memberCount), newRealCluster(tb, *targetBinary, memberCount)}
+	s.clusters[protocol.Source].start()
+	s.director, s.gateway = &etcd.Director{Site: s.newSite(), Log: s}, &etcd.Gateway{Site: s.newSite()}
+	s.runStep("initialize", s.director.Resume)
+	s.startTasks(len(sides), func(ctx context.Context, index int) { s.gateway.PollEpoch(ctx, sides[index]) })
+	return s
+}
+
+func (s *realSite) newSite() etcd.Site {
+	return etcd.Site{Clock: etcd.SystemClock{}, Clusters: [2]etcd.Cluster{s.clusters[0].newClient(), s.clusters[1].newClient()}}
+}
+
+// startTasks runs count goroutines until stop is called or the test ends.
+func (s *realSite) startTasks(count int, task func(ctx context.Context, index int)) (stop func()) {
+	ctx, cancel := context.WithCancel(s.tb.Context())
+	var group sync.WaitGroup
+	for index := range count {
+		group.Go(func() { task(ctx, index) })
+	}
+	stop = func() {
+		cancel()
+		group.Wait()
+	}
+	s.tb.Cleanup(stop)
+	return stop
+}
+
+var transportNames = []string{"proposal", "api"}
+
+func (s *realSite) startBridge(transportName string) (stop func()) {
+	bridge := &etcd.Bridge{Site: s.newSite(), ReportError: func(_ protocol.Side, err error) {
+		select {
+		case s.bridgeErrors <- err:
+		default:
+		}
+	}}
+	for _, side := range sides {
+		bridge.Transports[side] = etcd.APITransport{Cluster: bridge.Clusters[side]}
+		if transportName == "proposal" {
+			bridge.Transports[side] = &etcd.ProposalTransport{Client: s.clusters[side].newClient(), HTTPClient: &http.Client{}}
+		}
+	}
+	tasks := []func(context.Context, protocol.Side){bridge.Mirror, bridge.RenewLeases}
+	return s.startTasks(4, func(ctx context.Context, index int) { tasks[index/2](ctx, sides[index%2]) })
+}
+
+// runStep repeats step until it succeeds, as the orchestrator would. A call to a killed member fails once.
+func (s *realSite) runStep(name string, step func(context.Context) error) {
+	s.tb.Helper()
+	ctx, cancel := context.WithTimeout(s.tb.Context(), waitTimeout)
+	defer cancel()
+	for attemptCount := 1; ; attemptCount++ {
+		err := step(ctx)
+		if err == nil {
+			return
+		}
+		if attemptCount == 3 {
+			s.tb.Fatalf("%s: %v", name, err)
+		}
+		s.tb.Logf("%s: %v", name, err)
+	}
+}
+
+// seedTarget returns the snapshot's revision.
+func (s *realSite) seedTarget() (base int64) {
+	testsupport.RequireNoError(s.tb, s.director.Seed(s.tb.Context(), func(standby protocol.Side) (int64, error) {
+		base = s.clusters[standby].restoreSnapshot(s.clusters[standby.GetOther()])
+		return base, nil
+	}))
+	return base
+}
+
+func (s *realSite) readState(side protocol.Side) (state protocol.State) {
+	s.runStep("read the state", func(ctx context.Context) (err error) {
+		state, err = s.director.ReadState(ctx, side, 0)
+		return err
+	})
+	return state
+}
+
+// waitForMirror returns the primary's current revision once the standby holds it.
+func (s *realSite) waitForMirror() int64 {
+	s.tb.Helper()
+	primary := s.decision.Epoch.Primary
+	head := s.readState(primary).Revision
+	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(10 * time.Millisecond) {
+		position, err := s.readState(primary.GetOther()).CheckStandby(s.decision.Epoch)
+		testsupport.RequireNoError(s.tb, err)
+		if position >= head {
+			return head
+		}
+		if time.Now().After(deadline) {
+			s.tb.Fatalf("the standby is at revision %d of %d; the bridges reported %v", position, head, s.takeBridgeErrors())
+		}
+	}
+}
+
+func (s *realSite) takeBridgeErrors() (errs []error) {
+	for range len(s.bridgeErrors) {
+		errs = append(errs, <-s.bridgeErrors)
+	}
+	return errs
+}

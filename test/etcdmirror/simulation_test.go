@@ -1,0 +1,197 @@
+package etcdmirror
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"runtime/debug"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/cluster/etcd"
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+)
+
+var (
+	onlySeed  = flag.Uint64("seed", 0, "run only this seed, and print its steps")
+	seedCount = flag.Uint64("seeds", 360, "number of seeds")
+)
+
+// faultDuration is the virtual time with faults and random steps. Every eighth seed has no fault.
+const faultDuration = 20 * time.Second
+
+type simulatedCluster struct {
+	*model
+	isDestroyed     bool
+	leaderlessUntil time.Duration
+}
+
+type simulation struct {
+	scheduler
+	observations
+	// ctx ends with the run.
+	ctx       context.Context
+	stop      func()
+	logf      func(format string, arguments ...any)
+	violation string
+
+	clusters  [2]simulatedCluster
+	decision  protocol.Decision
+	processes []*process
+	gateways  [3]gatewayInstance
+	bridges   []*process
+
+	hasFaults bool
+	lossRate  float64
+	latency   time.Duration
+
+	valueCount int
+	// stepCounts counts the steps that succeeded.
+	stepCounts map[string]int
+}
+
+func (s *simulation) GetDecision() protocol.Decision { return s.decision }
+
+func (s *simulation) Append(ctx context.Context, previous, next protocol.Decision) error {
+	if ctx.Err() != nil || previous != s.decision {
+		return errors.New("the orchestrator is not the leader")
+	}
+	s.logf("%v: decided %+v", s.now, next)
+	s.decision = next
+	s.aimFault()
+	return nil
+}
+
+// addProcess calls start with a new context at each restart.
+func (s *simulation) addProcess(start func(ctx context.Context, p *process)) *process {
+	p, cancel := &process{simulation: s}, func() {}
+	p.restart = func() {
+		cancel()
+		var ctx context.Context
+		ctx, cancel = context.WithCancel(s.ctx)
+		start(ctx, p)
+	}
+	p.restart()
+	s.processes = append(s.processes, p)
+	return p
+}
+
+func (s *simulation) startLoop(ctx context.Context, step func()) {
+	s.startTask(func() {
+		for ctx.Err() == nil {
+			step()
+		}
+	})
+}
+
+var sides = []protocol.Side{protocol.Source, protocol.Target}
+
+func (s *simulation) startServers() {
+	for index := range s.gateways {
+		s.addProcess(func(ctx context.Context, p *process) {
+			gateway := &etcd.Gateway{Site: p.getSite()}
+			s.gateways[index] = gatewayInstance{gateway, ctx}
+			for _, side := range sides {
+				s.startTask(func() { gateway.PollEpoch(ctx, side) })
+			}
+		})
+	}
+	for range 2 {
+		usesAPI := s.drawChance(0.25)
+		s.bridges = append(s.bridges, s.addProcess(func(ctx context.Context, p *process) {
+			bridge := &etcd.Bridge{Site: p.getSite(), ReportError: func(protocol.Side, error) {}}
+			for _, side := range sides {
+				bridge.Transports[side] = connection{p, side}
+				if usesAPI {
+					bridge.Transports[side] = etcd.APITransport{Cluster: bridge.Clusters[side]}
+				}
+				s.startTask(func() { bridge.Mirror(ctx, side) })
+				s.startTask(func() { bridge.RenewLeases(ctx, side) })
+			}
+		}))
+	}
+	for _, side := range sides {
+		s.startLoop(s.ctx, func() {
+			s.sleep(500 * time.Millisecond)
+			if cluster := s.clusters[side]; !cluster.isDestroyed {
+				cluster.expireLeases(s.now)
+			}
+		})
+	}
+}
+
+func (s *simulation) startClients() {
+	for _, step := range []func(){s.runWriter, s.runWriter, s.runReader, s.runReader, s.runCompactor, s.newWatcher(), s.newWatcher()} {
+		s.startLoop(s.ctx, step)
+	}
+	for index := range 8 {
+		leaseID := int64(0)
+		if s.hasFaults && index < 3 {
+			leaseID = int64(1 + index)
+		}
+		s.startLoop(s.ctx, func() { s.runHolder(fmt.Sprint("lock", index%6), leaseID) })
+	}
+}
+
+// runSeed returns the finished simulation.
+func runSeed(seed uint64, logf func(string, ...any)) *simulation {
+	s := &simulation{logf: logf, hasFaults: seed%8 != 0, decision: protocol.NewDecision(1), stepCounts: map[string]int{}}
+	s.random = rand.New(rand.NewPCG(seed, 0))
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.latency = 4*time.Millisecond + s.drawDuration(16*time.Millisecond)
+	s.seenTimes = make([]time.Duration, 2)
+	s.clusters = [2]simulatedCluster{{model: newModel()}, {model: newModel(), isDestroyed: true}}
+	s.startServers()
+	s.startClients()
+	s.startTask(func() {
+		defer s.stop()
+		if s.hasFaults {
+			s.runFaults()
+		}
+		s.finishMigration()
+	})
+	s.runEvents()
+	s.checkObservations(s.clusters[s.decision.Epoch.Primary].model)
+	return s
+}
+
+func TestSimulation(t *testing.T) {
+	first, last, logf := uint64(1), *seedCount, func(string, ...any) {}
+	if *onlySeed != 0 {
+		first, last, logf = *onlySeed, *onlySeed, t.Logf
+	}
+	// The live heap is small, so the default setting would spend a third of the time in the collector.
+	defaultPercent := debug.SetGCPercent(400)
+	t.Cleanup(func() { debug.SetGCPercent(defaultPercent) })
+	stepCounts, longestCall := map[string]int{}, time.Duration(0)
+	// Seeds are judged in order, so every run reports the same one.
+	const batchSize = 12
+	for ; first <= last; first += batchSize {
+		batch := make([]*simulation, min(batchSize, last+1-first))
+		var group sync.WaitGroup
+		for index := range batch {
+			group.Go(func() { batch[index] = runSeed(first+uint64(index), logf) })
+		}
+		group.Wait()
+		for index, s := range batch {
+			if seed := first + uint64(index); s.violation != "" {
+				t.Fatalf("seed %d: %s\nreplay: go test ./test/etcdmirror -v -run TestSimulation -seed %[1]d", seed, s.violation)
+			}
+			for name, count := range s.stepCounts {
+				stepCounts[name] += count
+			}
+			longestCall = max(longestCall, s.longestCall)
+		}
+	}
+	t.Logf("steps that succeeded: %v; longest call without a fault: %v", stepCounts, longestCall)
+}
+
+func TestSeedIsDeterministic(t *testing.T) {
+	first, second := runSeed(1, func(string, ...any) {}), runSeed(1, func(string, ...any) {})
+	if first.eventCount != second.eventCount || first.now != second.now {
+		t.Fatalf("seed 1 had %d events in %v, then %d in %v", first.eventCount, first.now, second.eventCount, second.now)
+	}
+}
