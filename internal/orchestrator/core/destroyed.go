@@ -30,7 +30,8 @@ func (f *siteFacts) findPossiblePrimary(cluster *clusterFacts) kv.ClusterName {
 // may have a predecessor or a successor at other endpoints.
 func (f *siteFacts) isReplacedInPlan(planned *clusterFacts) bool {
 	link := f.getOtherCluster(planned).getLink()
-	isOtherInstance := link.CheckMember(planned.Name, planned.getInstance()) != nil && planned.getLink().SeedID <= link.SeedID
+	isOtherInstance := link.CheckMember(planned.Name, planned.getInstance()) != nil &&
+		planned.getLink().SeedID <= link.SeedID
 	return isOtherInstance && link.GetMember(planned.Name).Name != "" && !f.isLinkedToEndpoints(link, planned) ||
 		f.getRecordedEpoch() > max(f.record.Transition.To.Epoch, f.source.getEpoch(), f.target.getEpoch())
 }
@@ -52,17 +53,20 @@ func (f *siteFacts) checkStatement(cluster *clusterFacts, destroyed kv.ClusterNa
 	required, other := f.findPossiblePrimary(cluster), f.getOtherCluster(cluster)
 	switch {
 	case required != "" && destroyed != required:
-		next := fmt.Sprintf("bring back cluster %s; or, once none of its nodes can start again, %s", required, f.formatRecoverCommand(cluster))
+		next := fmt.Sprintf("bring back cluster %s; or, once none of its nodes can start again, %s", required,
+			f.formatRecoverCommand(cluster))
 		return refuseTemporarily(next, "cluster %s cannot be fenced, and may be the primary", required)
 	case required == "" && destroyed != "" && destroyed != other.Name:
-		return refusePermanently(f.formatRecoverCommand(cluster), "--destroyed is %q, expected cluster %s or none", destroyed, other.Name)
+		return refusePermanently(f.formatRecoverCommand(cluster), "--destroyed is %q, expected cluster %s or none",
+			destroyed, other.Name)
 	case required == "" && destroyed != "" && other.isHealthy():
 		return refuseTemporarily(f.formatRecoverCommand(cluster), "cluster %s is not destroyed: it answers", destroyed)
 	}
 	return nil
 }
 
-// findWitness names a party that is in contact with the cluster called destroyed, which has no quorum of statuses, or returns "".
+// findWitness names a party that is in contact with the cluster called destroyed, which has no quorum of statuses,
+// or returns "".
 func (f *siteFacts) findWitness(cluster *clusterFacts, destroyed kv.ClusterName) string {
 	other := f.getOtherCluster(cluster)
 	if destroyed == "" {
@@ -75,7 +79,8 @@ func (f *siteFacts) findWitness(cluster *clusterFacts, destroyed kv.ClusterName)
 		}
 	}
 	age := cluster.getContactAge()
-	if age > 0 && age <= maxStatusAge && cluster.getLink().State != replication.LinkNone && (isPlanned || destroyed != other.Name) {
+	if age > 0 && age <= maxStatusAge && cluster.getLink().State != replication.LinkNone &&
+		(isPlanned || destroyed != other.Name) {
 		return fmt.Sprintf("cluster %s reaches it", cluster.Name)
 	}
 	for _, gateway := range f.listFreshGateways() {

@@ -42,7 +42,8 @@ func (f *siteFacts) describePrimaryLoss(primary, standby *replication.Status) st
 	return ""
 }
 
-// hasOtherKeyspace reports whether an idle site's source was initialized again, so that it continues no recorded history.
+// hasOtherKeyspace reports whether an idle site's source was initialized again, so that it continues no recorded
+// history.
 func (f *siteFacts) hasOtherKeyspace() bool {
 	return f.record.Keyspace != 0 && f.record.Keyspace != f.getKeyspace()
 }
@@ -59,13 +60,16 @@ func (f *siteFacts) describeSyncLoss(chosen *clusterFacts, source, target *repli
 	own, appliedEpoch := status.Control.Configuration, f.record.getAppliedEpoch()
 	var isLossless bool
 	if f.holdsCopy(other, otherStatus) && otherStatus.Control.Configuration.Epoch >= appliedEpoch {
-		// The primary of an epoch has applied the handover that began it. So the other cluster's own changes, if they differ, were never committed.
-		hasUncommittedTail := own == otherStatus.Control.Configuration && own.Primary == chosen.Name && otherStatus.HasUnconfirmedChanges()
+		// The primary of an epoch has applied the handover that began it. So the other cluster's own changes, if they
+		// differ, were never committed.
+		hasUncommittedTail := own == otherStatus.Control.Configuration && own.Primary == chosen.Name &&
+			otherStatus.HasUnconfirmedChanges()
 		isLossless = status.Control.IsPrimary(chosen.Name) || isComplete(status, otherStatus) || hasUncommittedTail
 	} else {
 		// The other cluster has lost its state, so chosen must have taken part in every release.
 		hasTakenPart := own.Epoch >= appliedEpoch && (own.Mode == replication.ModeSync || own.Primary == chosen.Name)
-		mayHaveWrittenAlone := other == f.getExecutor() && other == f.primary && f.record.Transition.To.Mode != replication.ModeSync
+		mayHaveWrittenAlone := other == f.getExecutor() && other == f.primary &&
+			f.record.Transition.To.Mode != replication.ModeSync
 		isLossless = hasTakenPart && !mayHaveWrittenAlone
 	}
 	if isLossless {
@@ -100,7 +104,8 @@ func (f *siteFacts) checkHistory() *refusal {
 	}
 	other := f.getOtherCluster(best)
 	if !other.isHealthy() && !f.isStandalone() {
-		return refuseTemporarily(fmt.Sprintf("bring back cluster %s; or %s", other.Name, f.describeOverride(best)), "%s", reason)
+		return refuseTemporarily(fmt.Sprintf("bring back cluster %s; or %s", other.Name, f.describeOverride(best)), "%s",
+			reason)
 	}
 	return refuseTemporarily("start the nodes on their latest disks; or "+f.describeOverride(best), "%s", reason)
 }

@@ -5,7 +5,8 @@ import "github.com/zorvanne/cutover/internal/replication"
 // pauseAfterLostLog completes an adoption by a log that was copied, or that is new although the site is migrating.
 // It may lack a pause, a plan or a stopping step that no cluster could store, so only a resume continues the site.
 func (t *tick) pauseAfterLostLog() {
-	isEmptied := t.record.Transition.To.Epoch == 0 && t.record.EarlierEpoch == 0 && t.configuration.Mode != replication.ModeStandalone
+	isEmptied := t.record.Transition.To.Epoch == 0 && t.record.EarlierEpoch == 0 &&
+		t.configuration.Mode != replication.ModeStandalone
 	t.next.IsCopied = false
 	if t.record.IsResumed || !t.record.IsCopied && !isEmptied {
 		return
@@ -16,7 +17,8 @@ func (t *tick) pauseAfterLostLog() {
 	if t.decision.Kind == DecisionAdopt {
 		t.next.LastRecovery = reason
 	}
-	if operation := t.record.Operation; operation != nil && operation.Step.isForward() && operation.Failure == "" && t.decision.Outcome == "" {
+	if operation := t.record.Operation; operation != nil && operation.Step.isForward() && operation.Failure == "" &&
+		t.decision.Outcome == "" {
 		t.endOperation(OutcomeInterrupted, reason+"; next: check the plan and cutover status, then cutover resume")
 	}
 }

@@ -26,19 +26,22 @@ func (f *siteFacts) checkOverridePlan(cluster *clusterFacts) *refusal {
 	return cmp.Or(cluster.checkSingleInstance(), f.checkNoLaterMigration(), f.checkTargetIsNotRetired())
 }
 
-// checkTargetIsNotRetired fails if the target was the source of a migration to a cluster that has the name of this plan's source.
-// This plan's source is never the primary in sync mode, and has its own instance.
+// checkTargetIsNotRetired fails if the target was the source of a migration to a cluster that has the name of this
+// plan's source. This plan's source is never the primary in sync mode, and has its own instance.
 func (f *siteFacts) checkTargetIsNotRetired() *refusal {
 	control := &f.target.latest.Control
-	if control.Phase != replication.PhaseFenced || control.Configuration.Primary != f.source.Name || f.target.getEpoch() <= f.source.getEpoch() {
+	if control.Phase != replication.PhaseFenced || control.Configuration.Primary != f.source.Name ||
+		f.target.getEpoch() <= f.source.getEpoch() {
 		return nil
 	}
-	isOtherSource := f.source.latest.Control.HoldsCopy() && control.Link.CheckMember(f.source.Name, f.source.getInstance()) != nil
+	isOtherSource := f.source.latest.Control.HoldsCopy() &&
+		control.Link.CheckMember(f.source.Name, f.source.getInstance()) != nil
 	isRetiredStandby := control.LaterEpoch > f.target.getEpoch()
 	if control.Configuration.Mode != replication.ModeSync && !isOtherSource && !isRetiredStandby {
 		return nil
 	}
-	return refusePermanently("use the plan of the latest migration", "cluster %s was retired after epoch %d of another migration", f.target.Name, f.target.getEpoch())
+	return refusePermanently("use the plan of the latest migration",
+		"cluster %s was retired after epoch %d of another migration", f.target.Name, f.target.getEpoch())
 }
 
 // findCluster returns the source, with a refusal, if name is that of neither cluster.
@@ -49,7 +52,8 @@ func (f *siteFacts) findCluster(name kv.ClusterName) (*clusterFacts, *refusal) {
 	case f.target.Name:
 		return f.target, nil
 	}
-	return f.source, refusePermanently("cutover status", "the site's clusters are %s and %s, not %q", f.source.Name, f.target.Name, name)
+	return f.source, refusePermanently("cutover status", "the site's clusters are %s and %s, not %q", f.source.Name,
+		f.target.Name, name)
 }
 
 // runTakeover is the operator's override: the cluster named step.Primary becomes the sole primary, whatever it lacks.
@@ -95,7 +99,8 @@ func (t *tick) runTakeover(step Step) {
 func (t *tick) checkOverride(cluster *clusterFacts, destroyed kv.ClusterName) *refusal {
 	quarantine, other := t.checkQuarantine(), t.getOtherCluster(cluster)
 	if t.record.Operation.TaskStarted {
-		return refuseTemporarily(commandStatus, "cluster %s has not taken over yet%s", cluster.Name, t.transitionSender.describeError())
+		return refuseTemporarily(commandStatus, "cluster %s has not taken over yet%s", cluster.Name,
+			t.transitionSender.describeError())
 	}
 	if t.needsAdoption() {
 		// The other gates need the site's epoch, so an override replaces only an adoption that fails.
@@ -106,7 +111,8 @@ func (t *tick) checkOverride(cluster *clusterFacts, destroyed kv.ClusterName) *r
 		case hasEpoch && t.checkAdoption() == nil:
 			return refuseTemporarily(commandStatus, "the clusters have not confirmed their epoch yet")
 		case other.acceptsWritesAlone() && !t.isForeign(other, other.latest):
-			return refuseTemporarily("stop its nodes first", "cluster %s is running as the primary of epoch %d", other.Name, other.getEpoch())
+			return refuseTemporarily("stop its nodes first", "cluster %s is running as the primary of epoch %d", other.Name,
+				other.getEpoch())
 		}
 	}
 	isServing := !t.needsAdoption() && t.checkPrimary() == nil
@@ -121,7 +127,8 @@ func (t *tick) checkOverride(cluster *clusterFacts, destroyed kv.ClusterName) *r
 	case !cluster.isHealthy():
 		return cluster.checkHealth()
 	case !t.holdsCopy(cluster, cluster.latest):
-		return refusePermanently("cutover status", "cluster %s is %s, and holds no copy of the site's keyspace", cluster.Name, cluster.getPhase())
+		return refusePermanently("cutover status", "cluster %s is %s, and holds no copy of the site's keyspace",
+			cluster.Name, cluster.getPhase())
 	}
 	return cmp.Or(t.checkStatement(cluster, destroyed), t.checkNoWitness(cluster, destroyed))
 }
@@ -140,7 +147,8 @@ func (t *tick) fenceBeforeOverride(other *clusterFacts) bool {
 	case status == nil:
 	case !status.Control.HoldsCopy():
 		return true
-	case status.Control.Phase == replication.PhaseFenced && max(status.Control.Configuration.Epoch, status.Control.LaterEpoch) >= decided:
+	case status.Control.Phase == replication.PhaseFenced &&
+		max(status.Control.Configuration.Epoch, status.Control.LaterEpoch) >= decided:
 		return true
 	case !t.record.Operation.HasEffect:
 		t.next.Operation.HasEffect = true
@@ -149,8 +157,10 @@ func (t *tick) fenceBeforeOverride(other *clusterFacts) bool {
 	default:
 		fence := status.Control.NewFence()
 		fence.LaterEpoch = decided
-		t.executeCommand(&t.fenceSenders[other.role], 0, repeatInterval, other, replication.Command{Fence: fence, Ballot: ballot})
+		t.executeCommand(&t.fenceSenders[other.role], 0, repeatInterval, other,
+			replication.Command{Fence: fence, Ballot: ballot})
 	}
-	t.blockTask(refuseTemporarily(commandStatus, "cluster %s has not confirmed its fence%s", other.Name, t.fenceSenders[other.role].describeError()))
+	t.blockTask(refuseTemporarily(commandStatus, "cluster %s has not confirmed its fence%s", other.Name,
+		t.fenceSenders[other.role].describeError()))
 	return false
 }

@@ -32,7 +32,8 @@ func (f *siteFacts) findUnadoptedRestore() *clusterFacts {
 // After a retire that shows an old log, and no next migration.
 func (f *siteFacts) isMigratingSinceRestore() bool {
 	control, members := &f.source.latest.Control, f.source.getLink().Members
-	hasPlannedRoles := len(members) == 2 && members[RoleSource].Name == f.source.Name && members[RoleTarget].Name == f.target.Name
+	hasPlannedRoles := len(members) == 2 && members[RoleSource].Name == f.source.Name &&
+		members[RoleTarget].Name == f.target.Name
 	return control.Restore.UnixMicroseconds != 0 && hasPlannedRoles && f.holdsCopy(f.source, f.source.latest) &&
 		f.source.getEpoch() > f.record.Transition.To.Epoch
 }
@@ -40,11 +41,13 @@ func (f *siteFacts) isMigratingSinceRestore() bool {
 // precedesRestore reports whether cluster could still serve a history that the primary's restore has ended.
 // Once it is fenced, it is quarantined if it holds more than the backup.
 func (f *siteFacts) precedesRestore(cluster *clusterFacts) bool {
-	return cluster == f.standby && f.primary.isRestored() && !f.needsAdoption() && cluster.getPhase() == replication.PhaseReady &&
+	return cluster == f.standby && f.primary.isRestored() && !f.needsAdoption() &&
+		cluster.getPhase() == replication.PhaseReady &&
 		!f.isForeign(cluster, cluster.latest) && cluster.getEpoch() < f.configuration.Epoch
 }
 
-// recordRestore describes the restore of cluster in the adoption that t has decided, and ends the step that it has overtaken.
+// recordRestore describes the restore of cluster in the adoption that t has decided, and ends the step that it has
+// overtaken.
 func (t *tick) recordRestore(cluster *clusterFacts) {
 	t.decide(DecisionAdopt, "cluster %s %s", cluster.Name, DescribeRestore(cluster.latest.Control.Restore))
 	t.next.LastRecovery = fmt.Sprintf("restore at epoch %d: %s", cluster.getEpoch(), t.decision.Reason)

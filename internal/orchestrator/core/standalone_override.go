@@ -22,15 +22,19 @@ type StandaloneTakeover struct {
 
 // CheckFenced returns nil if status, the answer to o.Fence, shows that the other cluster cannot become the primary.
 func (o *StandaloneTakeover) CheckFenced(status *replication.Status) error {
-	if control := &status.Control; control.Phase != replication.PhaseFenced || control.LaterEpoch < o.Fence.Fence.LaterEpoch {
-		return fmt.Errorf("cluster %s is %s at epoch %d, expected fenced", status.Cluster, describePhase(status), control.Configuration.Epoch)
+	if control := &status.Control; control.Phase != replication.PhaseFenced ||
+		control.LaterEpoch < o.Fence.Fence.LaterEpoch {
+		return fmt.Errorf("cluster %s is %s at epoch %d, expected fenced", status.Cluster, describePhase(status),
+			control.Configuration.Epoch)
 	}
 	return nil
 }
 
 // NewStandaloneTakeover returns the commands of step, an ActionRecover with a Primary that is unproven or fenced.
 // The result is nil if an earlier override has had that effect.
-func NewStandaloneTakeover(now time.Time, site plan.Site, observation Observation, step Step) (*StandaloneTakeover, error) {
+func NewStandaloneTakeover(
+	now time.Time, site plan.Site, observation Observation, step Step,
+) (*StandaloneTakeover, error) {
 	f := newSiteFacts(site, plan.Settings{}, Record{}, observation)
 	cluster, failed := f.findCluster(step.Primary)
 	failed = cmp.Or(failed, cluster.checkHealth(), f.checkOverridePlan(cluster))
@@ -45,7 +49,8 @@ func NewStandaloneTakeover(now time.Time, site plan.Site, observation Observatio
 	case !control.HoldsCopy() || control.IsUsable():
 		return nil, fmt.Errorf("cluster %s is %s, expected unproven or fenced", cluster.Name, describePhase(cluster.latest))
 	case other.latest.Control.IsPrimary(other.Name):
-		return nil, fmt.Errorf("cluster %s is running as the primary of epoch %d; stop its nodes first", other.Name, other.getEpoch())
+		return nil, fmt.Errorf("cluster %s is running as the primary of epoch %d; stop its nodes first", other.Name,
+			other.getEpoch())
 	}
 	if failed := f.checkStatement(cluster, step.Destroyed); failed != nil {
 		return nil, fmt.Errorf("%s --without-orchestrator", failed)
@@ -57,7 +62,8 @@ func NewStandaloneTakeover(now time.Time, site plan.Site, observation Observatio
 		Kind: replication.Takeover, From: cluster.getEpoch(), LongestTTL: step.getLongestTTL(),
 		To: replication.Configuration{Epoch: f.getOverrideEpoch(now, cluster), Primary: cluster.Name},
 	}
-	override := &StandaloneTakeover{Cluster: cluster.role, Takeover: &replication.Command{Transition: &transition}, Other: other.role}
+	override := &StandaloneTakeover{Cluster: cluster.role, Takeover: &replication.Command{Transition: &transition},
+		Other: other.role}
 	if other.isHealthy() && f.holdsCopy(other, other.latest) {
 		override.Fence = &replication.Command{Fence: other.latest.Control.NewFence()}
 		override.Fence.Fence.LaterEpoch = transition.To.Epoch

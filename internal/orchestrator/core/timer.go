@@ -59,8 +59,9 @@ func (t *tick) getTaskTimer(kind timerKind) timerKey {
 	return timerKey{kind: kind, value: t.task.serial}
 }
 
-// measureDuration starts or continues a timer, and returns its age. The timer stops in the first tick that does not measure it,
-// so a call must depend only on the timer's condition. In a Boolean expression, use hasLasted or isWithin.
+// measureDuration starts or continues a timer, and returns its age. The timer stops in the first tick that does not
+// measure it, so a call must depend only on the timer's condition. In a Boolean expression, use hasLasted or
+// isWithin.
 func (t *tick) measureDuration(key timerKey) time.Duration {
 	entry, isRunning := t.timers[key]
 	if !isRunning {
