@@ -192,7 +192,7 @@ func (l *loop) handleEvent(event event) {
 			l.expectRestartCommand()
 		}
 	case event.isProven:
-		l.replica.own.IsUnproven, l.replica.own.IsFromCopies = false, false
+		l.replica.recordBarrier()
 	case event.successor != nil:
 		l.transferLeadership(*event.successor)
 	}

@@ -66,6 +66,16 @@ func (r *replica) isRestartDue(term uint64) bool {
 	return r.restart.dueTerm == term || r.own.IsUnproven && r.restart.term != term
 }
 
+// recordBarrier follows a read barrier, which proves this node. Followers exchange no stamps, so it also forgets
+// which peers had started from copies. One that has done so since then says it again.
+func (r *replica) recordBarrier() {
+	r.own.IsUnproven, r.own.IsFromCopies = false, false
+	for peer, seen := range r.seen {
+		seen.IsFromCopies = false
+		r.seen[peer] = seen
+	}
+}
+
 // isRestartFromCopies returns Restart.IsFromCopies for the command that is due.
 func (r *replica) isRestartFromCopies() bool {
 	for _, seen := range r.seen {

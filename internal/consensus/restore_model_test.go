@@ -43,7 +43,7 @@ func (m *model) runGroup(group ...*modelNode) {
 		}
 		for _, node := range group {
 			if node.hasCommitted(data) && m.random.IntN(4) > 0 {
-				node.replica.own.IsUnproven = false
+				node.replica.recordBarrier()
 				m.flush(node)
 			}
 		}

@@ -31,7 +31,6 @@ var (
 	closeTest       = crashTest{"consensus/disk", "TestPowerLossAfterCloseKeepsLastRecordVerifiable"}
 	replacementTest = crashTest{"consensus/disk", "TestPowerLossDuringReplacementKeepsCopyAndMark"}
 	savedFileTest   = crashTest{"consensus/disk", "TestPowerLossKeepsSavedFile"}
-	identitiesTest  = crashTest{"consensus/disk", "TestPowerLossIsNeverTakenForACopy"}
 	votesTest       = crashTest{"consensus", "TestPowerLossKeepsIdentityAndVotes"}
 	certsTest       = crashTest{"plan/certs", "TestPowerLossLeavesTreeThatCanBeCompleted"}
 	historyTest     = crashTest{"harness/history", "TestPowerLossDropsOnlyTheLastBlocks"}
@@ -48,14 +47,13 @@ var syncSites = map[string]crashTest{
 	"consensus/disk/directory.go OpenSubdirectory SyncDirectory":   recoveryTest,
 	"consensus/disk/directory.go SaveFile SyncDirectory":           savedFileTest,
 	"consensus/disk/directory.go SyncDirectory syncPath":           writesTest,
-	"consensus/disk/directory.go streamFile Sync":                  writesTest,
+	"consensus/disk/directory.go WriteFile Sync":                   writesTest,
 	"consensus/disk/directory.go syncPath Sync":                    writesTest,
 	"consensus/disk/diskv1/database.go openDatabase Options":       writesTest,
 	"consensus/disk/diskv1/database.go openDatabase Sync":          recoveryTest,
 	"consensus/disk/diskv1/database.go openDatabase SyncDirectory": writesTest,
 	"consensus/disk/diskv2/files.go WriteRoot SyncDirectory":       writesTest,
 	"consensus/disk/diskv2/files.go replaceRootFile SyncDirectory": writesTest,
-	"consensus/disk/identities.go RecordIdentities SyncDirectory":  identitiesTest,
 	"consensus/disk/log.go appendOnce syncSegment":                 writesTest,
 	"consensus/disk/log.go close syncSegment":                      closeTest,
 	"consensus/disk/log.go close syncSegment+":                     closeTest,

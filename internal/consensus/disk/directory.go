@@ -1,10 +1,8 @@
 package disk
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -82,34 +80,11 @@ func createEmptyFile(directory, name string) error {
 // WriteFile creates or replaces a file and syncs its contents, but not its directory entry.
 // It then drops the contents from the page cache. If it fails it removes the file.
 func WriteFile(path string, data []byte) error {
-	return streamFile(path, func(output io.Writer) error {
-		_, err := output.Write(data)
-		return err
-	})
-}
-
-// SaveFile durably creates or replaces the file called name in the data directory, which the Store never reads or deletes.
-// It waits on a full disk as AppendLog does, and calls writeContents once for each attempt.
-func (s *Store) SaveFile(name string, writeContents func(io.Writer) error) error {
-	err := s.writeOrWait(func() error {
-		return streamFile(filepath.Join(s.directory, name), func(output io.Writer) error {
-			buffered := bufio.NewWriterSize(output, maxWriteBytes)
-			return errors.Join(writeContents(buffered), buffered.Flush())
-		})
-	})
-	if err != nil {
-		return err
-	}
-	return SyncDirectory(s.directory)
-}
-
-// streamFile is WriteFile for the output of writeContents.
-func streamFile(path string, writeContents func(io.Writer) error) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
-	if err = writeContents(io.NewOffsetWriter(file, 0)); err == nil {
+	if _, err = file.WriteAt(data, 0); err == nil {
 		err = file.Sync()
 		DropCachedPages(file, 0, 0)
 	}
@@ -117,6 +92,22 @@ func streamFile(path string, writeContents func(io.Writer) error) error {
 		_ = os.Remove(path) // err is the more useful error.
 	}
 	return err
+}
+
+// SaveFile atomically and durably creates or replaces the file called name in the data directory.
+// It waits on a full disk as AppendLog does.
+func (s *Store) SaveFile(name string, contents []byte) error {
+	path := filepath.Join(s.directory, name)
+	err := s.writeOrWait(func() error {
+		if err := WriteFile(path+".tmp", contents); err != nil {
+			return err
+		}
+		return os.Rename(path+".tmp", path)
+	})
+	if err != nil {
+		return err
+	}
+	return SyncDirectory(s.directory)
 }
 
 // SyncDirectory makes the entries of directory durable.

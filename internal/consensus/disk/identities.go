@@ -64,17 +64,7 @@ func (s *Store) RecordIdentities() error {
 		return err
 	}
 	record.ID = rand.Uint64() | 1
-	path := filepath.Join(s.directory, IdentitiesName)
-	err = s.writeOrWait(func() error {
-		if err := WriteFile(path+".tmp", s.backend.sealMessage(nil, &record, identitiesSalt)); err != nil {
-			return err
-		}
-		return os.Rename(path+".tmp", path)
-	})
-	if err != nil {
-		return err
-	}
-	if err := SyncDirectory(s.directory); err != nil {
+	if err := s.SaveFile(IdentitiesName, s.backend.sealMessage(nil, &record, identitiesSalt)); err != nil {
 		return err
 	}
 	s.identities = identitiesMatch

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -85,21 +84,20 @@ func TestPowerLossAfterCloseKeepsLastRecordVerifiable(t *testing.T) {
 
 func TestPowerLossKeepsSavedFile(t *testing.T) {
 	crashfs.RunIsolated(t, func() {
-		const name, expected = "saved.jsonl", "contents"
-		for _, backend := range backends {
-			w := startWorkload(t, backend, openStep)
-			testsupport.RequireNoError(t, w.store.SaveFile(name, func(output io.Writer) error {
-				_, err := io.WriteString(output, expected)
-				return err
-			}))
-			point := w.files.GetPoint()
-			crashed := w.files.CutPower(point, crashfs.Loss{})
+		const name = "saved"
+		w := startWorkload(t, backends[1], openStep)
+		defer closeStore(t, w.store)
+		testsupport.RequireNoError(t, w.store.SaveFile(name, []byte("old")))
+		start := w.files.GetPoint()
+		testsupport.RequireNoError(t, w.store.SaveFile(name, []byte("new")))
+		end := w.files.GetPoint()
+		w.files.CheckPowerLosses(start, func(point crashfs.Point, crashed *crashfs.FileSystem) error {
 			actual, err := os.ReadFile(filepath.Join(crashed.GetPath(dataDirectoryName), name))
-			if err = errors.Join(err, w.checkCrash(point, crashed)); err != nil || string(actual) != expected {
-				t.Fatalf("%s the file holds %q, expected %q: %v", crashfs.DescribeLoss(point, crashfs.Loss{}), actual, expected, err)
+			if string(actual) != "new" && (string(actual) != "old" || point == end) {
+				return errors.Join(fmt.Errorf("the file holds %q", actual), err)
 			}
-			closeStore(t, w.store)
-		}
+			return w.checkCrash(point, crashed)
+		})
 	})
 }
 
