@@ -36,8 +36,8 @@ type heldAppends struct {
 	creditBytes int64
 }
 
-func newCatchUpThrottle(clusterSize int) *catchUpThrottle {
-	return &catchUpThrottle{followers: make([]heldAppends, clusterSize+1)}
+func newCatchUpThrottle(tableSize int) *catchUpThrottle {
+	return &catchUpThrottle{followers: make([]heldAppends, tableSize+1)}
 }
 
 // getLagIndex returns the commit index of lagTicks ago.

@@ -24,7 +24,7 @@ func buildReport(t *testing.T, owner nodeID, writes ...logWrite) report {
 			stored.entries, stored.writeTerms = append(stored.entries, entry), append(stored.writeTerms, write.writeTerm)
 		}
 	}
-	storage := newLogStorage(5, func() entryID { return entryID{} })
+	storage := newLogStorage(listIDs(5), func() entryID { return entryID{} })
 	testsupport.RequireNoError(t, storage.load(stored))
 	return newReporter(1, identity{Instance: 1, IsComplete: true, Owner: owner}, storage).getReport()
 }

@@ -10,11 +10,8 @@ package consensus
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/consensus/disk"
@@ -32,12 +29,6 @@ var (
 	// ErrStopped is returned by calls on a node whose Run has returned.
 	ErrStopped = errors.New("the consensus node has stopped")
 )
-
-// Peer is one member of the cluster.
-type Peer struct {
-	Name    string
-	Address string
-}
 
 // Config describes one node.
 type Config struct {
@@ -154,59 +145,3 @@ var defaultTuning = tuning{
 	compactionTicks:    200,
 	readClock:          time.Now,
 }
-
-// nodeID is a member's Raft id: its position in name order, from 1.
-type nodeID uint64
-
-// membership lists the members in name order.
-type membership struct {
-	self  nodeID
-	peers []Peer
-}
-
-func newMembership(self string, peers []Peer) (membership, error) {
-	members := membership{peers: slices.Clone(peers)}
-	slices.SortFunc(members.peers, func(a, b Peer) int { return strings.Compare(a.Name, b.Name) })
-	for index, peer := range members.peers {
-		switch {
-		case peer.Name == "" || peer.Address == "":
-			return membership{}, fmt.Errorf("peer %q at %q needs both a name and an address", peer.Name, peer.Address)
-		case index > 0 && peer.Name == members.peers[index-1].Name:
-			return membership{}, fmt.Errorf("peer name %q is listed twice", peer.Name)
-		case peer.Name == self:
-			members.self = nodeID(index + 1)
-		}
-	}
-	if members.self == 0 {
-		return membership{}, fmt.Errorf("node %q is not among the peers %q", self, members.getNames())
-	}
-	return members, nil
-}
-
-func (m membership) getPeer(id nodeID) Peer { return m.peers[id-1] }
-
-func (m membership) findID(name string) (id nodeID, found bool) {
-	index := slices.IndexFunc(m.peers, func(peer Peer) bool { return peer.Name == name })
-	return nodeID(index + 1), index >= 0
-}
-
-func (m membership) getNames() []string {
-	names := make([]string, len(m.peers))
-	for index, peer := range m.peers {
-		names[index] = peer.Name
-	}
-	return names
-}
-
-// listOthers returns the ids of a cluster of size members, without self.
-func listOthers(self nodeID, size int) []nodeID {
-	var ids []nodeID
-	for id := nodeID(1); id <= nodeID(size); id++ {
-		if id != self {
-			ids = append(ids, id)
-		}
-	}
-	return ids
-}
-
-func getQuorumSize(size int) int { return size/2 + 1 }

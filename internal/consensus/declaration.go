@@ -103,7 +103,7 @@ func (n *Node) DeclareDestroyed(ctx context.Context, request Declaration) error 
 		}
 		declared.members = append(declared.members, member)
 	}
-	if size := len(n.members.peers); size-len(declared.members) < getQuorumSize(size) {
+	if size := n.members.getSize(); size-len(declared.members) < n.members.getQuorumSize() {
 		return fmt.Errorf("no quorum remains without %d of %d members; use %s", len(declared.members), size, RestoreCommand)
 	}
 	for requests := n.declarations; ; requests = nil {

@@ -35,8 +35,8 @@ type delayTable struct {
 	pauseExcess time.Duration
 }
 
-func newDelayTable(clusterSize int) delayTable {
-	return delayTable{delays: make([]time.Duration, clusterSize+1)}
+func newDelayTable(tableSize int) delayTable {
+	return delayTable{delays: make([]time.Duration, tableSize+1)}
 }
 
 // tick returns the second highest of the connected members' delays.

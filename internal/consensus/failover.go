@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -60,8 +62,8 @@ func (r *replica) isInFailover() bool {
 
 // getSuccessionRank returns 0 for the member after the lost leader, 1 for the next, and so on.
 func (r *replica) getSuccessionRank(member nodeID) int {
-	size := len(r.others) + 1
-	return (int(member) - int(r.failover.leader) - 1 + size) % size
+	voters := r.storage.voters
+	return (slices.Index(voters, member) - slices.Index(voters, r.failover.leader) - 1 + len(voters)) % len(voters)
 }
 
 // campaignIfDue lets each rank start two ticks after the previous one, which by then has repeated its request.

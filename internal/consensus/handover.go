@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -25,7 +24,7 @@ var ErrNotTransferred = errors.New("no peer has taken over the leadership")
 // connected peer with a current log and the lowest delay. It returns nil once this node is not the leader, at once on
 // a follower. Commands wait meanwhile, for at most one election timeout.
 func (n *Node) TransferLeadership(ctx context.Context, successor string) error {
-	id := nodeID(slices.Index(n.members.getNames(), successor) + 1)
+	id, _ := n.members.findID(successor)
 	if successor != "" && (id == 0 || id == n.members.self) {
 		return fmt.Errorf("successor %q is not another member of %q", successor, n.members.getNames())
 	}

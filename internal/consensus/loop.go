@@ -99,14 +99,14 @@ func newLoop(n *Node, decision joinDecision, appender *appender, applier *applie
 		applier:       applier,
 		readRounds:    newReadRounds(),
 		leaderRounds:  leaderRounds{window: pacing.Window{Quantum: roundQuantum, MaxDelay: tickInterval}},
-		delays:        newDelayTable(len(n.members.peers)),
+		delays:        newDelayTable(n.members.getTableSize()),
 		commitStall:   newCommitStallDetector(),
 		roundTimer:    time.NewTimer(0),
-		retention:     logRetention{tailBytes: n.tuning.tailBytes, maxBytes: n.retentionLimit, resumeIndexes: make([]uint64, len(n.members.peers))},
-		throttle:      newCatchUpThrottle(len(n.members.peers)),
+		retention:     logRetention{tailBytes: n.tuning.tailBytes, maxBytes: n.retentionLimit, resumeIndexes: make([]uint64, n.members.getTableSize())},
+		throttle:      newCatchUpThrottle(n.members.getTableSize()),
 		fetchRequests: make(chan fetchRequest, 1),
 		floorReached:  make(chan struct{}),
-		sent:          make([]sentMessages, len(n.members.peers)+1),
+		sent:          make([]sentMessages, n.members.getTableSize()+1),
 	}
 	if !replica.isBehind {
 		l.announceFloor()
@@ -319,7 +319,7 @@ func (l *loop) tick(now time.Time) {
 		l.leaderlessTickCount++
 	}
 	status := l.replica.raft.BasicStatus()
-	isNew := l.tickCount < electionTicks && l.node.members.self == 1 && !l.hasKnownLeader
+	isNew := l.tickCount < electionTicks && l.node.members.self == l.node.storage.voters[0] && !l.hasKnownLeader
 	if isNew && status.Lead == raft.None && status.RaftState != raft.StateCandidate {
 		// A pre-vote disturbs no leader, and saves a new cluster the election timeout.
 		_ = l.replica.raft.Campaign() // fails only for proposals
@@ -470,7 +470,7 @@ func (l *loop) publishLeadership(ready raft.Ready) {
 	}
 	l.leader, l.term, l.isLeaderBusy = leader, term, false
 	l.readRounds.restart()
-	l.leaderRounds.inFlight, l.answer, l.delays = nil, followerAnswer{}, newDelayTable(len(l.node.members.peers))
+	l.leaderRounds.inFlight, l.answer, l.delays = nil, followerAnswer{}, newDelayTable(l.node.members.getTableSize())
 	l.commitStall = newCommitStallDetector()
 	l.throttle.dropAll()
 	l.assumeLagAfterAbsence()

@@ -98,7 +98,7 @@ func checkError(err error) {
 }
 
 func (m *model) boot(node *modelNode, contents modelDisk) {
-	node.storage = newLogStorage(len(m.nodes), func() entryID { return entryID{} })
+	node.storage = newLogStorage(listIDs(len(m.nodes)), func() entryID { return entryID{} })
 	checkError(node.storage.load(storedState{term: contents.term, vote: contents.vote, entries: contents.entries}))
 	node.storage.accepted = slices.Clone(contents.accepted)
 	node.reporter = newReporter(bootID(m.generateID()), contents.identity, node.storage)
@@ -138,7 +138,7 @@ func (m *model) join(node *modelNode, peers ...nodeID) {
 			return hasAnswered
 		})
 	}
-	decision, err := decideJoin(node.id, len(m.nodes), node.reporter.getReport(), node.reports, declared)
+	decision, err := decideJoin(node.id, listIDs(len(m.nodes)), node.reporter.getReport(), node.reports, declared)
 	if err != nil {
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,7 +20,7 @@ import (
 // Node is one member of a Raft group. Its methods are safe for concurrent use.
 type Node struct {
 	format  codec.Format
-	members membership
+	members Membership
 	group   raftGroup
 	tuning  tuning
 	logger  *slog.Logger
@@ -97,7 +98,7 @@ func Open(config Config) (*Node, error) {
 	n := &Node{
 		format:  config.Disk.Format(),
 		members: members,
-		group:   raftGroup{Cluster: config.Cluster, MemberCount: uint32(len(members.peers))},
+		group:   raftGroup{Cluster: config.Cluster, MemberCount: uint32(members.getSize())},
 		tuning:  defaultTuning,
 		logger:  config.Logger,
 		disk:    config.Disk,
@@ -141,14 +142,14 @@ func Open(config Config) (*Node, error) {
 	}
 	n.hasObsoleteLog, n.lacksLog, n.storedCommitIndex = stored.hasObsoleteLog, stored.lacksLog, stored.commitIndex
 	n.checkpoints = newCheckpointStore(n.disk, stored.checkpoint)
-	n.storage = newLogStorage(len(members.peers), n.checkpoints.getID)
+	n.storage = newLogStorage(members.listIDs(), n.checkpoints.getID)
 	if err := n.storage.load(stored); err != nil {
 		return nil, fmt.Errorf("load the log of node %s: %w", config.Node, err)
 	}
 	n.reporter = newReporter(bootID(generateID()), stored.identity, n.storage)
 	n.reporter.addDeclarations(stored.declarations)
 	n.clocks = newClockTable(n.tuning.readClock)
-	n.incarnations = newIncarnationTable(members.self, len(members.peers), time.Now())
+	n.incarnations = newIncarnationTable(members.self, members.getTableSize(), time.Now())
 	n.transport = newTransport(n, config)
 	n.proposals = newProposalQueue(n.inbox.wake)
 	n.reads = newReadQueue(n.inbox.wake)
@@ -256,11 +257,12 @@ func (n *Node) GetState() State {
 // ListConnectedPeers returns the sorted names of the peers that have sent something on an open connection within a second.
 func (n *Node) ListConnectedPeers() []string {
 	var names []string
-	for _, peer := range listOthers(n.members.self, len(n.members.peers)) {
+	for _, peer := range n.members.listOthers() {
 		if n.transport.isConnected(peer) {
 			names = append(names, n.members.getPeer(peer).Name)
 		}
 	}
+	slices.Sort(names)
 	return names
 }
 

@@ -324,9 +324,9 @@ func TestHandshakeRefusesMismatchedPeer(t *testing.T) {
 
 func TestMembershipIsValidated(t *testing.T) {
 	for expected, peers := range map[string][]Peer{
-		"not among the peers": {{"n2", "b"}},
-		"listed twice":        {{"n1", "a"}, {"n1", "b"}},
-		"needs both":          {{"n1", ""}},
+		"not among the peers": {{Name: "n2", Address: "b"}},
+		"listed twice":        {{Name: "n1", Address: "a"}, {Name: "n1", Address: "b"}},
+		"needs both":          {{Name: "n1", Address: ""}},
 	} {
 		if _, err := newMembership("n1", peers); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("peers %v gave error %v, expected %q", peers, err, expected)

@@ -117,7 +117,7 @@ func (n *Node) waitForFloor(ctx context.Context, floorReached <-chan struct{}) e
 // from its own. So such a node probes first, and polls only if that would let it join, and no peer of another instance.
 // Only the poll proves anything.
 func (n *Node) pollPeers(ctx context.Context, declared declaration) pollResult {
-	peers, own := listOthers(n.members.self, len(n.members.peers)), n.reporter.getReport()
+	peers, own := n.members.listOthers(), n.reporter.getReport()
 	if own.Identity.Instance != 0 {
 		return n.decideFromReports(n.collectReports(ctx, peers, false), declared)
 	}
@@ -166,7 +166,7 @@ func (n *Node) collectReports(ctx context.Context, peers []nodeID, isProbe bool)
 }
 
 func (n *Node) decideFromReports(reports map[nodeID]report, declared declaration) (result pollResult) {
-	for _, peer := range listOthers(n.members.self, len(n.members.peers)) {
+	for _, peer := range n.members.listOthers() {
 		_, hasAnswered := reports[peer]
 		name, isDeclared := n.members.getPeer(peer).Name, slices.Contains(declared.members, peer)
 		if hasAnswered && isDeclared {
@@ -175,8 +175,9 @@ func (n *Node) decideFromReports(reports map[nodeID]report, declared declaration
 			result.missing = append(result.missing, name)
 		}
 	}
-	result.decision, result.err = decideJoin(n.members.self, len(n.members.peers), n.reporter.getReport(), reports, declared)
+	result.decision, result.err = decideJoin(n.members.self, n.members.listIDs(), n.reporter.getReport(), reports, declared)
 	result.decision.isUnproven = result.decision.isUnproven && n.newRestartCommand != nil
+	slices.Sort(result.missing)
 	if errors.Is(result.err, errNeedsRestore) {
 		result.err = fmt.Errorf("%w; %s", result.err, DescribeRestore(n.acceptsCopies))
 	}

@@ -93,10 +93,10 @@ func FuzzEnvelope(f *testing.F) {
 
 // FuzzHandshake checks that only a member of the cluster is welcomed.
 func FuzzHandshake(f *testing.F) {
-	members, err := newMembership("n1", []Peer{{"n1", "a"}, {"n2", "b"}})
+	members, err := newMembership("n1", []Peer{{Name: "n1", Address: "a"}, {Name: "n2", Address: "b"}})
 	testsupport.RequireNoError(f, err)
 	node := &Node{members: members, logger: slog.Default(), disk: &disk.Store{}}
-	node.reporter = newReporter(1, identity{}, newLogStorage(2, func() entryID { return entryID{} }))
+	node.reporter = newReporter(1, identity{}, newLogStorage(listIDs(2), func() entryID { return entryID{} }))
 	node.incarnations = newIncarnationTable(1, 2, time.Unix(0, 1))
 	acceptor := newTransport(node, Config{Cluster: "test"})
 	for _, isV1 := range []bool{true, false} {

@@ -89,12 +89,13 @@ var (
 )
 
 // decideJoin decides from the answers to one poll whether node self, which has
-// the report own, can join its cluster of size members.
+// the report own, can join the cluster of members, which are in ascending order.
 //
 // No disk is trusted to be current, and a committed entry must survive while one disk holds it. So the floor must cover
 // either every disk, or enough peers that can vouch to intersect every quorum. Nothing less suffices: the members that
 // cannot vouch are then a quorum, which may have committed an entry that only a silent one of them still holds.
-func decideJoin(self nodeID, size int, own report, answers map[nodeID]report, declared declaration) (joinDecision, error) {
+func decideJoin(self nodeID, members []nodeID, own report, answers map[nodeID]report, declared declaration) (joinDecision, error) {
+	size := len(members)
 	if size == 1 && own.Identity.IsDamaged {
 		return joinDecision{}, errOnlyCopyDamaged
 	}
@@ -143,7 +144,7 @@ func decideJoin(self nodeID, size int, own report, answers map[nodeID]report, de
 	case voucherCount >= requiredCount, missingCount == 0 && completeCount >= requiredCount:
 		// The complete disks intersect every quorum, so no committed entry is known to be lost.
 		return decision, nil
-	case decision.isCreation && (instance != 0 || self == 1):
+	case decision.isCreation && (instance != 0 || self == members[0]):
 		// No disk holds any entry. The first node draws the instance id.
 		decision.identity.IsComplete = true
 		return decision, nil

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -117,13 +118,13 @@ func newReplica(self nodeID, storage *logStorage, own stamp, decision joinDecisi
 		raft:         rawNode,
 		storage:      storage,
 		self:         self,
-		others:       listOthers(self, storage.clusterSize),
+		others:       excludeID(storage.voters, self),
 		own:          own,
 		seen:         map[nodeID]stamp{},
 		floor:        decision.floor,
 		isBehind:     true,
 		isIncomplete: !decision.identity.IsComplete,
-		liveness:     liveness{detectors: make([]failureDetector, storage.clusterSize+1)},
+		liveness:     liveness{detectors: make([]failureDetector, slices.Max(storage.voters)+1)},
 		grants:       map[nodeID]*raftpb.Message{},
 		getClockTerm: getClockTerm,
 	}
@@ -210,15 +211,13 @@ func (r *replica) resetProgress() {
 	change := func(kind raftpb.ConfChangeType, id nodeID) {
 		r.raft.ApplyConfChange(&raftpb.ConfChange{Type: kind.Enum(), NodeId: new(uint64(id))})
 	}
-	change(raftpb.ConfChangeAddNode, r.getPlaceholderID())
+	change(raftpb.ConfChangeAddNode, placeholderID)
 	for _, peer := range r.others {
 		change(raftpb.ConfChangeRemoveNode, peer)
 		change(raftpb.ConfChangeAddNode, peer)
 	}
-	change(raftpb.ConfChangeRemoveNode, r.getPlaceholderID())
+	change(raftpb.ConfChangeRemoveNode, placeholderID)
 }
-
-func (r *replica) getPlaceholderID() nodeID { return nodeID(len(r.others) + 2) }
 
 // stepPeer delivers a peer's message, whose stamp had the given echo.
 func (r *replica) stepPeer(message *raftpb.Message, echo uint64) {
@@ -336,5 +335,5 @@ func (r *replica) admitOutgoing(message *raftpb.Message) bool {
 		}
 		r.voteRequests = append(r.voteRequests, message)
 	}
-	return nodeID(message.GetTo()) != r.getPlaceholderID()
+	return nodeID(message.GetTo()) != placeholderID
 }

@@ -64,7 +64,7 @@ func (s *logSizes) findIndexWithin(maxBytes int64) uint64 {
 type logRetention struct {
 	tailBytes, maxBytes int64
 	sizes               logSizes
-	// resumeIndexes holds, in name order, the index after which each member needs the log.
+	// resumeIndexes holds, at nodeID-1, the index after which each member needs the log.
 	// The leader maintains it, and copies it to the followers in heartbeats.
 	resumeIndexes []uint64
 }
@@ -85,8 +85,9 @@ func (r *logRetention) trim(storage *logStorage, appliedIndex uint64, current *s
 	tailIndex := max(r.sizes.findIndexWithin(r.tailBytes), appliedIndex-min(appliedIndex, maxTailEntries))
 	limitIndex, costIndex := r.sizes.findIndexWithin(r.maxBytes), r.sizes.findIndexWithin(checkpointCostFactor*current.byteCount)
 	trimIndex := min(tailIndex, current.id.Index)
-	for position, index := range r.resumeIndexes {
-		if index >= max(limitIndex, costIndex) || index >= r.sizes.baseIndex && isConnected(nodeID(position+1)) {
+	for _, member := range storage.voters {
+		index := r.resumeIndexes[member-1]
+		if index >= max(limitIndex, costIndex) || index >= r.sizes.baseIndex && isConnected(member) {
 			trimIndex = min(trimIndex, max(index, limitIndex))
 		}
 	}

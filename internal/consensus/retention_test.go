@@ -41,7 +41,7 @@ func TestRetentionTrim(t *testing.T) {
 		"drops an absent member's costlier log":     {100, 100, 50, 48, false, 91},
 		"drops an absent member's log at the limit": {100, 100, 39, 1000, false, 91},
 	} {
-		storage := newLogStorage(1, nil)
+		storage := newLogStorage(listIDs(1), nil)
 		appendEmptyEntries(t, storage, 100)
 		retention := logRetention{tailBytes: 10 * entryOverheadBytes, maxBytes: 60 * entryOverheadBytes, resumeIndexes: []uint64{testCase.resumeIndex}}
 		current := newSavedCheckpoint(testCase.checkpoint, testCase.checkpointCost*entryOverheadBytes/checkpointCostFactor)
@@ -53,7 +53,7 @@ func TestRetentionTrim(t *testing.T) {
 }
 
 func TestRetentionForgetsAMemberThatTheLogNoLongerReaches(t *testing.T) {
-	storage := newLogStorage(1, nil)
+	storage := newLogStorage(listIDs(1), nil)
 	retention := logRetention{tailBytes: 10 * entryOverheadBytes, maxBytes: 60 * entryOverheadBytes, resumeIndexes: []uint64{20}}
 	for _, step := range []struct{ snapshotIndex, applied, expectedFirstIndex uint64 }{
 		{0, 70, 21}, {0, 90, 31}, {0, 100, 91}, {500, 100, 501}, {0, 530, 521},
@@ -79,7 +79,7 @@ func TestRetentionLimitFollowsMemory(t *testing.T) {
 
 func TestSnapshotOfferNamesTheRetainedIndexNotTheNewestCheckpoint(t *testing.T) {
 	retained, newest := entryID{Term: 2, Index: 57}, entryID{Term: 2, Index: 81}
-	storage := newLogStorage(3, func() entryID { return newest })
+	storage := newLogStorage(listIDs(3), func() entryID { return newest })
 	appendEmptyEntries(t, storage, 100)
 	retention := logRetention{maxBytes: maxRetainedBytes, resumeIndexes: []uint64{retained.Index}}
 	retention.trim(storage, 100, newSavedCheckpoint(newest.Index, 0), func(nodeID) bool { return true })

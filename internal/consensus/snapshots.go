@@ -62,7 +62,7 @@ func (l *loop) stepFetchedSnapshot() {
 		// entries. Only a leader of sourceTerm or later is sure to hold them.
 		return
 	}
-	offer.Snapshot = newSnapshot(fetched.id, len(l.node.members.peers))
+	offer.Snapshot = newSnapshot(fetched.id, l.node.storage.voters)
 	l.replica.step(offer)
 	l.flush()
 }

@@ -38,16 +38,16 @@ func getSnapshotID(snapshot *raftpb.Snapshot) entryID {
 	return entryID{Term: snapshot.GetMetadata().GetTerm(), Index: snapshot.GetMetadata().GetIndex()}
 }
 
-func newConfState(clusterSize int) *raftpb.ConfState {
+func newConfState(voters []nodeID) *raftpb.ConfState {
 	state := &raftpb.ConfState{AutoLeave: new(false)}
-	for id := range clusterSize {
-		state.Voters = append(state.Voters, uint64(id+1))
+	for _, id := range voters {
+		state.Voters = append(state.Voters, uint64(id))
 	}
 	return state
 }
 
-func newSnapshot(id entryID, clusterSize int) *raftpb.Snapshot {
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Term: &id.Term, Index: &id.Index, ConfState: newConfState(clusterSize)}}
+func newSnapshot(id entryID, voters []nodeID) *raftpb.Snapshot {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Term: &id.Term, Index: &id.Index, ConfState: newConfState(voters)}}
 }
 
 // logStorage is the log in memory, which may be ahead of the disk, and the position
@@ -57,7 +57,8 @@ func newSnapshot(id entryID, clusterSize int) *raftpb.Snapshot {
 // the appender installs a snapshot.
 type logStorage struct {
 	*raft.MemoryStorage
-	clusterSize     int
+	// voters is Membership.listIDs.
+	voters          []nodeID
 	getCheckpointID func() entryID
 
 	mutex sync.Mutex
@@ -68,8 +69,8 @@ type logStorage struct {
 	accepted []entryID
 }
 
-func newLogStorage(clusterSize int, getCheckpointID func() entryID) *logStorage {
-	return &logStorage{MemoryStorage: raft.NewMemoryStorage(), clusterSize: clusterSize, getCheckpointID: getCheckpointID}
+func newLogStorage(voters []nodeID, getCheckpointID func() entryID) *logStorage {
+	return &logStorage{MemoryStorage: raft.NewMemoryStorage(), voters: voters, getCheckpointID: getCheckpointID}
 }
 
 // load fills an empty storage.
@@ -108,7 +109,7 @@ func (s *logStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	state := &raftpb.HardState{Term: new(s.term), Vote: new(s.vote), Commit: new(s.getCheckpointID().Index)}
-	return state, newConfState(s.clusterSize), nil
+	return state, newConfState(s.voters), nil
 }
 
 // Snapshot names the entry before FirstIndex: the log continues any checkpoint at or
@@ -120,7 +121,7 @@ func (s *logStorage) Snapshot() (*raftpb.Snapshot, error) {
 	if err != nil || firstIndex == 1 {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
-	return newSnapshot(entryID{Term: term, Index: firstIndex - 1}, s.clusterSize), nil
+	return newSnapshot(entryID{Term: term, Index: firstIndex - 1}, s.voters), nil
 }
 
 // getPosition returns the durable term and the last durable entry.
@@ -155,7 +156,7 @@ func (s *logStorage) appendEntries(entries []*raftpb.Entry) error {
 // resetTo drops all entries; the log continues after id.
 func (s *logStorage) resetTo(id entryID) error {
 	s.setDurableEnd(id)
-	return s.ApplySnapshot(newSnapshot(id, s.clusterSize))
+	return s.ApplySnapshot(newSnapshot(id, s.voters))
 }
 
 // dropAll empties the log. It may be called only before Raft has started.

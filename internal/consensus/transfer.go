@@ -32,7 +32,7 @@ type fetchedCheckpoint struct {
 // fetchCheckpoint tries each peer once: the followers in random order, and then the leader,
 // whose network and disk every write needs. Its results are those of fetchCheckpointFrom.
 func (n *Node) fetchCheckpoint(ctx context.Context, request fetchRequest) (*fetchedCheckpoint, error) {
-	sources := listOthers(n.members.self, len(n.members.peers))
+	sources := n.members.listOthers()
 	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
 	if position := slices.Index(sources, request.leader); position >= 0 {
 		sources = append(slices.Delete(sources, position, position+1), request.leader)

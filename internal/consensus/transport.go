@@ -56,7 +56,7 @@ func newTransport(n *Node, config Config) *transport {
 
 		peerRefusalLogs: map[nodeID]*rate.Sometimes{},
 	}
-	for _, peer := range listOthers(n.members.self, len(n.members.peers)) {
+	for _, peer := range n.members.listOthers() {
 		t.peerRefusalLogs[peer] = &rate.Sometimes{Interval: waitLogInterval}
 		for _, key := range []linkKey{{peer, purposeControl}, {peer, purposeData}} {
 			t.links[key] = newLink(t, key)
@@ -75,7 +75,8 @@ func (t *transport) startLinks(ctx context.Context, group *errgroup.Group) {
 
 // isConnected reports whether member is this node, or has an open connection that has not fallen silent.
 func (t *transport) isConnected(member nodeID) bool {
-	return member == t.node.members.self || t.links[linkKey{member, purposeControl}].isConnected()
+	control, isPeer := t.links[linkKey{member, purposeControl}]
+	return member == t.node.members.self || isPeer && control.isConnected()
 }
 
 // isGone reports whether peer has closed its connections, and has refused or reset a new one. A closed
