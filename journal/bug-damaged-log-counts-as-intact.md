@@ -1,5 +1,7 @@
 # A disk that had lost entries counted as intact
 
+Superseded: [a restarted quorum now waits for every member](wait-for-every-member.md).
+
 A model tester of consensus deleted the log files of two nodes, and a model reviewer flipped one bit in their last records. With the third holder away,
 each lost an acknowledged write. [library-assumptions.md](library-assumptions.md) had admitted that a damaged bbolt meta page undoes a commit.
 

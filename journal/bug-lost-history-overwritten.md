@@ -1,5 +1,7 @@
 # A node that missed a restore erased the only copy
 
+Superseded: [a restarted quorum now waits for every member](wait-for-every-member.md).
+
 A model tester of consensus kept one node cut off until the restored cluster had trimmed its log. The node installed a checkpoint over the lost writes. A node that did exit erased them at its next start.
 
 ## Cause

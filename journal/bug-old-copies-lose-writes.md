@@ -1,4 +1,6 @@
-# Two old copies of disks lose acknowledged writes (open)
+# Two old copies of disks lose acknowledged writes
+
+Superseded: [a restarted quorum now waits for every member](wait-for-every-member.md).
 
 **Found by** a model tester of consensus. [The loss is now recorded](bug-lowered-floor-not-recorded.md), so no revision is reused.
 

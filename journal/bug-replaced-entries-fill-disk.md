@@ -1,4 +1,6 @@
-# The files of replaced entries have no bound (open)
+# The files of replaced entries have no bound
+
+Superseded: [a restarted quorum now waits for every member](wait-for-every-member.md).
 
 **Found by** a model tester of [the fix that introduced them](bug-lost-history-overwritten.md).
 
