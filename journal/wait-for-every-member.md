@@ -56,7 +56,7 @@ The model now restarts any number of nodes with old disks, provided that each co
 Before the change, `TestWriteSurvivesWhileOneDiskHoldsIt` lost its write, and `TestUncommittedEntriesLeaveNoFiles` found a file.
 Without the check of the table, the member in `TestDeclaredMemberReturnsOnlyWithAnEmptyDisk` never exits.
 
-Six tests started a quorum without one member. Five now have a stand-in that answers only polls, and one declares the member.
+Five tests started a quorum without one member. Four now have a stand-in that answers only polls, and one declares the member.
 
 ## What remains
 
