@@ -48,12 +48,7 @@ func newV1Frontend(options nodeOptions, listener net.Listener, node *store.Node,
 	service := forwarding.New(forwarding.Config{
 		Cluster: kv.ClusterName(options.cluster), Node: node, Stored: stored, Logger: logger,
 		Dial: credentials.WrapDialer(network.NewDialer(network.ClassLink), certs.GetBridge(credentials.GetIdentity().Site, "")),
-		Save: func(contents []byte) error {
-			return diskStore.SaveFile(forwarding.FileName, func(output io.Writer) error {
-				_, err := output.Write(contents)
-				return err
-			})
-		},
+		Save: func(contents []byte) error { return diskStore.SaveFile(forwarding.FileName, contents) },
 	})
 	return &v1Frontend{options: options, listener: listener, node: node, service: service}, nil
 }
