@@ -155,6 +155,26 @@ func TestShutdownOfNpmKeepalivesCountsAsNoHostFailure(t *testing.T) {
 	requireEqual(t, "status code", status.Code(err), codes.FailedPrecondition)
 }
 
+// The npm package would repeat a write whose connection closes without an answer.
+func TestShutdownAnswersAWriteThatIsStillInProgress(t *testing.T) {
+	t.Parallel()
+	service, listener, table := &failingService{getError: waitForContextError}, listenOnLoopback(t), &etcdconn.Table{}
+	backend := wireserver.Backend{EtcdClients: table, RegisterGRPC: func(server *grpc.Server) { etcdapi.Register(server, service, newMember()) }}
+	signalContext, sendSignal := context.WithCancel(t.Context())
+	defer sendSignal()
+	serveContext, stopServing := table.NewServeContext(signalContext)
+	defer stopServing()
+	runUntilCleanup(t, func(context.Context) error { return wireserver.Serve(serveContext, codec.V1, listener, backend) })
+	client, result := pb.NewKVClient(connectNpm(t, listener.Addr().String())), make(chan error, 1)
+	go func() {
+		_, err := client.Put(t.Context(), &pb.PutRequest{Key: []byte("k")})
+		result <- err
+	}()
+	testsupport.WaitUntil(t, testTimeout, "the put arrives", func() bool { return service.requestCount.Load() > 0 })
+	sendSignal()
+	requireEqual(t, "status code", status.Code(<-result), codes.FailedPrecondition)
+}
+
 // shortLeaseService renews every lease for 5 s.
 type shortLeaseService struct{ kv.Service }
 

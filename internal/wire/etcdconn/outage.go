@@ -56,6 +56,7 @@ type outageAction struct {
 }
 
 // CancelInOutage calls cancel if an outage reaches timeout, which is at least OutageTimeout, before stop is called.
+// It also does just before a server that stops closes the connection.
 // It takes no goroutine or timer, because an overloaded server has thousands of waiting calls.
 func (c *Call) CancelInOutage(timeout time.Duration, cancel context.CancelFunc) (stop func()) {
 	c.table.waitingCalls.Store(c, outageAction{timeout, cancel})

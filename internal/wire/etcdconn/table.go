@@ -23,6 +23,8 @@ const (
 	goAwayDelay = 100 * time.Millisecond
 	// shutdownTimeout bounds the wait for clients to finish their calls and leave.
 	shutdownTimeout = 6 * time.Second
+	// Calls that still wait at abandonTimeout get an error, because npm repeats a write whose connection just closes.
+	abandonTimeout = shutdownTimeout - time.Second
 	// circuitBreakerPeriod is for how long the npm package avoids a host after three failures.
 	circuitBreakerPeriod = 5 * time.Second
 	// maxListedAddressCount bounds Status.UnmanagedClients.
@@ -149,7 +151,12 @@ func (t *Table) CloseConnections(ctx context.Context) {
 	t.scheduleCloses()
 	ctx, cancel := context.WithTimeout(ctx, shutdownTimeout)
 	defer cancel()
-	for ctx.Err() == nil && t.countConnections() > 0 {
+	for start := time.Now(); ctx.Err() == nil && t.countConnections() > 0; {
+		if time.Since(start) >= abandonTimeout {
+			for _, action := range t.waitingCalls.Range {
+				action.(outageAction).cancel()
+			}
+		}
 		wakeup.Sleep(ctx, checkInterval)
 	}
 }
