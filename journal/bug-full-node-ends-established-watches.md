@@ -23,3 +23,5 @@ So does a library watch whose start revision is still in the future, as a model 
 
 **Test.** `TestFullNodeRefusesOnlyNewWatches` in `internal/watch`, whose last step is expected to fail. So are the three tests of
 `internal/wire/etcdapi/full_node_known_issues_test.go`, where real clients and a gateway meet a node whose limit is simulated.
+
+A gateway's watch no longer waits: it [ends as compacted](stock-refusal.md).

@@ -23,3 +23,5 @@ their client finds no server, which tells an outage of the site, where refusals 
 **Cost.** In an outage only the memory budget bounds a connection's calls, and a client's backlog reaches the server at once.
 
 **Test.** `TestSentWritesLeaveAStreamForKeepalives` and `TestBusyServerHoldsTheCallsOfAClientThatRetriesStreams`.
+
+**Superseded** by [stock-refusal.md](stock-refusal.md).

@@ -27,3 +27,5 @@ The server sees the same calls and streams as from one client in an outage of th
 the client cannot reach, blocks a keepalive as it does with etcd.
 
 **Test.** `TestNpmProbeIsNotHeld`, `TestConcurrentNpmProbesAreNotHeld`, `TestOnlyAnUnprovenLastArrivalMayBeAProbe` and `TestGatewayThatStartsIsolatedClosesConnections`.
+
+**Superseded** by [stock-refusal.md](stock-refusal.md).

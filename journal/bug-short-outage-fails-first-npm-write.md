@@ -20,3 +20,5 @@ If none is answered, the write is refused without effect at the same 3 s, and np
 A paused quorum looks like the far side of a partition. A status after which npm repeats the write could execute it twice. An unknown outcome is the lesser harm than a second lock holder.
 
 **Test.** `TestFirstNpmWriteIsNotSentIntoAnUnnoticedOutage`. `TestKnownIssueShortOutageFailsTheFirstNpmWrite` is an expected failure.
+
+**Superseded** by [stock-refusal.md](stock-refusal.md).

@@ -14,3 +14,5 @@ An outage of the site of over 30 s still lasts up to 5 s longer for an npm clien
 
 **Test.** `TestNpmKeepalivesAndCallsLeaveAServerWithAnOutage`.
 `TestKnownIssueLongOutageOpensTheCircuitBreakerOfAnNpmLeaseHolder`, an expected failure, shows the refusals from 30 s.
+
+**Superseded** by [stock-refusal.md](stock-refusal.md).

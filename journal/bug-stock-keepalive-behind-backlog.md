@@ -9,3 +9,5 @@
 **Still open.** The client must open such a stream for its first lease, and after its server has failed.
 
 **Test.** `TestKnownIssueFirstKeepaliveWaitsBehindItsClientsBacklog` is an expected failure.
+
+**Superseded** by [stock-call-shedding.md](stock-call-shedding.md).

@@ -104,3 +104,5 @@ The [gate](etcd-retire-gate.md#client-churn) explains the refusals, and [other-s
 ## Size
 
 `gateway` grew from 560 to 607 product lines, and `grpcbudget` from 289 to 455, with three tuning constants. `etcdapi` stayed at about 1,340.
+
+**Superseded** by [stock-call-shedding.md](stock-call-shedding.md).
