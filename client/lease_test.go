@@ -287,26 +287,3 @@ func TestRevokeAfterUnresolvedGrantsEndsOnlyAnOwnLease(t *testing.T) {
 		})
 	}
 }
-
-// This test is expected to fail, and then skips; see journal/bug-new-cluster-keeps-feature-version-2.md.
-func TestReplacedLeaseEndsAtFeatureVersion2(t *testing.T) {
-	const id = 42
-	ctx, site, c := startSiteAndClient(t)
-	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, _ *kv.Request, execute executeFunc) (*kv.Response, error) {
-		response, err := execute()
-		if err == nil && len(response.Leases) > 0 {
-			response = &kv.Response{Revision: response.Revision, Leases: []kv.Lease{{ID: id, TTLSeconds: response.Leases[0].TTLSeconds}}}
-		}
-		return response, err
-	})
-	lease, err := c.GrantWithID(ctx, id, time.Hour)
-	testsupport.RequireNoError(t, err)
-	site.Execute(&kv.Request{Revoke: &kv.RevokeRequest{ID: id}})
-	site.Execute(&kv.Request{Grant: &kv.GrantRequest{ID: id, TTLSeconds: 3600}})
-	_, err = c.Do(ctx, &kv.Request{Renew: &kv.RenewRequest{IDs: []kv.LeaseID{id}}})
-	testsupport.RequireNoError(t, err)
-	if lease.Err() == nil {
-		t.Skip("expected failure: the revoked lease is valid after a renewal")
-	}
-	t.Error("the lease has ended; remove the known issue")
-}

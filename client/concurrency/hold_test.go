@@ -12,6 +12,7 @@ import (
 	"github.com/zorvanne/cutover/client/concurrency"
 	"github.com/zorvanne/cutover/client/internal/clienttest"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func (f fixture) receiveError(result <-chan error) error {
@@ -66,7 +67,6 @@ func TestHoldEndsWithItsKey(t *testing.T) {
 	}
 }
 
-// This test is expected to fail, and then skips; see journal/bug-lock-outlives-restore.md.
 func TestHoldWithALostKeyEndsBeforeTheNextBegins(t *testing.T) {
 	f := newFixture(t)
 	first, second := concurrency.NewLock(f.grantLease(time.Hour), "name"), concurrency.NewLock(f.grantLease(time.Hour), "name")
@@ -75,10 +75,8 @@ func TestHoldWithALostKeyEndsBeforeTheNextBegins(t *testing.T) {
 	f.requireRevision(first.TryLock(f.ctx))
 	f.site.Execute(&kv.Request{Op: kv.Op{Delete: &kv.DeleteRequest{Keys: kv.SingleKey(first.GetKey())}}})
 	f.requireRevision(second.TryLock(f.ctx))
-	if first.Err() == nil {
-		t.Skip("expected failure: a holder that receives nothing about its key keeps its hold")
-	}
-	t.Error("the first hold has ended; remove the known issue")
+	testsupport.ExpectFailure(t, "bug-lock-outlives-restore", first.Err() == nil,
+		"a holder that receives nothing about its key keeps its hold")
 }
 
 func TestAcquisitionRepeatsAfterADiscardedReply(t *testing.T) {

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/base/version"
+	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
@@ -50,6 +52,40 @@ func TestParkedSessionResumesForProgressHeartbeatAndClose(t *testing.T) {
 		}
 		if err == nil && update.Notice == nil && update.IsPeriodic != step.isPeriodic {
 			t.Fatalf("the update after %s has IsPeriodic %t", step.name, update.IsPeriodic)
+		}
+	}
+}
+
+func TestMultiplexedSessionGetsProgressFromItsConnection(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "source", codec.V2, false)
+	ctx := c.newContext()
+	multiplexer, err := wire.DialMultiplexer(ctx, codec.V2, c.address.Endpoints[0], nil)
+	testsupport.RequireNoError(t, err)
+	defer multiplexer.Close()
+	openSession := func(isActive bool) *wire.Connection {
+		session, err := multiplexer.OpenSession(kv.Hello{Client: 1}, version.Current)
+		testsupport.RequireNoError(t, err)
+		testsupport.RequireNoError(t, session.Send(&kv.SessionMessage{Report: &kv.Report{Active: isActive}}))
+		return session
+	}
+	idle, active := openSession(false), openSession(true)
+	// Three rounds outlast the heartbeat interval of an idle session that has a connection to itself.
+	for range 3 {
+		response, err := active.Do(ctx, newPut("key", "value"))
+		testsupport.RequireNoError(t, err)
+		for update := new(kv.Update); update.Progress < response.Revision; {
+			update, err = active.Receive(ctx)
+			testsupport.RequireNoError(t, err)
+		}
+	}
+	for {
+		update, err := idle.ReceiveOrPark(func() {})
+		if testsupport.RequireNoError(t, err); update == nil {
+			return
+		}
+		if update.Notice == nil {
+			t.Errorf("the idle session received %+v, expected only notices", update)
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/flow/budget"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/wire"
@@ -155,6 +156,39 @@ func TestFailureEndsOnlyItsSession(t *testing.T) {
 		_, err = multiplexer.OpenSession(kv.Hello{}, version.Current)
 		requireCode(t, err, kv.CodeUnavailable)
 	})
+}
+
+func TestEvictionEndsOnlyItsSession(t *testing.T) {
+	runForFormats(t, func(t *testing.T, format codec.Format) {
+		budgets, service := budget.NewSet(budget.Limits{1 << 20, poolBytes, poolBytes}), newMockService()
+		address := startServer(t, format, wireserver.Backend{Service: service, Budgets: budgets}).address
+		multiplexer := dialMultiplexer(t, format, address, nil)
+		other, evicted := openMultiplexedSession(t, multiplexer, kv.Hello{}), openMultiplexedSession(t, multiplexer, kv.Hello{})
+		// A session message is never refused, so this one takes the pool of requests past twice its size.
+		attach := []kv.WatchRequest{{Keys: kv.KeyRange{Key: newPattern(3<<20, 0)}}}
+		testsupport.RequireNoError(t, evicted.Send(&kv.SessionMessage{Attach: attach}))
+		receiveValue(t, evicted.Done())
+		requireErrorText(t, evicted.Err(), "memory budget")
+		requireEcho(t, other, newPattern(100_000, 0))
+		waitUntilUnused(t, budgets.Clients)
+	})
+}
+
+func TestClosedSessionsLeaveTheLimitOfTheirConnection(t *testing.T) {
+	address := startServer(t, codec.V2, wireserver.Backend{Service: new(tickedService)}).address
+	multiplexer := dialMultiplexer(t, codec.V2, address, nil)
+	var session *wire.Connection
+	for range mux.MaxSessionCount {
+		session = openMultiplexedSession(t, multiplexer, kv.Hello{})
+	}
+	_, err := multiplexer.OpenSession(kv.Hello{}, version.Current)
+	requireCode(t, err, kv.CodeLimitExceeded)
+	session.Close()
+	testsupport.WaitUntil(t, testTimeout, "the server has confirmed the close", func() bool {
+		session, err = multiplexer.OpenSession(kv.Hello{}, version.Current)
+		return err == nil
+	})
+	requireEcho(t, session, []byte("value"))
 }
 
 func TestOnlyAGatewayPassesAnIdentity(t *testing.T) {

@@ -125,3 +125,32 @@ func FuzzAssembler(f *testing.F) {
 		}
 	})
 }
+
+func TestDroppedSessionKeepsOnlyItsStartedTransferAndItsClose(t *testing.T) {
+	var completed []Header
+	outgoing := scheduler{fragmentBytes: MaxFragmentBytes, appendFrame: func(batch []byte, frame Frame) []byte {
+		if frame.Remaining == 0 {
+			completed = append(completed, frame.Header)
+		}
+		return append(batch, frame.Payload...)
+	}}
+	addMessage := func(header Header, size int) Header {
+		next := newTestMessage(0, size, 0, false)
+		next.Header = header
+		outgoing.addMessage(next)
+		return header
+	}
+	// The first batch has one fragment, of the second transfer. The close waits behind the first.
+	addMessage(Header{Type: FrameSession, Session: 1}, 3*MaxFragmentBytes)
+	started := addMessage(Header{Type: FrameReply, Session: 1, ID: 1}, 3*MaxFragmentBytes)
+	closing := addMessage(Header{Type: FrameClose, Session: 1}, 10)
+	outgoing.fillBatch(nil)
+	addMessage(Header{Type: FrameReply, Session: 1, ID: 2}, 10)
+	other := addMessage(Header{Type: FrameSession, Session: 2}, 10)
+	for outgoing.dropSession(1); !outgoing.isEmpty(); {
+		outgoing.fillBatch(nil)
+	}
+	if expected := []Header{started, closing, other}; !slices.Equal(completed, expected) || outgoing.queuedBytes != 0 {
+		t.Errorf("the messages are %+v with %d bytes left; expected %+v and none", completed, outgoing.queuedBytes, expected)
+	}
+}

@@ -2,6 +2,7 @@ package wirev2
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 
 	"github.com/zorvanne/cutover/internal/network/socket"
@@ -30,4 +31,15 @@ func FuzzReadFrame(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestSessionFollowsTheMethod(t *testing.T) {
+	frame := exampleFrame
+	frame.Session = 0x0102
+	if actual, expected := appendFrame(nil, frame), "\x0b\x00\x84\x02\x02\x01\x00\x00\xac\x02\x05ab"; string(actual) != expected {
+		t.Fatalf("encoding is %q; expected %q", actual, expected)
+	}
+	if _, err := parseFrame([]byte("\x84\x02\x02\x01")); !errors.Is(err, mux.ErrMalformed) {
+		t.Errorf("a truncated session field gave %v; expected ErrMalformed", err)
+	}
 }

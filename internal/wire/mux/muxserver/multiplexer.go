@@ -23,7 +23,7 @@ const (
 
 var (
 	errConnectionEnded = kv.NewError(kv.CodeUnavailable, "the session's connection has ended")
-	errEvicted         = kv.NewError(kv.CodeUnavailable, "the session reads too slowly for the server's memory budget")
+	errEvicted         = kv.NewError(kv.CodeUnavailable, "the session holds too much of the server's memory budget")
 )
 
 // multiplexer holds the channels of a multiplexed connection. Its one timer serves all their sessions.
