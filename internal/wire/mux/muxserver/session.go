@@ -268,6 +268,9 @@ func (s *session) queuePendingUpdate() {
 
 // queueMessage passes body to a worker, so that a long attach does not block the read loop.
 func (s *session) queueMessage(body mux.Payload) error {
+	if body.IsDiscarded() {
+		return mux.NewMalformedError("a session message began before its session was open")
+	}
 	wasIdle, err := s.messages.PushPayload(body)
 	if !wasIdle {
 		return err
