@@ -24,7 +24,7 @@ func Save(path string, write func(io.Writer) error) (Summary, error) {
 	}
 	defer os.Remove(file.Name())
 	defer file.Close()
-	if err := write(file); err != nil {
+	if err := write(io.NewOffsetWriter(file, 0)); err != nil {
 		return Summary{}, err
 	}
 	if err := file.Sync(); err != nil {

@@ -33,6 +33,7 @@ var (
 	savedFileTest   = crashTest{"consensus/disk", "TestPowerLossKeepsSavedFile"}
 	votesTest       = crashTest{"consensus", "TestPowerLossKeepsIdentityAndVotes"}
 	certsTest       = crashTest{"plan/certs", "TestPowerLossLeavesTreeThatCanBeCompleted"}
+	backupTest      = crashTest{"backup", "TestPowerLossLeavesOneCompleteBackup"}
 	historyTest     = crashTest{"harness/history", "TestPowerLossDropsOnlyTheLastBlocks"}
 	writebackTest   = crashTest{"harness/bench", "TestPowerLossDropsNothingAfterSyncFilesystem"}
 )
@@ -40,6 +41,8 @@ var (
 // syncSites lists every sync in product code, as "file caller callee", with the test that fails without it.
 // A caller's second call of one callee ends in "+".
 var syncSites = map[string]crashTest{
+	"backup/save.go Save Sync":                                     backupTest,
+	"backup/save.go Save SyncDirectory":                            backupTest,
 	"harness/bench/writeback.go syncFilesystem Syncfs":             writebackTest,
 	"consensus/appender.go write AppendLog":                        votesTest,
 	"consensus/join.go saveHardState AppendLog":                    votesTest,

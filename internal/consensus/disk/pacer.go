@@ -3,6 +3,7 @@ package disk
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -11,6 +12,8 @@ type pacer struct {
 	// turn has capacity 1, and is full while an operation waits for its start time or runs.
 	turn   chan struct{}
 	origin time.Time
+	// suspensionCount counts the callers of SuspendPacing that have not resumed it.
+	suspensionCount atomic.Int32
 
 	mutex      sync.Mutex
 	controller rateController
@@ -30,6 +33,9 @@ func (p *pacer) acquireTurn(ctx context.Context, costBytes int) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	if p.suspensionCount.Load() > 0 {
+		return nil
+	}
 	p.mutex.Lock()
 	delay := p.controller.reserveBytes(time.Since(p.origin), costBytes)
 	p.mutex.Unlock()
@@ -40,6 +46,12 @@ func (p *pacer) acquireTurn(ctx context.Context, costBytes int) error {
 		p.releaseTurn()
 		return ctx.Err()
 	}
+}
+
+// SuspendPacing lets chunks be written at the device's full rate, until resume is called. It is for a node that has no writes to protect.
+func (s *Store) SuspendPacing() (resume func()) {
+	s.pacer.suspensionCount.Add(1)
+	return func() { s.pacer.suspensionCount.Add(-1) }
 }
 
 func (p *pacer) releaseTurn() { <-p.turn }
