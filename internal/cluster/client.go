@@ -206,6 +206,12 @@ func (c *Client) GetNodeCount() int { return len(c.nodes) }
 // GetNode returns the node at index in Address.Endpoints.
 func (c *Client) GetNode(index int) replication.Endpoint { return c.nodes[index] }
 
+// GetController returns the node at index as the orchestrator sees it.
+func (c *Client) GetController(index int) replication.Controller { return c.nodes[index] }
+
+// SetPollInterval sets PollInterval.
+func (c *Client) SetPollInterval(interval time.Duration) { c.PollInterval = interval }
+
 type method[Q, R any] = func(replication.Endpoint, context.Context, *Q) (*R, error)
 
 // callOnce makes one attempt at the preferred node. It is for relayed calls, which their sender repeats.

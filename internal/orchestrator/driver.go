@@ -131,7 +131,7 @@ func (d *siteDriver) sendCommand(ctx context.Context, command core.Command, vers
 		fault.Reach(PointBeforeFence)
 	}
 	if command.Scan != nil {
-		result.Scan, result.Err = client.GetNode(command.NodeIndex).Scan(ctx, command.Scan)
+		result.Scan, result.Err = client.GetController(command.NodeIndex).Scan(ctx, command.Scan)
 	} else {
 		result.Status, result.Err = client.Execute(ctx, command.Execute)
 	}

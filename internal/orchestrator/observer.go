@@ -12,35 +12,57 @@ import (
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/internal/replication"
 )
 
 // firstAnswerTimeout is how long WaitForAnswers waits for a silent node. A first answer takes four round trips:
 // TCP, TLS, the protocol's handshake and the poll. Over a round trip of more than 500 ms no status stays fresh.
 const firstAnswerTimeout = 2200 * time.Millisecond
 
+// Cluster is what the orchestrator needs of a cluster of any kind.
+type Cluster interface {
+	// SetPollInterval replaces the time between two polls of a node. Call it before Run.
+	SetPollInterval(interval time.Duration)
+	// Run polls until ctx ends.
+	Run(ctx context.Context)
+	GetView() cluster.View
+	// Execute is Controller.Execute on a node that can commit command.
+	Execute(ctx context.Context, command *replication.Command) (*replication.Status, error)
+	GetController(nodeIndex int) replication.Controller
+}
+
+// ClusterOpener returns the Cluster that planned describes. It does not connect yet.
+type ClusterOpener func(planned plan.Cluster) Cluster
+
 // Observer polls every node and gateway of a site. It needs no orchestrator.
 type Observer struct {
 	// clusters is indexed by core.Role.
-	clusters [3]*cluster.Client
+	clusters [3]Cluster
 }
 
 // NewObserver returns an observer of site. It polls while Run runs.
 func NewObserver(site plan.Site, dial network.DialFunc) *Observer {
+	return newObserverWithOpener(site, func(planned plan.Cluster) Cluster {
+		return cluster.New(cluster.Address{Format: planned.Version, Endpoints: planned.Endpoints}, dial)
+	})
+}
+
+func newObserverWithOpener(site plan.Site, openCluster ClusterOpener) *Observer {
 	var o Observer
 	gateways := plan.Cluster{Version: codec.V1, Endpoints: site.ListGateways()}
 	for role, planned := range []plan.Cluster{core.RoleSource: site.Source, core.RoleTarget: site.Target, core.RoleGateway: gateways} {
-		o.clusters[role] = cluster.New(cluster.Address{Format: planned.Version, Endpoints: planned.Endpoints}, dial)
+		o.clusters[role] = openCluster(planned)
 	}
 	return &o
 }
 
 // GetCluster returns the client of the source or the target.
-func (o *Observer) GetCluster(role core.Role) *cluster.Client { return o.clusters[role] }
+func (o *Observer) GetCluster(role core.Role) Cluster { return o.clusters[role] }
 
 // SetPollInterval replaces the time between two polls of a node. Call it before Run.
 func (o *Observer) SetPollInterval(interval time.Duration) {
 	for _, client := range o.clusters {
-		client.PollInterval = interval
+		client.SetPollInterval(interval)
 	}
 }
 
