@@ -22,9 +22,10 @@ func TestOneWrongClockMovesNoRestart(t *testing.T) {
 			var previousTerm uint64
 			for round := range 3 {
 				for index := range c.nodes {
-					if round == 1 {
+					switch round {
+					case 1:
 						backups[index] = c.copyDirectory(index)
-					} else if round == 2 {
+					case 2:
 						c.restoreDirectory(index, backups[index])
 					}
 				}

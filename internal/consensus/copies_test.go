@@ -9,12 +9,12 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-// replaceWithCopy gives a stopped node a detectable copy of its directory, and returns the original.
-func (c *testCluster) replaceWithCopy(index int) (original string) {
+// replaceWithCopy gives a stopped node a detectable copy of its directory.
+func (c *testCluster) replaceWithCopy(index int) {
 	node := c.nodes[index]
-	original, node.directory = node.directory, c.t.TempDir()
+	original := node.directory
+	node.directory = c.t.TempDir()
 	testsupport.RequireNoError(c.t, os.CopyFS(node.directory, os.DirFS(original)))
-	return original
 }
 
 func TestMinorityOfCopiesCatchesUp(t *testing.T) {

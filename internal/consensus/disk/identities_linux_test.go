@@ -59,8 +59,10 @@ func TestRestoredFilesAreACopy(t *testing.T) {
 			backup := copyDirectory(t, directory)
 			extendLog(t, backend, directory, true)
 			restoreEntries(t, directory, backup, pattern)
-			if !readIsCopy(t, backend, directory) || !readIsCopy(t, backend, directory) {
-				t.Errorf("%s: IsCopy is false after a restore of %s", backend.Format, pattern)
+			for range 2 { // Open alone must not make it an original.
+				if !readIsCopy(t, backend, directory) {
+					t.Errorf("%s: IsCopy is false after a restore of %s", backend.Format, pattern)
+				}
 			}
 			extendLog(t, backend, directory, true)
 			if readIsCopy(t, backend, directory) {
