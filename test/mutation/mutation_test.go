@@ -33,6 +33,12 @@ func (c Copy) FindLossByLineage(primary History) (Loss, bool) {
 	isContained := shared.Sequence >= c.History.Position.Sequence
 	if isContained ||`
 
+// mirrorChecks spans the checks of a change's branch and of the contents that it continues. Either alone stops a fork.
+const mirrorChecks = `change.Branch != branch {
+			return kv.NewError(kv.CodeRefused, "change %d continues branch %d, but cluster %s is on branch %d", change.Position.Sequence, change.Branch, m.name, branch)
+		}
+		if err := m.checkPrevious(batch.GetPrevious(i)); err != nil`
+
 var mutations = []mutation{
 	{"sync gate", "state/control.go", "= next.Mode == replication.ModeSync, position", "= false, position", discarded},
 	{"reply waits for release", "state/view.go", "v.GetReleased().Sequence >= result.Sequence", "true", "no node has released"},
@@ -55,7 +61,7 @@ var mutations = []mutation{
 	{"jump at a takeover", "state/control.go", "if !logged.isUnversioned {", "if !isTakeover {", discarded},
 	{"comparison before a seed", "replication/history.go", seedComparisons, strings.NewReplacer("found || ", "found || false && ", "if isContained", "if true || isContained").Replace(seedComparisons), "a seed erases"},
 	{"lossless forced rollback", "replication/history.go", "|| continuation.IsLossless &&", "|| false &&", "no progress"},
-	{"branch check in the mirror", "state/mirror.go", "change.Branch != branch", "false", "diverged"},
+	{"fork checks in the mirror", "state/mirror.go", mirrorChecks, strings.NewReplacer("!= branch", "!= branch && false", "!= nil", "!= nil && false").Replace(mirrorChecks), "diverged"},
 	{"digest of a restored tail", "state/comparison.go", "replication.MatchFingerprints(own, command.End)", "replication.MatchFingerprints(own, own)", discarded},
 	{"restart of the orchestrator", "orchestrator/core/state.go", "site.Record.IsUnproven = true", "", discarded + "|stale reply|undecided or differs"},
 	{"watermark", "orchestrator/core/watermark.go", "return end.Sequence < expected.Sequence ||", "return false && end.Sequence < expected.Sequence && ", discarded + "|status named the override"},
