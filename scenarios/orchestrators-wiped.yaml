@@ -21,6 +21,7 @@ steps:
     duration_s: 4
     events:
       - {action: wipe, target: orchestrator_cluster, offset_s: 1, duration_s: 1}
+  - {action: resume, timeout_s: 30}
   - {action: seed, timeout_s: 30}
   - {action: cutover, target: all, timeout_s: 30}
   - {action: promote, timeout_s: 10}
@@ -28,6 +29,7 @@ steps:
     duration_s: 4
     events:
       - {action: wipe, target: orchestrator_cluster, offset_s: 1, duration_s: 1}
+  - {action: resume, timeout_s: 30}
   - {action: seed, timeout_s: 30}
   - {action: cutover, target: all, timeout_s: 30}
   - {action: promote, timeout_s: 10}

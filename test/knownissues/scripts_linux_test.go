@@ -20,13 +20,13 @@ import (
 )
 
 const (
-	// Any other exit code means that the script's setup failed.
-	exitPromiseHeld, exitBugShowed = 0, 1
+	// A script exits with 0 if the promise held, and otherwise its setup has failed.
+	exitBugShowed = 1
 
 	coresPerScript = 3
 	scriptTimeout  = 8 * time.Minute
-	// A setup can fail by chance, because it has its own timeouts and may need a particular leader.
-	maxSetupAttempts = 3
+	// Some triggers are probabilistic, and a setup has its own timeouts and may need a particular leader.
+	maxAttemptCount = 3
 )
 
 // listCoreSets divides this process's cores into arguments of taskset.
@@ -64,7 +64,6 @@ func runScript(t *testing.T, root, script, binary, coreSet string) (exitCode int
 	return command.ProcessState.ExitCode(), strings.TrimSpace(string(text))
 }
 
-// A script whose promise holds is reported and does not fail the test, because some triggers are probabilistic.
 func TestKnownIssuesStillShow(t *testing.T) {
 	root, err := filepath.Abs("../..")
 	testsupport.RequireNoError(t, err)
@@ -90,19 +89,15 @@ func TestKnownIssuesStillShow(t *testing.T) {
 			t.Parallel()
 			coreSet := <-coreSets
 			defer func() { coreSets <- coreSet }()
-			for range maxSetupAttempts {
-				exitCode, output := runScript(t, root, script, binary, coreSet)
-				switch verdict := output[strings.LastIndexByte(output, '\n')+1:]; exitCode {
-				case exitBugShowed:
-					t.Logf("expected failure: %.400s", verdict)
-					return
-				case exitPromiseHeld:
-					t.Logf("UNEXPECTED PASS: %.400s", verdict)
-					return
+			var exitCode int
+			var output string
+			for attempt := 0; attempt < maxAttemptCount && exitCode != exitBugShowed; attempt++ {
+				exitCode, output = runScript(t, root, script, binary, coreSet)
+				if exitCode != exitBugShowed {
+					t.Logf("exit code %d:\n%s", exitCode, output)
 				}
-				t.Logf("the setup failed with exit code %d:\n%s", exitCode, output)
 			}
-			t.Errorf("the setup failed %d times, so the script no longer shows its issue", maxSetupAttempts)
+			testsupport.ExpectFailure(t, name, exitCode == exitBugShowed, "%.400s", output[strings.LastIndexByte(output, '\n')+1:])
 		})
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/zorvanne/cutover/internal/harness/workload"
 	"github.com/zorvanne/cutover/internal/orchestrator"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
+	"github.com/zorvanne/cutover/kv"
 )
 
 const (
@@ -27,7 +28,7 @@ const (
 var stepActions = map[scenario.StepAction]core.Action{
 	scenario.StepSeed: core.ActionSeed, scenario.StepVerify: core.ActionVerify, scenario.StepCutover: core.ActionMove,
 	scenario.StepPromote: core.ActionPromote, scenario.StepRollback: core.ActionRollback, scenario.StepRetire: core.ActionRetire,
-	scenario.StepPause: core.ActionPause, scenario.StepResume: core.ActionResume,
+	scenario.StepPause: core.ActionPause, scenario.StepResume: core.ActionResume, scenario.StepRecover: core.ActionRecover,
 }
 
 // destinations gives the cluster that must serve a step's target groups afterwards.
@@ -143,6 +144,9 @@ func (r *run) issueStep(ctx context.Context, s *site, step scenario.Step) error 
 	destination, movesClients := destinations[step.Action]
 	if movesClients {
 		command.Group = r.scenario.GetRoutedGroup(step.Target)
+	}
+	if step.Action == scenario.StepRecover {
+		command.Primary = map[string]kv.ClusterName{scenario.TargetOldCluster: s.Site.Source.Name, scenario.TargetNewCluster: s.Site.Target.Name}[step.Target]
 	}
 	command.AbandonsSource = step.Action == scenario.StepRetire && r.isSourceDestroyed(s)
 	var activity string

@@ -27,7 +27,7 @@ import (
 
 const (
 	watchedKey = "watched"
-	lockTTL = 10 * time.Second
+	lockTTL    = 10 * time.Second
 )
 
 // revisionReader returns the revisions of a watch's next events, or kv.ErrCompacted.

@@ -111,6 +111,7 @@ func TestParseNamesTheLineOfAnError(t *testing.T) {
 		{"action: kill", "action: delay", "line 19: steps[0].events[0].delay_ms is required"},
 		{"action: kill, target: old_leader", "action: backup, target: old_leader", "line 19: steps[0].events[0].target must be one of"},
 		{"action: kill, target: old_leader", "action: restore_backup, target: old_cluster", "line 19: steps[0].events[0] restores old_cluster, but no earlier step"},
+		{"action: seed", "action: recover\n    target: zebra", "steps[0].target"},
 		{"action: seed", "action: restore", "steps[0] is a restore, which revokes every lease"},
 		{"action: seed", "action: backup\n    expect_refusal: true", "expect_refusal does not apply to backup"},
 		{"action: seed", "action: seed\n    keep_processes: true", "line 17: steps[0].keep_processes does not apply to seed"},

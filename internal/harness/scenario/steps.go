@@ -21,6 +21,8 @@ const (
 	StepResume   StepAction = "resume"
 	// StepStartTarget starts the target, the bridges and the orchestrators under load.
 	StepStartTarget StepAction = "start_target"
+	// StepRecover runs "cutover recover --primary" for the cluster that Target names.
+	StepRecover StepAction = "recover"
 	// StepBackup runs "cutover backup".
 	StepBackup StepAction = "backup"
 	// StepRestore cuts off all clients, takes a backup, erases both clusters, and runs "cutover restore" on the source.
@@ -28,7 +30,7 @@ const (
 )
 
 // commandActions are the steps that an orchestrator executes.
-var commandActions = []StepAction{StepSeed, StepVerify, StepCutover, StepPromote, StepRollback, StepRetire, StepPause, StepResume}
+var commandActions = []StepAction{StepSeed, StepVerify, StepCutover, StepPromote, StepRollback, StepRetire, StepPause, StepResume, StepRecover}
 
 // AllGroups is the step target that selects every group.
 const AllGroups = "all"

@@ -160,6 +160,8 @@ func (s *Scenario) validateStep(at cursor, step *Step) {
 	}
 	if target := at.getField("target"); action == StepCutover || action == StepRollback {
 		checkOneOf(target, step.Target, append([]string{AllGroups}, s.GroupNames...)...)
+	} else if action == StepRecover {
+		checkOneOf(target, step.Target, TargetOldCluster, TargetNewCluster)
 	} else {
 		target.checkUnused(step.Target == "" || step.Target == AllGroups, action)
 	}
@@ -170,10 +172,10 @@ func (s *Scenario) validateStep(at cursor, step *Step) {
 	}
 	at.getField("keep_processes").checkUnused(!step.KeepProcesses || action == StepRetire, action)
 	at.getField("expect_refusal").checkUnused(!step.ExpectRefusal || slices.Contains(commandActions, action), action)
-	if action == StepRestore {
+	if action == StepRestore || action == StepRecover {
 		hasLeases := slices.ContainsFunc(slices.Collect(maps.Values(s.Groups)), func(g *Group) bool { return g != nil && len(g.Leases) > 0 })
-		at.check(!hasLeases, "is a restore, which revokes every lease, but a group has leases")
-		at.check(s.SiteCount == 1, "is a restore, which needs site_count 1, got %d", s.SiteCount)
+		at.check(!hasLeases, "is a %s, which revokes every lease, but a group has leases", action)
+		at.check(s.SiteCount == 1, "is a %s, which needs site_count 1, got %d", action, s.SiteCount)
 	}
 	duration, timeout := at.getField("duration_s"), at.getField("timeout_s")
 	if action != StepWait {

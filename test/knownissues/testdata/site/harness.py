@@ -12,8 +12,6 @@ TARGET = [f"site-1-target-{index}" for index in range(1, 6)]
 BRIDGES = ["site-1-bridge-1", "site-1-bridge-2"]
 ORCHESTRATORS = [f"orchestrator-{index}" for index in range(1, 4)]
 ALL_PROCESSES = SOURCE + TARGET + BRIDGES + ORCHESTRATORS
-# CLIENTS names every process of uid 0 in block_packets.
-CLIENTS = ["clients"]
 
 
 class SetupError(Exception):
@@ -80,12 +78,6 @@ class Site:
             self.processes[name].wait()
         self.print_progress(f"kill {' '.join(names)}")
 
-    def pause_processes(self, names):
-        self.send_signal(names, signal.SIGSTOP)
-
-    def resume_processes(self, names):
-        self.send_signal(names, signal.SIGCONT)
-
     def get_data_directory(self, name):
         return self.specifications[name]["data_directory"]
 
@@ -94,17 +86,12 @@ class Site:
             shutil.rmtree(self.get_data_directory(name), ignore_errors=True)
 
     def back_up_disks(self, names):
-        """Copies the data directories of names, which must be paused or stopped."""
+        """Copies the data directories of names, which must be stopped. A node takes such a copy for its original."""
         for path in map(self.get_data_directory, names):
             shutil.rmtree(f"{path}.backup", ignore_errors=True)
             subprocess.run(["cp", "-a", "--sparse=always", path, f"{path}.backup"], check=True)
+            os.remove(f"{path}.backup/file-identities")
         self.print_progress(f"back up {' '.join(names)}")
-
-    def restore_disks(self, names):
-        self.wipe_disks(names)
-        for path in map(self.get_data_directory, names):
-            subprocess.run(["cp", "-a", "--sparse=always", f"{path}.backup", path], check=True)
-        self.print_progress(f"restore {' '.join(names)}")
 
     def get_address(self, name):
         arguments = self.specifications[name]["arguments"]
@@ -120,19 +107,15 @@ class Site:
         return f"{port}-{port + 1}"
 
     def block_packets(self, dialers, listeners):
-        """Drops the packets from dialers to the ports of listeners, and returns the argument for unblock_packets."""
+        """Drops the packets from dialers to the ports of listeners."""
         rules = [f"pref 10 uidrange {uid}-{uid} ipproto tcp dport {self.get_port_range(listener)} blackhole"
-                 for uid in (self.uids.get(dialer, 0) for dialer in dialers) for listener in listeners]
+                 for uid in (self.uids[dialer] for dialer in dialers) for listener in listeners]
         subprocess.run(["ip", "-batch", "-"], input="".join(f"rule add {rule}\n" for rule in rules), text=True, check=True)
         self.print_progress(f"block {' '.join(dialers)} -> {' '.join(listeners)}")
-        return rules
 
     def partition_processes(self, left, right):
-        return self.block_packets(left, right) + self.block_packets(right, left)
-
-    def unblock_packets(self, rules):
-        subprocess.run(["ip", "-batch", "-"], input="".join(f"rule del {rule}\n" for rule in rules), text=True, check=True)
-        self.print_progress(f"remove {len(rules)} blocking rules")
+        self.block_packets(left, right)
+        self.block_packets(right, left)
 
     def start_client(self, command):
         process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
