@@ -9,7 +9,6 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-// See journal/bug-one-way-connection-stalls-requests.md.
 func TestKnownIssueOneWayConnectionDelaysAWrite(t *testing.T) {
 	var elapsed time.Duration
 	synctest.Test(t, func(t *testing.T) {
@@ -20,8 +19,6 @@ func TestKnownIssueOneWayConnectionDelaysAWrite(t *testing.T) {
 		testsupport.RequireNoError(t, err)
 		elapsed = time.Since(start)
 	})
-	if elapsed <= 2*time.Second {
-		t.Fatalf("the put took %v, expected the known issue that it takes over 2 s", elapsed)
-	}
-	t.Skipf("expected failure: the put took %v although a new connection would have worked", elapsed)
+	testsupport.ExpectFailure(t, "bug-one-way-connection-stalls-requests", elapsed > 2*time.Second,
+		"the put takes over 2 s (%v) although a new connection would work", elapsed)
 }

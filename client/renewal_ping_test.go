@@ -77,13 +77,18 @@ func TestShortLeaseStaysValidOnAOneWayConnection(t *testing.T) {
 				testsupport.RequireNoError(t, err)
 				synctest.Wait()
 				c.sessions[0].connection.(*heartbeatConnection).isBlocked.Store(true)
+				hasLapsed := false
 				select {
 				case <-lease.Lapsed():
-					if ttlSeconds == 2 {
-						t.Skip("expected failure: the lease lapsed before the ping's timeout")
-					}
-					t.Error("the lease lapsed although a new connection would have worked")
+					hasLapsed = true
 				case <-time.After(time.Minute):
+				}
+				if ttlSeconds == 2 {
+					testsupport.ExpectFailure(t, "bug-one-way-connection-stalls-requests", hasLapsed,
+						"the lease lapses before the ping's timeout")
+				}
+				if hasLapsed {
+					t.Error("the lease lapsed although a new connection would have worked")
 				}
 			})
 		})

@@ -13,7 +13,6 @@ type pongConnection struct{ *heartbeatConnection }
 
 func (pongConnection) GetLastPong() time.Time { return time.Now() }
 
-// See journal/bug-slow-follower-holds-requests.md.
 func TestKnownIssueSlowFollowerDelaysARead(t *testing.T) {
 	var elapsed time.Duration
 	synctest.Test(t, func(t *testing.T) {
@@ -28,8 +27,6 @@ func TestKnownIssueSlowFollowerDelaysARead(t *testing.T) {
 		testsupport.RequireNoError(t, err)
 		elapsed = time.Since(start)
 	})
-	if elapsed <= 2*time.Second {
-		t.Fatalf("the read took %v, expected the known issue that it takes over 2 s", elapsed)
-	}
-	t.Skipf("expected failure: the read took %v although another node would have answered", elapsed)
+	testsupport.ExpectFailure(t, "bug-slow-follower-holds-requests", elapsed > 2*time.Second,
+		"the read takes over 2 s (%v) although another node would answer", elapsed)
 }

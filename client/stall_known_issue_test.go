@@ -37,8 +37,6 @@ func TestKnownIssuePermittedStallLapsesTheShortestLease(t *testing.T) {
 	writeLock.Lock()
 	defer writeLock.Unlock()
 	time.Sleep(stallDuration)
-	if lease.Err() == nil {
-		t.Fatalf("the lease is valid after a stall of %s, expected the known issue that it lapses", stallDuration)
-	}
-	t.Skipf("expected failure: %v", lease.Err())
+	testsupport.ExpectFailure(t, "bug-one-way-connection-stalls-requests", lease.Err() != nil,
+		"the lease lapses in a stall of %s", stallDuration)
 }

@@ -3,9 +3,10 @@ package consensus
 import (
 	"testing"
 	"time"
+
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-// See journal/bug-overload-adds-dials-and-elections.md.
 func TestKnownIssueOverloadedLeaderCausesAnElection(t *testing.T) {
 	const overloadDelay = 500 * time.Millisecond
 	mustResign := func(followerDelay time.Duration) bool {
@@ -19,8 +20,6 @@ func TestKnownIssueOverloadedLeaderCausesAnElection(t *testing.T) {
 	if mustResign(overloadDelay) {
 		t.Fatal("the leader resigns although all nodes have the same delay")
 	}
-	if !mustResign(overloadDelay / 5) {
-		t.Fatal("the leader stays, expected the known issue that it hands over")
-	}
-	t.Skip("expected failure: an uneven overload causes an election")
+	testsupport.ExpectFailure(t, "bug-overload-adds-dials-and-elections", mustResign(overloadDelay/5),
+		"an uneven overload causes an election")
 }

@@ -2,7 +2,6 @@ package gateway_test
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"time"
 
@@ -47,11 +46,10 @@ func TestKnownIssuePausedGatewayStallsClientv3(t *testing.T) {
 	resume := s.testbed.Select(0, testbed.RoleBridge)[:1].Pause()
 	defer resume()
 	// SIGSTOP takes effect asynchronously.
-	s.waitUntil(func() error {
-		if readFromEachGateway() == nil {
-			return errors.New("every read succeeded, expected the known issue that the paused gateway stalls one")
-		}
-		return nil
-	})
-	t.Skip("expected failure: a read failed within its timeout of 2 s although one gateway was running")
+	hasFailed := false
+	for deadline := time.Now().Add(time.Minute); !hasFailed && time.Now().Before(deadline); {
+		hasFailed = readFromEachGateway() != nil
+	}
+	testsupport.ExpectFailure(t, "bug-paused-server-stalls-clientv3", hasFailed,
+		"a read fails within its timeout of 2 s although one gateway runs")
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestAnyLaterEpochFencesAnEarlierPrimary(t *testing.T) {
@@ -48,8 +49,6 @@ func TestKnownIssueBridgeMissesABackupOfAnEarlierInstance(t *testing.T) {
 	backup := &replication.Status{Cluster: "old", Instance: 5, Control: replication.Control{
 		Phase: replication.PhaseReady, Link: replication.Link{Keyspace: 8}, Configuration: replication.Configuration{Epoch: 1, Primary: "old"},
 	}}
-	if fence := replication.GetFence(target, backup); fence != nil {
-		t.Fatalf("the fence is %+v, expected the known issue that there is none", fence)
-	}
-	t.Skip("expected failure: a bridge does not fence the backup")
+	testsupport.ExpectFailure(t, "bug-reseeded-source-not-fenced", replication.GetFence(target, backup) == nil,
+		"a bridge does not fence the backup")
 }

@@ -57,7 +57,7 @@ func TestRestartOfAStandalonePrimaryKeepsItsGroupEpochs(t *testing.T) {
 	}
 }
 
-// The step before version 3 is expected to fail, and then skips; see journal/bug-stale-lease-leaves-lock-key.md.
+// Entries of version 2 must replay without the refusal; see journal/bug-stale-lease-leaves-lock-key.md.
 func TestPutUsesNoLaterLeaseThanTheExpectedOne(t *testing.T) {
 	for name, number := range map[string]version.Number{"version 2": version.Version2, "version 3": version.Version3} {
 		t.Run(name, func(t *testing.T) {
@@ -77,9 +77,6 @@ func TestPutUsesNoLaterLeaseThanTheExpectedOne(t *testing.T) {
 				requireEqual(t, "the error with the later lease", putKey(grantLease(earlier.ID)), nil)
 				err := putKey(earlier)
 				requireEqual(t, "the refusal of the earlier lease", err != nil && err.Code == kv.CodeLeaseNotFound, number == version.Version3)
-			}
-			if number == version.Version2 {
-				t.Skip("expected failure: the key is attached to the later lease")
 			}
 		})
 	}

@@ -96,15 +96,13 @@ func TestRevokeByIDSparesAnotherClientsLaterLease(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 }
 
-// This test is expected to fail, and then skips; see journal/bug-revoke-of-ended-lease.md.
 func TestRevokeByIDSparesTheSameClientsLaterLease(t *testing.T) {
 	t.Parallel()
 	const reusedID = 41
 	c, holder := grantAndEndLease(t, reusedID)
 	later, err := holder.GrantWithID(c.newContext(), reusedID, time.Hour)
 	testsupport.RequireNoError(t, err)
-	if _, err := holder.Revoke(c.newContext(), reusedID); err == nil && later.Err() != nil {
-		t.Skip("expected failure: a revocation that was meant for the ended lease has ended the later one")
-	}
-	t.Error("the later lease is intact; remove the known issue")
+	_, err = holder.Revoke(c.newContext(), reusedID)
+	testsupport.ExpectFailure(t, "bug-revoke-of-ended-lease", err == nil && later.Err() != nil,
+		"a revocation that was meant for the ended lease ends the later one")
 }

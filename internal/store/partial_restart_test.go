@@ -91,11 +91,14 @@ func TestLockIsNotAcquiredAtAnUncertainRevision(t *testing.T) {
 	}
 }
 
-// This test is expected to fail, and then skips; see journal/bug-uncertain-revision-keeps-its-number.md.
 func TestRetryIsNotAcknowledgedAtAnUncertainRevision(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, "source", codec.V1, false)
-	if isUncertain, err := c.retryAfterRestart(newPut("key", pendingValue)); isUncertain && err == nil {
-		t.Skip("expected failure: the put was acknowledged at a revision that a lost history may have used")
+	const maxAttemptCount = 10
+	var isUncertain bool
+	var err error
+	for attempt := 0; attempt < maxAttemptCount && !isUncertain; attempt++ {
+		isUncertain, err = startCluster(t, "source", codec.V1, false).retryAfterRestart(newPut("key", pendingValue))
 	}
+	testsupport.ExpectFailure(t, "bug-uncertain-revision-keeps-its-number", isUncertain && err == nil,
+		"the put is acknowledged at a revision that a lost history may have used")
 }

@@ -61,11 +61,9 @@ func TestGatewayWatchPassesUncertainEvents(t *testing.T) {
 		t.Fatalf("the watch got GapEnd %d and the ends %v, expected revision %d with GapEnd %d", batch.GapEnd, ended, last, gapEnd)
 	}
 
-	// See journal/bug-earlier-watch-ends.md.
 	t.Run("a stock client resumes with only the revision", func(t *testing.T) {
-		if _, ended := watchPastGap(t, last+1); len(ended) > 0 && ended[0].Error.Code == kv.CodeCompacted {
-			t.Skip("expected failure: the watch has ended as compacted")
-		}
-		t.Error("the watch continues; remove the known issue")
+		_, ended := watchPastGap(t, last+1)
+		testsupport.ExpectFailure(t, "bug-earlier-watch-ends", len(ended) > 0 && ended[0].Error.Code == kv.CodeCompacted,
+			"the watch ends as compacted")
 	})
 }

@@ -17,7 +17,7 @@ import (
 const overrideFlagsPattern = `( --destroyed \w+)?( --without-orchestrator)?`
 
 var (
-	lossAlertPattern  = regexp.MustCompile(`ALERT unproven.*cutover recover --primary \w+` + overrideFlagsPattern)
+	lossAlertPattern  = regexp.MustCompile(`ALERT +unproven.*cutover recover --primary \w+` + overrideFlagsPattern)
 	statusLinePattern = regexp.MustCompile(`(?m)^(  (writes|rollback|decided|last recovery|ALERT) .*|  (source|target|third) +v\d +\w+|next: .*)`)
 	numberPattern     = regexp.MustCompile(`[\d.]+m?s?| +`)
 )
@@ -77,11 +77,12 @@ func (r *auditRun) runNamedOverride(text string) {
 	r.recorder.updateRecord(func(record *record) { record.Overrides = append(record.Overrides, override) })
 }
 
-// acceptNamedLoss runs "recover --primary" if the status names it.
+// acceptNamedLoss runs "recover --primary" if the status names it, unless it only waits for a cluster that is down.
 func (r *auditRun) acceptNamedLoss(ctx context.Context) {
 	r.t.Helper()
 	output, _ := r.runCommand(ctx, "status")
-	if alert := lossAlertPattern.FindString(output); alert != "" {
+	alert := lossAlertPattern.FindString(output)
+	if alert != "" && !strings.Contains(alert, "bring back") {
 		r.runNamedOverride(alert)
 	}
 }

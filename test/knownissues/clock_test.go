@@ -10,6 +10,7 @@ import (
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // resumeBackup returns the revision at which a restored standalone primary resumes without an orchestrator, if its clock reads now.
@@ -31,11 +32,9 @@ func resumeBackup(t *testing.T, now time.Time) kv.Revision {
 	return view.GetReleased().Revision
 }
 
-// See journal/bug-clock-set-back.md.
 func TestSecondRestoreWithAnEarlierClockReusesNoRevision(t *testing.T) {
 	now := time.Unix(1_800_000_000, 0)
-	if first, second := resumeBackup(t, now), resumeBackup(t, now.Add(-time.Hour)); second <= first {
-		t.Skipf("expected failure: the second restore resumed at revision %d, and the lost history at %d", second, first)
-	}
-	t.Fatal("the known issue no longer occurs")
+	first, second := resumeBackup(t, now), resumeBackup(t, now.Add(-time.Hour))
+	testsupport.ExpectFailure(t, "bug-clock-set-back", second <= first,
+		"after two reverts of the volumes, revision %d follows %d", second, first)
 }

@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-// See journal/bug-detached-target-loses-writes.md.
 func TestKnownIssueTargetDestroyedAfterADetachLosesWrites(t *testing.T) {
+	var isLost bool
 	runSequence(t, func(s *site) {
 		s.requireSteps(core.ActionRun)
 		syncRevision := s.checker.head
@@ -25,9 +26,8 @@ func TestKnownIssueTargetDestroyedAfterADetachLosesWrites(t *testing.T) {
 		if !s.checker.isAncestor(syncRevision, s.checker.head) {
 			failf("revision %d, which was acknowledged in sync mode, is lost", syncRevision)
 		}
-		if s.checker.isAncestor(detachedRevision, s.checker.head) {
-			failf("revision %d survived, expected the known issue that it is lost", detachedRevision)
-		}
+		isLost = !s.checker.isAncestor(detachedRevision, s.checker.head)
 	})
-	t.Skip("expected failure: the writes that were acknowledged after the detach are lost")
+	testsupport.ExpectFailure(t, "bug-detached-target-loses-writes", isLost,
+		"the writes that were acknowledged after the detach are lost")
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // quarantineSource lets a restored source fork, and then continues from the target. It returns the revision of the fork.
@@ -97,16 +98,13 @@ func TestRestoreWithAClockThatWasSetBackReusesNoRevision(t *testing.T) {
 	})
 }
 
-// This test is expected to fail; see journal/bug-clock-set-back.md.
 func TestRestoreWithAClockThatWasSetBackAndNoOrchestrator(t *testing.T) {
 	s := newSite(1, nil)
 	s.allowsLoss = true
 	s.orchestrator.kill()
 	err := s.catchViolation(s.restoreWithEarlierClock)
-	if err == nil || !strings.Contains(err.Error(), "stale reply") {
-		t.Fatalf("the result is %v, expected the known failure", err)
-	}
-	t.Skipf("expected failure: %v", err)
+	testsupport.ExpectFailure(t, "bug-clock-set-back", err != nil && strings.Contains(err.Error(), "stale reply"),
+		"a stale reply; the result is %v", err)
 }
 
 func TestRepeatedDiscardIsDone(t *testing.T) {

@@ -3,6 +3,8 @@ package route
 import (
 	"testing"
 	"time"
+
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // Only a client without a pinned keyspace is affected. See journal/bug-distant-target-is-ignored.md. TestStartComparesADistantCluster covers a shorter round trip.
@@ -12,6 +14,6 @@ func TestKnownIssueStartIgnoresAClusterOver500MillisecondsAway(t *testing.T) {
 	// No connection to the target is established before roundTrip has passed.
 	s.setCluster(1, simulatedNode{paused: true})
 	s.runFor(roundTrip)
-	s.requireTrue(s.router.HasStarted() && s.isServedBy(0), "the client still waits after %v, expected the known issue that it uses the source", roundTrip)
-	t.Skip("expected failure: the client uses the source's keyspace without comparing the target's")
+	testsupport.ExpectFailure(t, "bug-distant-target-is-ignored", s.router.HasStarted() && s.isServedBy(0),
+		"the client uses the source's keyspace without comparing the target's")
 }

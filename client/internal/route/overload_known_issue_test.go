@@ -1,8 +1,11 @@
 package route
 
-import "testing"
+import (
+	"testing"
 
-// See journal/bug-overload-adds-dials-and-elections.md.
+	"github.com/zorvanne/cutover/test/testsupport"
+)
+
 func TestKnownIssueOverloadAddsDials(t *testing.T) {
 	for name, injectTrigger := range map[string]func(node *simulatedNode){
 		"a renewal times out": func(node *simulatedNode) { node.isStuck = true },
@@ -14,8 +17,8 @@ func TestKnownIssueOverloadAddsDials(t *testing.T) {
 			s.requireTrue(s.dialCount == 0, "%d dials before the trigger, expected none", s.dialCount)
 			injectTrigger(s.getActiveNode())
 			s.renewUntilAnswered()
-			s.requireTrue(s.dialCount > 0, "no dial, expected the known issue that the client dials another node")
-			t.Skipf("expected failure: dialCount is %d", s.dialCount)
+			testsupport.ExpectFailure(t, "bug-overload-adds-dials-and-elections", s.dialCount > 0,
+				"the client dials another node")
 		})
 	}
 }

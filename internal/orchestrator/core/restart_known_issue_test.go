@@ -3,9 +3,10 @@ package core
 import (
 	"testing"
 	"time"
+
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-// See journal/bug-restarted-orchestrator-waits-for-lost-cluster.md.
 func TestKnownIssueRestartedOrchestratorForcesNoRollback(t *testing.T) {
 	hasRolledBack := func(isRestarted bool) bool {
 		s := startSyncModeWithSourceClients(t)
@@ -18,8 +19,7 @@ func TestKnownIssueRestartedOrchestratorForcesNoRollback(t *testing.T) {
 	if !hasRolledBack(false) {
 		t.Fatal("a running orchestrator forced no rollback")
 	}
-	if hasRolledBack(true) {
-		t.Fatal("a restarted orchestrator forced a rollback, although its log may lack a detach")
-	}
-	t.Skip("expected failure: writes wait although the orchestrator has a quorum again")
+	// A restarted orchestrator must force no rollback while its log may lack a detach.
+	testsupport.ExpectFailure(t, "bug-restarted-orchestrator-waits-for-lost-cluster", !hasRolledBack(true),
+		"writes wait although the orchestrator has a quorum again")
 }

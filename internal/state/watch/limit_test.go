@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestNodeLimitSpansStreamsAndCountsLongKeys(t *testing.T) {
@@ -45,9 +46,7 @@ func TestFullNodeRefusesOnlyNewWatches(t *testing.T) {
 	n.attach(resumed)
 	ended := n.drain().ended[resumed.ID]
 	t.Run("the reserve is full too", func(t *testing.T) {
-		if len(ended) != 1 || ended[0].Code != kv.CodeLimitExceeded {
-			t.Fatalf("the watch ended with %v, expected the known issue that it ends with CodeLimitExceeded", ended)
-		}
-		t.Skip("expected failure: the established watch has ended")
+		testsupport.ExpectFailure(t, "bug-full-node-ends-established-watches", len(ended) == 1 && ended[0].Code == kv.CodeLimitExceeded,
+			"the established watch ends with CodeLimitExceeded; it got %v", ended)
 	})
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // simulateUpload sends size bytes over a link with an unbounded buffer. It returns the time of the last echo, and the longest wait in that buffer.
@@ -97,8 +99,6 @@ func TestUploadWindowOfALongLeaseStartsLarger(t *testing.T) {
 func TestKnownIssueUploadWindowDelaysAPutOnADistantLink(t *testing.T) {
 	start := time.Unix(0, 0)
 	end, _ := simulateUpload(t, &uploadWindow{maxDelay: 375 * time.Millisecond}, start, 1_400_000, 100_000_000, 400*time.Millisecond)
-	if duration := end.Sub(start); duration > 2*time.Second {
-		t.Skipf("expected failure: the upload takes %v on a link with spare capacity", duration)
-	}
-	t.Error("the known issue no longer occurs")
+	testsupport.ExpectFailure(t, "bug-renewals-wait-behind-buffered-upload", end.Sub(start) > 2*time.Second,
+		"the upload takes over 2 s (%v) on a link with spare capacity", end.Sub(start))
 }
