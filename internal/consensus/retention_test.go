@@ -79,7 +79,7 @@ func TestRetentionLimitFollowsMemory(t *testing.T) {
 
 func TestSnapshotOfferNamesTheRetainedIndexNotTheNewestCheckpoint(t *testing.T) {
 	retained, newest := entryID{Term: 2, Index: 57}, entryID{Term: 2, Index: 81}
-	storage := newLogStorage(listIDs(3), func() entryID { return newest })
+	storage := newLogStorage(listIDs(1), func() entryID { return newest })
 	appendEmptyEntries(t, storage, 100)
 	retention := logRetention{maxBytes: maxRetainedBytes, resumeIndexes: []uint64{retained.Index}}
 	retention.trim(storage, 100, newSavedCheckpoint(newest.Index, 0), func(nodeID) bool { return true })
