@@ -8,7 +8,16 @@ func (t *tick) pauseAfterLostLog() {
 	isEmptied := t.record.Transition.To.Epoch == 0 && t.record.EarlierEpoch == 0 &&
 		t.configuration.Mode != replication.ModeStandalone
 	t.next.IsCopied = false
-	if t.record.IsResumed || !t.record.IsCopied && !isEmptied {
+	if !t.record.IsCopied && !isEmptied {
+		return
+	}
+	for _, group := range t.site.ListGroups() {
+		// The rest of an unfinished move would measure a baseline that includes the clients already admitted.
+		if baseline, _ := t.record.findPendingBake(group); baseline == nil && t.getRoute(group).MovingTo == t.target.Name {
+			t.next.LacksBaseline = true
+		}
+	}
+	if t.record.IsResumed {
 		return
 	}
 	const reason = "the orchestrator's log was restored from a copy or emptied, so the site is paused"

@@ -86,3 +86,18 @@ func TestRunDoesNotRetireWithoutItsBaseline(t *testing.T) {
 	}
 	s.runSteps("rollback all", "run --retire")
 }
+
+func TestUnfinishedMoveLacksItsBaselineOnlyAfterALostLog(t *testing.T) {
+	for isLogLost, expected := range map[bool]Outcome{false: OutcomeDone, true: OutcomeInterrupted} {
+		s := newSimulation(t, 1)
+		s.runSteps("seed")
+		s.submitStep("move billing")
+		s.runUntil("the move has begun", func() bool { return s.getRoute("billing").Admitted > 0 })
+		s.runSteps("rollback routing")
+		if isLogLost {
+			s.eraseLog()
+			s.runSteps("resume")
+		}
+		s.expectOutcome(s.submitStep("run --retire"), expected)
+	}
+}

@@ -65,12 +65,8 @@ func (t *tick) runMove(group string, destination *clusterFacts) {
 		}
 		if isForward && t.record.Operation.hasTask(taskBake) {
 			// The present levels include the effect of the clients that an interrupted move has admitted.
-			switch baseline, _ := t.record.findPendingBake(group); {
-			case t.isRoutedTo(group, t.source):
-			case baseline != nil:
+			if baseline, _ := t.record.findPendingBake(group); baseline != nil && !t.isRoutedTo(group, t.source) {
 				t.next.Operation.Baseline = baseline
-			default:
-				t.next.LacksBaseline = true
 			}
 			t.recordPendingBake(group)
 		}
