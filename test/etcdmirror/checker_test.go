@@ -87,7 +87,8 @@ func (s *simulation) executeTxn(side protocol.Side, request *pb.TxnRequest) (*pb
 		s.reportViolation("a stray revision did not stop the mirror: the %s replayed a second revision after it", side)
 	case after.Cursor.Revision != revision:
 	case revision > other.getRevision() || cluster.history[revision].digest != other.history[revision].digest:
-		s.reportViolation("silent divergence: the %s has a valid cursor at revision %d, and another history", side, revision)
+		s.reportViolation("silent divergence: the %s has a valid cursor at revision %d, and another history", side,
+			revision)
 	}
 	return response, err
 }
@@ -123,9 +124,10 @@ func (s *simulation) checkObservations(final *model) {
 		s.checkOperation(final, record, written[record.value])
 	}
 	for _, revision := range s.watched {
-		events := slices.DeleteFunc(slices.Clone(final.history[revision.Number].events), func(event *mvccpb.Event) bool {
-			return protocol.IsReserved(event.Kv.Key)
-		})
+		events := slices.DeleteFunc(slices.Clone(final.history[revision.Number].events),
+			func(event *mvccpb.Event) bool {
+				return protocol.IsReserved(event.Kv.Key)
+			})
 		if !areEqual(revision.Events, events) {
 			s.reportViolation("wrong event: revision %d had %v, expected %v", revision.Number, revision.Events, events)
 		}
@@ -140,7 +142,8 @@ func (s *simulation) checkObservations(final *model) {
 func (s *simulation) checkOperation(final *model, record operation, writeRevision int64) {
 	if record.err != nil {
 		if writeRevision != 0 && !errors.Is(record.err, etcd.ErrUnknownOutcome) {
-			s.reportViolation("wrong answer: %s failed with %v, and is at revision %d", record.value, record.err, writeRevision)
+			s.reportViolation("wrong answer: %s failed with %v, and is at revision %d", record.value, record.err,
+				writeRevision)
 		}
 		return
 	}
@@ -150,7 +153,8 @@ func (s *simulation) checkOperation(final *model, record operation, writeRevisio
 	}
 	if record.value != "" && record.response.Succeeded {
 		if writeRevision != revision {
-			s.reportViolation("lost write: %s was acknowledged at revision %d, and is at %d", record.value, revision, writeRevision)
+			s.reportViolation("lost write: %s was acknowledged at revision %d, and is at %d", record.value, revision,
+				writeRevision)
 		}
 		revision--
 	}
@@ -163,11 +167,13 @@ func (s *simulation) checkOperation(final *model, record operation, writeRevisio
 		}
 	}
 	if expected, err := reference.executeTxn(record.request); !proto.Equal(record.response, expected) {
-		s.reportViolation("wrong answer: %v returned %v, expected %v with error %v", record.request, record.response, expected, err)
+		s.reportViolation("wrong answer: %v returned %v, expected %v with error %v", record.request, record.response,
+			expected, err)
 	}
 }
 
-// checkHold requires that no client saw the lock free while its holder relied on it. Otherwise it could have two holders.
+// checkHold requires that no client saw the lock free while its holder relied on it. Otherwise it could have two
+// holders.
 func (s *simulation) checkHold(final *model, held *hold) {
 	for revision := held.revision + 1; revision <= s.getSeenRevision(); revision++ {
 		if len(selectRange(final.history[revision].pairs, []byte(held.key), nil)) > 0 {

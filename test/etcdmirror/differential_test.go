@@ -35,7 +35,8 @@ func drawTxn(random *rand.Rand, prefix string, head int64) *pb.TxnRequest {
 		random.Shuffle(len(operations), func(i, j int) { operations[i], operations[j] = operations[j], operations[i] })
 		return operations[:random.IntN(len(operations)+1)]
 	}
-	compare := &pb.Compare{Key: []byte(drawKey()), RangeEnd: []byte(drawEnd()), Result: pb.Compare_CompareResult(random.IntN(4)),
+	compare := &pb.Compare{Key: []byte(drawKey()), RangeEnd: []byte(drawEnd()),
+		Result: pb.Compare_CompareResult(random.IntN(4)),
 		Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte("1")}}
 	if random.IntN(2) == 0 {
 		compare.Target = pb.Compare_MOD
@@ -159,7 +160,8 @@ func TestReaderRefusesTheRevisionOfACompaction(t *testing.T) {
 	cluster := newRealCluster(t, *sourceBinary, 1)
 	cluster.start()
 	client := cluster.newClient()
-	for _, request := range []*pb.TxnRequest{newTxn(newPut("a", "", 0)), newTxn(newDelete("a", ""), newPut("b", "", 0))} {
+	for _, request := range []*pb.TxnRequest{newTxn(newPut("a", "", 0)),
+		newTxn(newDelete("a", ""), newPut("b", "", 0))} {
 		_, err := client.Txn(t.Context(), request)
 		testsupport.RequireNoError(t, err)
 	}

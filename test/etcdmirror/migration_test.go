@@ -50,7 +50,8 @@ func (h *history) getEvents(revision int64) []*mvccpb.Event {
 func (s *realSite) recordHistory(side protocol.Side, after int64) *history {
 	recorded := &history{events: map[int64][]*mvccpb.Event{}, last: after}
 	s.startTasks(1, func(ctx context.Context, _ int) {
-		for response := range s.clusters[side].direct.Watch(ctx, allKeys, clientv3.WithFromKey(), clientv3.WithRev(after+1)) {
+		for response := range s.clusters[side].direct.Watch(ctx, allKeys, clientv3.WithFromKey(),
+			clientv3.WithRev(after+1)) {
 			for _, event := range response.Events {
 				if !protocol.IsReserved(event.Kv.Key) {
 					recorded.addEvents(event.Kv.ModRevision, event)
@@ -71,7 +72,8 @@ func requireEqualHistories(t *testing.T, expected, actual *history, after, throu
 	})
 	for revision := after + 1; revision <= through; revision++ {
 		if !areEqual(expected.getEvents(revision), actual.getEvents(revision)) {
-			t.Fatalf("revision %d has %.500v, expected %.500v", revision, actual.getEvents(revision), expected.getEvents(revision))
+			t.Fatalf("revision %d has %.500v, expected %.500v", revision, actual.getEvents(revision),
+				expected.getEvents(revision))
 		}
 	}
 }
@@ -128,7 +130,8 @@ func TestMigration(t *testing.T) {
 	source := s.recordHistory(protocol.Source, 1)
 	watched := &history{events: map[int64][]*mvccpb.Event{}, last: 1}
 	s.startTasks(1, func(ctx context.Context, _ int) {
-		err := s.gateway.Watch(ctx, 1, func(revision protocol.Revision) { watched.addEvents(revision.Number, revision.Events...) })
+		err := s.gateway.Watch(ctx, 1,
+			func(revision protocol.Revision) { watched.addEvents(revision.Number, revision.Events...) })
 		if ctx.Err() == nil {
 			t.Errorf("the gateway's watch ended: %v", err)
 		}
@@ -164,7 +167,8 @@ func TestMigration(t *testing.T) {
 		failureCount, longestWrite := clients.takeFigures()
 		t.Logf("%s: longest write %v, at revision %d", name, longestWrite, s.waitForMirror())
 		if failureCount > 0 || longestWrite > maxWriteDelay {
-			t.Errorf("%s: %d writes failed and the longest took %v, expected 0 and %v", name, failureCount, longestWrite, maxWriteDelay)
+			t.Errorf("%s: %d writes failed and the longest took %v, expected 0 and %v", name, failureCount,
+				longestWrite, maxWriteDelay)
 		}
 	}
 	stopCompactions()
@@ -179,7 +183,8 @@ func TestMigration(t *testing.T) {
 	}
 	testsupport.RequireNoError(t, s.director.TakeOver(t.Context(), protocol.Source))
 	takeover := s.readState(protocol.Source).Revision
-	testsupport.WaitUntil(t, waitTimeout, "writes resume on the source", func() bool { return watched.getLast() > takeover+200 })
+	testsupport.WaitUntil(t, waitTimeout, "writes resume on the source",
+		func() bool { return watched.getLast() > takeover+200 })
 	stopLoad()
 	requireEqualHistories(t, source, watched, 1, s.readState(protocol.Source).Revision)
 	for revision, value := range clients.values {
@@ -245,7 +250,8 @@ func TestOddRevisionsAndStrayWrite(t *testing.T) {
 				testsupport.RequireNoError(t, err)
 			}
 			testsupport.WaitUntil(t, waitTimeout, "the bridge reports the stray revision", func() bool {
-				return slices.ContainsFunc(s.takeBridgeErrors(), func(err error) bool { return errors.Is(err, protocol.ErrDiverged) })
+				return slices.ContainsFunc(s.takeBridgeErrors(),
+					func(err error) bool { return errors.Is(err, protocol.ErrDiverged) })
 			})
 			stopBridge()
 			if head := s.readState(protocol.Target).Revision; head > stray.Header.Revision+1 {
@@ -282,7 +288,8 @@ func BenchmarkCatchUp(b *testing.B) {
 			group.Wait()
 			start, stopBridge := time.Now(), s.startBridge(transportName)
 			s.waitForMirror()
-			b.ReportMetric(float64(writerCount*writeCount)/time.Since(start).Seconds(), direction+"-"+transportName+"-revisions/s")
+			b.ReportMetric(float64(writerCount*writeCount)/time.Since(start).Seconds(),
+				direction+"-"+transportName+"-revisions/s")
 			stopBridge()
 		}
 		stopBridge := s.startBridge("proposal")

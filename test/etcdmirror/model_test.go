@@ -94,7 +94,8 @@ func (t *transaction) commit() {
 				previous   uint64
 				key, value string
 				numbers    [4]int64
-			}{t.digest, string(pair.Key), string(pair.Value), [4]int64{pair.CreateRevision, pair.ModRevision, pair.Version, pair.Lease}})
+			}{t.digest, string(pair.Key), string(pair.Value), [4]int64{pair.CreateRevision, pair.ModRevision,
+				pair.Version, pair.Lease}})
 		}
 	}
 	t.history = append(t.history, t.modelRevision)
@@ -136,7 +137,8 @@ func (m *model) isFalse(compare *pb.Compare) bool {
 }
 
 func (t *transaction) executeBranch(request *pb.TxnRequest) (*pb.TxnResponse, error) {
-	response := &pb.TxnResponse{Header: &pb.ResponseHeader{}, Succeeded: !slices.ContainsFunc(request.Compare, t.isFalse)}
+	response := &pb.TxnResponse{Header: &pb.ResponseHeader{},
+		Succeeded: !slices.ContainsFunc(request.Compare, t.isFalse)}
 	operations := request.Failure
 	if response.Succeeded {
 		operations = request.Success

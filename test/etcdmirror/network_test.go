@@ -25,7 +25,8 @@ type process struct {
 }
 
 func (p *process) getSite() etcd.Site {
-	return etcd.Site{Clock: p, Clusters: [2]etcd.Cluster{connection{p, protocol.Source}, connection{p, protocol.Target}}}
+	return etcd.Site{Clock: p,
+		Clusters: [2]etcd.Cluster{connection{p, protocol.Source}, connection{p, protocol.Target}}}
 }
 
 func (p *process) GetTime() time.Duration { return p.now }
@@ -69,7 +70,8 @@ func (c connection) serve(handle func(*model) bool) {
 }
 
 // call is one round trip. A request that has timed out may still be executed.
-func call[R any](ctx context.Context, c connection, isBlocked func(*model) bool, handle func(*model) (R, error)) (R, error) {
+func call[R any](ctx context.Context, c connection, isBlocked func(*model) bool, handle func(*model) (R, error)) (R,
+	error) {
 	var result R
 	err := rpctypes.ErrGRPCTimeout
 	if ctx.Err() != nil {

@@ -26,7 +26,8 @@ func (s *simulation) seedStandby(ctx context.Context, director *etcd.Director) e
 		s.sleep(s.drawDuration(100 * time.Millisecond))
 		snapshot := s.clusters[standby.GetOther()].takeSnapshot()
 		s.sleep(s.drawDuration(200 * time.Millisecond))
-		if s.decision != decision || decision.Transition != protocol.TransitionSeed || decision.Epoch.Primary == standby {
+		if s.decision != decision || decision.Transition != protocol.TransitionSeed ||
+			decision.Epoch.Primary == standby {
 			return 0, errors.New("a later decision has replaced the seed")
 		}
 		snapshot.restartLeases(s.now)
@@ -144,8 +145,8 @@ func (s *simulation) runFaults() {
 	}
 }
 
-// finishMigration checks liveness. From any state it must reach a promote, a rollback and equal histories. Messages from
-// before the faults ended may still cost seeds. Without faults the first seed must last through many handovers.
+// finishMigration checks liveness. From any state it must reach a promote, a rollback and equal histories. Messages
+// from before the faults ended may still cost seeds. Without faults the first seed must last through many handovers.
 func (s *simulation) finishMigration() {
 	director := &etcd.Director{Site: (&process{simulation: s}).getSite(), Log: s}
 	expectedCount, deadline := 2, s.now+time.Minute
@@ -161,7 +162,8 @@ func (s *simulation) finishMigration() {
 		case !s.clusters[primary].getState(primary).IsPrimary() && !s.hasFaults:
 			s.reportViolation("disruption without a fault: the handover %+v failed", s.decision)
 		case !s.clusters[primary].getState(primary).IsPrimary():
-			s.runStep(s.ctx, "takeover", func(ctx context.Context) error { return director.TakeOver(ctx, primary.GetOther()) })
+			s.runStep(s.ctx, "takeover",
+				func(ctx context.Context) error { return director.TakeOver(ctx, primary.GetOther()) })
 		case s.needsSeed() && !s.hasFaults && s.stepCounts["seed"] > 0:
 			s.reportViolation("disruption without a fault: the standby of %+v needs a seed", s.decision)
 		case s.needsSeed():

@@ -71,9 +71,10 @@ func (c *realCluster) start() {
 	for index, host := range c.hosts {
 		arguments := append(c.listMemberFlags(host), "--listen-peer-urls", "http://"+host+":2480",
 			"--listen-client-urls", "http://"+c.addresses[index], "--advertise-client-urls", "http://"+c.addresses[index])
-		child, err := testbed.StartChild(c.binary, arguments, filepath.Join(c.directory, host+".log"), func(output io.Reader) {
-			_, _ = io.Copy(io.Discard, output)
-		})
+		child, err := testbed.StartChild(c.binary, arguments, filepath.Join(c.directory, host+".log"),
+			func(output io.Reader) {
+				_, _ = io.Copy(io.Discard, output)
+			})
 		testsupport.RequireNoError(c.tb, err)
 		c.tb.Cleanup(child.Kill)
 		c.children = append(c.children, child)
@@ -161,7 +162,8 @@ func (s *realSite) Append(_ context.Context, _, next protocol.Decision) error {
 // startRealSite starts the source only.
 func startRealSite(tb testing.TB, memberCount int) *realSite {
 	s := &realSite{tb: tb, decision: protocol.NewDecision(1), bridgeErrors: make(chan error, 100)}
-	s.clusters = [2]*realCluster{newRealCluster(tb, *sourceBinary, memberCount), newRealCluster(tb, *targetBinary, memberCount)}
+	s.clusters = [2]*realCluster{newRealCluster(tb, *sourceBinary, memberCount),
+		newRealCluster(tb, *targetBinary, memberCount)}
 	s.clusters[protocol.Source].start()
 	s.director, s.gateway = &etcd.Director{Site: s.newSite(), Log: s}, &etcd.Gateway{Site: s.newSite()}
 	s.runStep("initialize", s.director.Resume)
@@ -170,7 +172,8 @@ func startRealSite(tb testing.TB, memberCount int) *realSite {
 }
 
 func (s *realSite) newSite() etcd.Site {
-	return etcd.Site{Clock: etcd.SystemClock{}, Clusters: [2]etcd.Cluster{s.clusters[0].newClient(), s.clusters[1].newClient()}}
+	return etcd.Site{Clock: etcd.SystemClock{},
+		Clusters: [2]etcd.Cluster{s.clusters[0].newClient(), s.clusters[1].newClient()}}
 }
 
 // startTasks runs count goroutines until stop is called or the test ends.
@@ -200,7 +203,8 @@ func (s *realSite) startBridge(transportName string) (stop func()) {
 	for _, side := range sides {
 		bridge.Transports[side] = etcd.APITransport{Cluster: bridge.Clusters[side]}
 		if transportName == "proposal" {
-			bridge.Transports[side] = &etcd.ProposalTransport{Client: s.clusters[side].newClient(), HTTPClient: &http.Client{}}
+			bridge.Transports[side] = &etcd.ProposalTransport{Client: s.clusters[side].newClient(),
+				HTTPClient: &http.Client{}}
 		}
 	}
 	tasks := []func(context.Context, protocol.Side){bridge.Mirror, bridge.RenewLeases}
@@ -253,7 +257,8 @@ func (s *realSite) waitForMirror() int64 {
 			return head
 		}
 		if time.Now().After(deadline) {
-			s.tb.Fatalf("the standby is at revision %d of %d; the bridges reported %v", position, head, s.takeBridgeErrors())
+			s.tb.Fatalf("the standby is at revision %d of %d; the bridges reported %v", position, head,
+				s.takeBridgeErrors())
 		}
 	}
 }

@@ -53,11 +53,12 @@ func addRevision(t *testing.T, primary *model, mirror *protocol.Mirror, request 
 
 func TestReplayKeepsTheOrderOfEvents(t *testing.T) {
 	for name, request := range map[string]*pb.TxnRequest{
-		"delete then put":         newTxn(newDelete("k0000", "k0600"), newPut("k0001", "new", 0)),
-		"put then delete":         newTxn(newPut("k0001", "new", 0), newDelete("k0000", "k0600")),
-		"survivor inside a run":   newTxn(newDelete("k0000", "k0400"), newDelete("k0401", "l")),
-		"runs in reverse order":   newTxn(newDelete("k0500", "l"), newDelete("k0000", "k0500")),
-		"new key inside a run":    newTxn(newPut("k0100+", "new", 0), newDelete("k0000", "k0100+"), newDelete("k0101", "l")),
+		"delete then put":       newTxn(newDelete("k0000", "k0600"), newPut("k0001", "new", 0)),
+		"put then delete":       newTxn(newPut("k0001", "new", 0), newDelete("k0000", "k0600")),
+		"survivor inside a run": newTxn(newDelete("k0000", "k0400"), newDelete("k0401", "l")),
+		"runs in reverse order": newTxn(newDelete("k0500", "l"), newDelete("k0000", "k0500")),
+		"new key inside a run": newTxn(newPut("k0100+", "new", 0), newDelete("k0000", "k0100+"),
+			newDelete("k0101", "l")),
 		"earlier delete in a run": newTxn(newDelete("k0100", ""), newDelete("k0000", "l")),
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -69,7 +70,8 @@ func TestReplayKeepsTheOrderOfEvents(t *testing.T) {
 			}
 			head := primary.getRevision()
 			if standby.getRevision() != head || standby.history[head].digest != primary.history[head].digest {
-				t.Errorf("the standby's history through revision %d differs from the primary's through %d", standby.getRevision(), head)
+				t.Errorf("the standby's history through revision %d differs from the primary's through %d",
+					standby.getRevision(), head)
 			}
 		})
 	}

@@ -124,7 +124,8 @@ func (s *simulation) startServers() {
 }
 
 func (s *simulation) startClients() {
-	for _, step := range []func(){s.runWriter, s.runWriter, s.runReader, s.runReader, s.runCompactor, s.newWatcher(), s.newWatcher()} {
+	for _, step := range []func(){s.runWriter, s.runWriter, s.runReader, s.runReader, s.runCompactor, s.newWatcher(),
+		s.newWatcher()} {
 		s.startLoop(s.ctx, step)
 	}
 	for index := range 8 {
@@ -138,7 +139,8 @@ func (s *simulation) startClients() {
 
 // runSeed returns the finished simulation.
 func runSeed(seed uint64, logf func(string, ...any)) *simulation {
-	s := &simulation{logf: logf, hasFaults: seed%8 != 0, decision: protocol.NewDecision(1), stepCounts: map[string]int{}}
+	s := &simulation{logf: logf, hasFaults: seed%8 != 0, decision: protocol.NewDecision(1),
+		stepCounts: map[string]int{}}
 	s.random = rand.New(rand.NewPCG(seed, 0))
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.latency = 4*time.Millisecond + s.drawDuration(16*time.Millisecond)
@@ -178,7 +180,8 @@ func TestSimulation(t *testing.T) {
 		group.Wait()
 		for index, s := range batch {
 			if seed := first + uint64(index); s.violation != "" {
-				t.Fatalf("seed %d: %s\nreplay: go test ./test/etcdmirror -v -run TestSimulation -seed %[1]d", seed, s.violation)
+				t.Fatalf("seed %d: %s\nreplay: go test ./test/etcdmirror -v -run TestSimulation -seed %[1]d", seed,
+					s.violation)
 			}
 			for name, count := range s.stepCounts {
 				stepCounts[name] += count
@@ -192,6 +195,7 @@ func TestSimulation(t *testing.T) {
 func TestSeedIsDeterministic(t *testing.T) {
 	first, second := runSeed(1, func(string, ...any) {}), runSeed(1, func(string, ...any) {})
 	if first.eventCount != second.eventCount || first.now != second.now {
-		t.Fatalf("seed 1 had %d events in %v, then %d in %v", first.eventCount, first.now, second.eventCount, second.now)
+		t.Fatalf("seed 1 had %d events in %v, then %d in %v", first.eventCount, first.now, second.eventCount,
+			second.now)
 	}
 }

@@ -7,39 +7,62 @@ import "testing"
 const (
 	etcdDrivers  = "cluster/etcd/"
 	etcdProtocol = "cluster/etcd/protocol/"
-	wrongHistory = "lost write|repeated write|stale read|wrong answer|wrong event|silent divergence|did not stop the mirror"
-	twoHolders   = "two holders"
-	disruption   = "disruption without a fault"
+	wrongHistory = "lost write|repeated write|stale read|wrong answer|wrong event|silent divergence|" +
+		"did not stop the mirror"
+	twoHolders = "two holders"
+	disruption = "disruption without a fault"
 )
 
 // etcdMirrorMutations each remove one mechanism of the migration between etcd clusters.
 var etcdMirrorMutations = []mutation{
-	{"guard on the cursor's value", etcdProtocol + "replay.go", "[]*pb.Compare{compareValue(cursorKey, pb.Compare_EQUAL, previous)}", "[]*pb.Compare{}", wrongHistory},
-	{"guard on the cursor's revision", etcdProtocol + "replay.go", "if previous.Revision != 0 {", "if false {", "did not stop the mirror"},
-	{"closed cursor", etcdProtocol + "replay.go", "replay.Cursor.IsClosed = epoch.Primary == standby", "", wrongHistory},
-	{"grant before the anchor", etcdProtocol + "replay.go", "replay.Grants = append(replay.Grants, lease)", "", disruption + "|no progress"},
-	{"misplaced handover", etcdProtocol + "state.go", "s.Epoch.Primary == s.Side && !s.isCursorMisplaced()", "s.Epoch.Primary == s.Side", wrongHistory},
-	{"revision of the snapshot", etcdProtocol + "state.go", "max(epoch.Base, s.CursorModRevision)", "s.CursorModRevision", disruption + "|no progress"},
-	{"fence", etcdProtocol + "fence.go", "[]*pb.Compare{compareValue(epochKey, pb.Compare_EQUAL, epoch)}", "nil", wrongHistory + "|" + disruption},
-	{"clipping", etcdProtocol + "fence.go", "*end = []byte(ReservedStart)", "", wrongHistory + "|no progress|" + disruption},
-	{"anchor of a put", etcdProtocol + "fence.go", "put.GetLease() != 0", "false", "wrong answer"},
-	{"release by the cursor", etcdProtocol + "release.go", "found && position >= revision", "found && position > 0", wrongHistory},
-	{"tenure of a detached primary", etcdProtocol + "release.go", "state.Epoch.Tenure != epoch.Tenure", "false", wrongHistory},
-	{"held compaction", etcdProtocol + "release.go", "found && revision <= position", "found && position > 0", disruption},
-	{"takeover removes the cursor", etcdProtocol + "decision.go", "case TransitionFollow, TransitionTakeover:", "case TransitionFollow:", wrongHistory + "|no progress"},
-	{"takeover needs a ready standby", etcdProtocol + "decision.go", "if !d.IsStandbyReady {", "if d.Epoch.Mode < ModeAsync {", wrongHistory + "|" + twoHolders},
-	{"guard of a decision", etcdProtocol + "decision.go", "[]*pb.Compare{compareValue(epochKey, pb.Compare_LESS, d.Epoch.Number)}", "nil", wrongHistory + "|no progress|" + disruption},
+	{"guard on the cursor's value", etcdProtocol + "replay.go",
+		"[]*pb.Compare{compareValue(cursorKey, pb.Compare_EQUAL, previous)}", "[]*pb.Compare{}", wrongHistory},
+	{"guard on the cursor's revision", etcdProtocol + "replay.go", "if previous.Revision != 0 {", "if false {",
+		"did not stop the mirror"},
+	{"closed cursor", etcdProtocol + "replay.go", "replay.Cursor.IsClosed = epoch.Primary == standby", "",
+		wrongHistory + "|" + disruption},
+	{"grant before the anchor", etcdProtocol + "replay.go", "replay.Grants = append(replay.Grants, lease)", "",
+		disruption + "|no progress"},
+	{"misplaced handover", etcdProtocol + "state.go", "s.Epoch.Primary == s.Side && !s.isCursorMisplaced()",
+		"s.Epoch.Primary == s.Side", wrongHistory},
+	{"revision of the snapshot", etcdProtocol + "state.go", "max(epoch.Base, s.CursorModRevision)",
+		"s.CursorModRevision", disruption + "|no progress"},
+	{"fence", etcdProtocol + "fence.go", "[]*pb.Compare{compareValue(epochKey, pb.Compare_EQUAL, epoch)}", "nil",
+		wrongHistory + "|" + disruption},
+	{"clipping", etcdProtocol + "fence.go", "*end = []byte(ReservedStart)", "",
+		wrongHistory + "|no progress|" + disruption},
+	{"anchor of a put", etcdProtocol + "fence.go", "put.GetLease() != 0", "false", "wrong answer|no progress"},
+	{"release by the cursor", etcdProtocol + "release.go", "found && position >= revision", "found && position > 0",
+		wrongHistory},
+	{"tenure of a detached primary", etcdProtocol + "release.go", "state.Epoch.Tenure != epoch.Tenure", "false",
+		wrongHistory},
+	{"held compaction", etcdProtocol + "release.go", "found && revision <= position", "found && position > 0",
+		disruption},
+	{"takeover removes the cursor", etcdProtocol + "decision.go", "case TransitionFollow, TransitionTakeover:",
+		"case TransitionFollow:", wrongHistory + "|no progress"},
+	{"takeover needs a ready standby", etcdProtocol + "decision.go", "if !d.IsStandbyReady {",
+		"if d.Epoch.Mode < ModeAsync {", wrongHistory + "|" + twoHolders},
+	{"guard of a decision", etcdProtocol + "decision.go",
+		"[]*pb.Compare{compareValue(epochKey, pb.Compare_LESS, d.Epoch.Number)}", "nil", wrongHistory + "|no progress|" + disruption},
 	{"confirmation of a read", etcdDrivers + "gateway.go", "state.Epoch != epoch || ", "", wrongHistory},
-	{"release of a read", etcdDrivers + "gateway.go", " || !g.waitForRelease(ctx, epoch, state.Revision)", "", wrongHistory},
-	{"release of a write", etcdDrivers + "gateway.go", "case !g.waitForRelease(ctx, epoch, response.Header.Revision):", "case false:", wrongHistory},
-	{"confirmation of events", etcdDrivers + "gateway.go", "err := g.confirmResult(ctx, epoch, err); err != nil", "err != nil", wrongHistory},
+	{"release of a read", etcdDrivers + "gateway.go", " || !g.waitForRelease(ctx, epoch, state.Revision)", "",
+		wrongHistory},
+	{"release of a write", etcdDrivers + "gateway.go", "case !g.waitForRelease(ctx, epoch, response.Header.Revision):",
+		"case false:", wrongHistory},
+	{"confirmation of events", etcdDrivers + "gateway.go", "err := g.confirmResult(ctx, epoch, err); err != nil",
+		"err != nil", wrongHistory},
 	{"renewal on the standby", etcdDrivers + "gateway_lease.go", "err == nil && epoch.IsSync()", "false", twoHolders},
-	{"anchor of a renewal", etcdDrivers + "gateway_lease.go", "min(state.AnchorTTL, ttls[0]", "min(ttls[0]", twoHolders},
+	{"anchor of a renewal", etcdDrivers + "gateway_lease.go", "min(state.AnchorTTL, ttls[0]", "min(ttls[0]",
+		twoHolders},
 	{"held revocations", etcdDrivers + "gateway_lease.go", "epoch.Mode == protocol.ModeDraining", "false", disruption},
-	{"renewal before readiness", etcdDrivers + "director.go", "d.renewAllLeases(ctx, standby)", "time.Duration(0), error(nil)", twoHolders},
-	{"wait for a reused lease id", etcdDrivers + "director.go", "d.Clock.Sleep(ctx, uncoveredTTL)", "d.Clock.Sleep(ctx, 0*uncoveredTTL)", twoHolders},
-	{"renewal before the seal", etcdDrivers + "director.go", "d.renewAllLeases(ctx, decision.Epoch.Primary)", "0, error(nil)", disruption},
-	{"renewal by the bridges", etcdDrivers + "bridge.go", "err != nil || state.IsPrimary()", "err != nil || state.Revision > 0", disruption + "|no progress"},
+	{"renewal before readiness", etcdDrivers + "director.go", "d.renewAllLeases(ctx, standby)",
+		"time.Duration(0), error(nil)", twoHolders},
+	{"wait for a reused lease id", etcdDrivers + "director.go", "d.Clock.Sleep(ctx, uncoveredTTL)",
+		"d.Clock.Sleep(ctx, 0*uncoveredTTL)", twoHolders},
+	{"renewal before the seal", etcdDrivers + "director.go", "d.renewAllLeases(ctx, decision.Epoch.Primary)",
+		"0, error(nil)", disruption},
+	{"renewal by the bridges", etcdDrivers + "bridge.go", "err != nil || state.IsPrimary()",
+		"err != nil || state.Revision > 0", disruption + "|no progress"},
 }
 
 func TestEtcdMirrorSimulationCatchesEveryMutation(t *testing.T) {

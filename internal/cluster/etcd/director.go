@@ -20,7 +20,8 @@ type DecisionLog interface {
 	Append(ctx context.Context, previous, next protocol.Decision) error
 }
 
-// Director executes the orchestrator's steps. After an error or a restart, a step may be repeated or another one chosen.
+// Director executes the orchestrator's steps. After an error or a restart, a step may be repeated or another one
+// chosen.
 type Director struct {
 	Site
 	Log DecisionLog

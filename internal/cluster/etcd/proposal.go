@@ -15,11 +15,13 @@ import (
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 )
 
-// proposalID is the request id of every proposed entry. A member's own ids hold a timestamp, so none waits for this one.
+// proposalID is the request id of every proposed entry. A member's own ids hold a timestamp, so none waits for this
+// one.
 const proposalID = 1
 
 // ProposalTransport sends a batch as one Raft proposal to a member's peer URL, which keeps the replays in order.
-// That is not a public interface of etcd. It checks nothing, and reports no error of an entry. Only one task may use it.
+// That is not a public interface of etcd. It checks nothing, and reports no error of an entry. Only one task may use
+// it.
 type ProposalTransport struct {
 	Client *Client
 	// HTTPClient needs a peer certificate if the members check those.
@@ -51,7 +53,8 @@ func (t *ProposalTransport) Send(ctx context.Context, batch []protocol.Replay) e
 // findMember selects the member that answers the client's calls.
 func (t *ProposalTransport) findMember(ctx context.Context) error {
 	var response pb.MemberListResponse
-	if err := t.Client.invoke(ctx, pb.Cluster_MemberList_FullMethodName, &pb.MemberListRequest{}, &response); err != nil {
+	if err := t.Client.invoke(ctx, pb.Cluster_MemberList_FullMethodName, &pb.MemberListRequest{},
+		&response); err != nil {
 		return err
 	}
 	for _, member := range response.Members {
@@ -66,7 +69,8 @@ func (t *ProposalTransport) findMember(ctx context.Context) error {
 func (t *ProposalTransport) postProposal(ctx context.Context, body []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, t.member.PeerURLs[0]+"/raft", bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, t.member.PeerURLs[0]+"/raft",
+		bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
@@ -90,7 +94,8 @@ func encodeProposal(memberID uint64, batch []protocol.Replay) ([]byte, error) {
 	var requests []*pb.InternalRaftRequest
 	for _, replay := range batch {
 		for _, lease := range replay.Grants {
-			requests = append(requests, &pb.InternalRaftRequest{LeaseGrant: &pb.LeaseGrantRequest{ID: lease.ID, TTL: lease.TTL}})
+			requests = append(requests,
+				&pb.InternalRaftRequest{LeaseGrant: &pb.LeaseGrantRequest{ID: lease.ID, TTL: lease.TTL}})
 		}
 		requests = append(requests, &pb.InternalRaftRequest{Txn: replay.Transaction})
 	}

@@ -47,7 +47,8 @@ type watchReader struct {
 
 // OpenReader implements Cluster.
 func (c *Client) OpenReader(ctx context.Context, after int64) Reader {
-	reader := &watchReader{responses: make(chan queuedResponse, maxResponseCount), freeBytes: semaphore.NewWeighted(maxQueuedBytes)}
+	reader := &watchReader{responses: make(chan queuedResponse, maxResponseCount),
+		freeBytes: semaphore.NewWeighted(maxQueuedBytes)}
 	reader.member, reader.recordResult = c.selectMember()
 	ctx, reader.cancel = context.WithCancel(ctx)
 	go func() {
@@ -113,8 +114,8 @@ func (r *watchReader) readHead(ctx context.Context, readable int64) (int64, erro
 	return response.GetHeader().GetRevision(), err
 }
 
-// readRound queues revisions after the given one, and returns the last. One lagging watch gets too few revisions a second
-// to catch up with a busy cluster, so a backlog is read by watches whose start revisions are staggered.
+// readRound queues revisions after the given one, and returns the last. One lagging watch gets too few revisions a
+// second to catch up with a busy cluster, so a backlog is read by watches whose start revisions are staggered.
 func (r *watchReader) readRound(ctx context.Context, after int64) (int64, error) {
 	head, err := r.readHead(ctx, 0)
 	if err != nil {

@@ -46,10 +46,12 @@ func NewDecision(number uint64) Decision {
 }
 
 // Advance returns the decision after d, given a state of its primary. base is the snapshot's revision for
-// TransitionFollow, and is otherwise ignored. It must come from the snapshot: a restored cluster may have expired a lease.
+// TransitionFollow, and is otherwise ignored. It must come from the snapshot: a restored cluster may have expired a
+// lease.
 func (d Decision) Advance(transition Transition, primary State, base int64) (Decision, error) {
 	if !primary.IsPrimary() || primary.Epoch.Tenure != d.Epoch.Tenure {
-		return d, fmt.Errorf("%w: the %s has not become the primary of epoch %d", ErrRefused, d.Epoch.Primary, d.Epoch.Number)
+		return d, fmt.Errorf("%w: the %s has not become the primary of epoch %d", ErrRefused, d.Epoch.Primary,
+			d.Epoch.Number)
 	}
 	next := Decision{Transition: transition, Epoch: d.Epoch, IsStandbyReady: d.IsStandbyReady}
 	epoch := &next.Epoch

@@ -50,7 +50,8 @@ func NewMirror(from, to State) (*Mirror, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Mirror{epoch: epoch, standby: to.Side, position: position, lastRevision: position, lastCursor: to.Cursor}, nil
+	return &Mirror{epoch: epoch, standby: to.Side, position: position, lastRevision: position,
+		lastCursor: to.Cursor}, nil
 }
 
 // GetPosition returns the last revision that the standby is known to hold.
@@ -76,7 +77,8 @@ func (m *Mirror) Add(revision Revision, countKeys KeyCounter) error {
 	}
 	size := proto.Size(replay.Transaction)
 	if size > MaxReplayBytes {
-		return fmt.Errorf("%w: revision %d takes %d bytes, over %d", ErrReplayTooLarge, revision.Number, size, MaxReplayBytes)
+		return fmt.Errorf("%w: revision %d takes %d bytes, over %d", ErrReplayTooLarge, revision.Number, size,
+			MaxReplayBytes)
 	}
 	m.window, m.windowBytes = append(m.window, replay), m.windowBytes+size
 	m.lastRevision, m.lastCursor = revision.Number, replay.Cursor
