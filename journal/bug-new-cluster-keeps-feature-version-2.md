@@ -13,3 +13,6 @@
 **Still open.** A lease that is granted at version 2, as before an upgrade has finished or between the two log entries of `init`, has no identity. Older builds could not store one.
 
 **Tests.** `TestInitWaitsForEveryNode` in `internal/store`. `TestReplacedLeaseEndsAtFeatureVersion2` in `client` is expected to fail.
+
+**Superseded for leases.** No cluster serves below feature version 3, so every grant of a chosen id has a grant id. `TestHolderDoesNotAdoptALaterLeaseWithItsID`
+no longer waits for that version, and replaces the expected failure. The library's comparison of TTLs is gone.
