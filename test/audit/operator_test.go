@@ -17,9 +17,10 @@ import (
 const overrideFlagsPattern = `( --destroyed \w+)?( --without-orchestrator)?`
 
 var (
-	lossAlertPattern  = regexp.MustCompile(`ALERT +unproven.*cutover recover --primary \w+` + overrideFlagsPattern)
-	statusLinePattern = regexp.MustCompile(`(?m)^(  (writes|rollback|decided|last recovery|ALERT) .*|  (source|target|third) +v\d +\w+|next: .*)`)
-	numberPattern     = regexp.MustCompile(`[\d.]+m?s?| +`)
+	restartAlertPattern = regexp.MustCompile(`has restarted|log may be old`)
+	lossAlertPattern    = regexp.MustCompile(`ALERT +unproven.*cutover recover --primary \w+` + overrideFlagsPattern)
+	statusLinePattern   = regexp.MustCompile(`(?m)^(  (writes|rollback|decided|last recovery|ALERT) .*|  (source|target|third) +v\d +\w+|next: .*)`)
+	numberPattern       = regexp.MustCompile(`[\d.]+m?s?| +`)
 )
 
 // runCommand runs the binary on the run's plan, and returns all of its output.
@@ -77,12 +78,12 @@ func (r *auditRun) runNamedOverride(text string) {
 	r.recorder.updateRecord(func(record *record) { record.Overrides = append(record.Overrides, override) })
 }
 
-// acceptNamedLoss runs "recover --primary" if the status names it, unless it only waits for a cluster that is down.
+// acceptNamedLoss runs "recover --primary" if the status names it, unless that is only for a restart which nobody has confirmed yet.
 func (r *auditRun) acceptNamedLoss(ctx context.Context) {
 	r.t.Helper()
 	output, _ := r.runCommand(ctx, "status")
 	alert := lossAlertPattern.FindString(output)
-	if alert != "" && !strings.Contains(alert, "bring back") {
+	if alert != "" && !restartAlertPattern.MatchString(alert) {
 		r.runNamedOverride(alert)
 	}
 }
