@@ -12,6 +12,7 @@ import (
 )
 
 func TestUnitsDoNotRestartANodeThatNeedsTheOperator(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	failures := make(chan error, 100)
 	bed, err := testbed.Start(testbed.Config{Binary: os.Args[0], Directory: t.TempDir(), SiteCount: 1}, func(err error) { failures <- err })
 	testsupport.RequireNoError(t, err)

@@ -15,6 +15,7 @@ import (
 )
 
 func TestLockCommandEndsWithItsDescendants(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	// The worker is an orphan, has a session of its own, and ignores SIGTERM.
 	const script = `trap 'exit 1' USR1; (setsid sh -c 'trap "" TERM; echo $$ $0 $1; exec sleep 100' $PPID $$ &); sleep 100 & wait`
 	for name, trigger := range map[string]struct {
@@ -81,6 +82,7 @@ func TestLockCommandEndsWithItsDescendants(t *testing.T) {
 
 // The kernel sends SIGHUP to a group with a stopped member when an exit makes that group orphaned.
 func TestLockCommandSparesItsCallersStoppedProcesses(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	const script = `sleep 100 >/dev/null 2>&1 & kill -STOP $!
 until grep -q stopped /proc/$!/status; do sleep 0.01; done
 "$@"; grep State /proc/$!/status; kill -KILL $!`
@@ -101,6 +103,7 @@ func TestLockCommandStartsAfterItsSupervisorHasLeftTheSession(t *testing.T) {
 }
 
 func TestFailedLockCommandKeepsTheEndOfItsLog(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	f := startKVFixture(t, "v2")
 	// The logger reads only after the script has exited.
 	const script = `echo message | (while kill -0 $$ 2>/dev/null; do :; done; sleep 0.2; cat) & exit 255`
@@ -135,6 +138,7 @@ func TestLockIsHeldUntilACommandOfAnotherUserEnds(t *testing.T) {
 
 // checkLockOutlastsCommand interrupts a `kv lock` that cannot signal its command, and whose standard error has no reader.
 func checkLockOutlastsCommand(t *testing.T, killsSupervisor bool) {
+	testsupport.SkipIfShort(t)
 	f := startKVFixture(t, "v2")
 	script := fmt.Sprintf("echo $$ $PPID; exec sleep %v", (2*supervisorTimeout + 2*time.Second).Seconds())
 	arguments := slices.Concat([]string{"--bounding-set=-kill", os.Args[0], "kv"}, f.flags, []string{"lock", "/lock", "--", "setpriv", "--reuid=65534", "sh", "-c", script})

@@ -75,7 +75,7 @@ func newFailoverSimulation(seed uint64) (s *failoverSimulation, leader *modelNod
 
 func TestFailoverElectsInTheNextTermBeforeTheElectionTimeout(t *testing.T) {
 	t.Parallel()
-	for seed := range 20 * *seedCountFlag {
+	for seed := range 20 * testsupport.GetSeedCount(*seedCountFlag) {
 		s, leader := newFailoverSimulation(seed)
 		term := leader.replica.raft.BasicStatus().GetTerm()
 		s.running = s.pickGroup(leader, len(s.nodes))[1:]
@@ -97,7 +97,7 @@ func TestFailoverElectsInTheNextTermBeforeTheElectionTimeout(t *testing.T) {
 
 func TestFailoverOfAMinorityKeepsTheLeader(t *testing.T) {
 	t.Parallel()
-	for seed := range *seedCountFlag {
+	for seed := range testsupport.GetSeedCount(*seedCountFlag) {
 		s, leader := newFailoverSimulation(seed)
 		term := leader.replica.raft.BasicStatus().GetTerm()
 		s.running = s.nodes

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // restartPrefix starts the data of a restart command in the model. An id from generateID follows, as in any other command.
@@ -128,7 +130,7 @@ func simulateRestores(seed uint64, omitted rule) string {
 
 func TestModelRecordsEveryRestoreOfAMajority(t *testing.T) {
 	t.Parallel()
-	for seed := *firstSeedFlag; seed < *firstSeedFlag+*seedCountFlag; seed++ {
+	for seed := *firstSeedFlag; seed < *firstSeedFlag+testsupport.GetSeedCount(*seedCountFlag); seed++ {
 		if violation := simulateRestores(seed, ruleNone); violation != "" {
 			t.Fatalf("%s\nreplay: go test ./internal/consensus -run TestModelRecords -model-first-seed %d -model-seeds 1", violation, seed)
 		}

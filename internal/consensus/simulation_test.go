@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 var (
@@ -173,7 +175,7 @@ func simulateSeed(seed uint64, omitted rule) string {
 
 func TestModel(t *testing.T) {
 	t.Parallel()
-	for seed := *firstSeedFlag; seed < *firstSeedFlag+*seedCountFlag; seed++ {
+	for seed := *firstSeedFlag; seed < *firstSeedFlag+testsupport.GetSeedCount(*seedCountFlag); seed++ {
 		if violation := simulateSeed(seed, ruleNone); violation != "" {
 			t.Fatalf("%s\nreplay: go test ./internal/consensus -run 'TestModel$' -model-first-seed %d -model-seeds 1", violation, seed)
 		}

@@ -42,6 +42,7 @@ type site struct {
 }
 
 func startSite(tb testing.TB) *site {
+	testsupport.SkipIfShort(tb)
 	stalls, startedAt := testsupport.StartStallMeter(tb), time.Now()
 	config := testbed.Config{Binary: os.Args[0], Directory: tb.TempDir(), SiteCount: 1, Groups: []string{"native"}}
 	bed, err := testbed.Start(config, func(err error) { tb.Errorf("a process failed: %v", err) })

@@ -96,6 +96,7 @@ func TestRetiredNodeWithoutQuorumFollowsNewGateways(t *testing.T) {
 }
 
 func TestOldAddressesServeLibraryClientsWithTLS(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	directory := t.TempDir()
 	bed, err := testbed.Start(testbed.Config{Binary: os.Args[0], Directory: directory, SiteCount: 1, TLS: true}, func(err error) { t.Error(err) })

@@ -54,6 +54,7 @@ func waitForText(t *testing.T, address, path string, fragments ...string) (text 
 }
 
 func TestProcessesExportWhatTheRulesAndTheManualName(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	directory := t.TempDir()
 	config := testbed.Config{Binary: os.Args[0], Directory: directory, SiteCount: 1, Groups: []string{"billing"}}
 	bed, err := testbed.Start(config, func(err error) { t.Errorf("a process failed: %v", err) })

@@ -45,6 +45,7 @@ func openIdleConnections(t *testing.T, address, opening string) {
 }
 
 func TestIdleConnectionsLeaveEveryListenerUsable(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	binary := filepath.Join(t.TempDir(), "cutover")
 	script := fmt.Sprintf("#!/bin/sh\nulimit -n %d\nexec %q \"$@\"\n", descriptorCount, os.Args[0])
 	testsupport.RequireNoError(t, os.WriteFile(binary, []byte(script), 0o700))

@@ -46,6 +46,7 @@ type topology struct {
 
 func startTopology(t *testing.T) *topology {
 	t.Helper()
+	testsupport.SkipIfShort(t)
 	directory := t.TempDir()
 	config := testbed.Config{Binary: os.Args[0], Directory: directory, SiteCount: 1, Groups: testGroups, Settings: plan.Settings{BakeTime: new(time.Millisecond)}}
 	bed, err := testbed.Start(config, func(err error) { t.Errorf("a process failed: %v", err) })

@@ -44,6 +44,7 @@ type site struct {
 
 func startSite(t *testing.T) *site {
 	t.Helper()
+	testsupport.SkipIfShort(t)
 	config := testbed.Config{
 		Binary: os.Args[0], Directory: t.TempDir(), SiteCount: 1, Groups: []string{groupName},
 		Settings: plan.Settings{BakeTime: new(time.Millisecond)},

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 const maxFailureCount = 5
@@ -64,7 +66,7 @@ func TestMigrationKeepsItsPromises(t *testing.T) {
 			// Every index that is taken runs, so the lowest maxFailureCount failing seeds do not depend on scheduling.
 			for failureCount.Load() < maxFailureCount {
 				index := startedCount.Add(1)
-				if index > *seedCount {
+				if index > testsupport.GetSeedCount(*seedCount) {
 					return
 				}
 				seed := *firstSeed + index - 1
@@ -86,8 +88,8 @@ func TestMigrationKeepsItsPromises(t *testing.T) {
 	for _, seed := range slices.Sorted(maps.Keys(failures))[:min(len(failures), maxFailureCount)] {
 		t.Errorf("%v\nreplay: go test ./test/simulation -run %s -seed %d", failures[seed], t.Name(), seed)
 	}
-	t.Logf("%d seeds: %v", *seedCount, coverage)
-	if t.Failed() || *seedCount < defaultSeedCount {
+	t.Logf("%d seeds: %v", testsupport.GetSeedCount(*seedCount), coverage)
+	if t.Failed() || testsupport.GetSeedCount(*seedCount) < defaultSeedCount {
 		return
 	}
 	for _, name := range []string{
@@ -96,7 +98,7 @@ func TestMigrationKeepsItsPromises(t *testing.T) {
 		"wiped source", "wiped target", "wiped orchestrator", "restored source", "restored target", "restored orchestrator", "fenced write", "lock",
 	} {
 		if coverage[name] == 0 {
-			t.Errorf("none of %d seeds reached %q", *seedCount, name)
+			t.Errorf("none of %d seeds reached %q", testsupport.GetSeedCount(*seedCount), name)
 		}
 	}
 }

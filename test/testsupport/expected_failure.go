@@ -16,11 +16,3 @@ func ExpectFailure(tb testing.TB, issueID string, hasFailed bool, format string,
 	}
 	tb.Skipf("expected failure %s: %s", issueID, symptom)
 }
-
-// SkipIfShort skips a test that starts real processes or waits for real timeouts, if the flag -short is set.
-func SkipIfShort(tb testing.TB) {
-	tb.Helper()
-	if testing.Short() {
-		tb.Skip("-short skips the tests that start real processes or wait for real timeouts")
-	}
-}

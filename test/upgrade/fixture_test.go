@@ -50,6 +50,7 @@ func runForEachRelease(t *testing.T, test func(t *testing.T, release string)) {
 // extractFixture returns a private copy of one top-level directory of the archive of release.
 func extractFixture(t *testing.T, release, name string) string {
 	t.Helper()
+	testsupport.SkipIfShort(t)
 	directory := t.TempDir()
 	if output, err := exec.Command("tar", "-xzf", "testdata/"+release+".tar.gz", "-C", directory, "./"+name).CombinedOutput(); err != nil {
 		t.Fatalf("extract %s: %v: %s", name, err, output)
@@ -111,6 +112,7 @@ func readJSON[T any](t *testing.T, path string) (value T) {
 // runCommand runs a command of this build, and returns its standard output.
 func runCommand(t *testing.T, arguments ...string) []byte {
 	t.Helper()
+	testsupport.SkipIfShort(t)
 	command := exec.CommandContext(t.Context(), os.Args[0], arguments...)
 	var errorOutput strings.Builder
 	command.Stderr = &errorOutput

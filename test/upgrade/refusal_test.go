@@ -25,6 +25,7 @@ var backends = map[codec.Format]disk.Backend{codec.V1: diskv1.NewBackend(), code
 // requireRefusal requires that "cutover serve" of this build exits with an error that contains expected.
 func requireRefusal(t *testing.T, arguments []string, expected string) {
 	t.Helper()
+	testsupport.SkipIfShort(t)
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
 	output, err := exec.CommandContext(ctx, os.Args[0], append([]string{"serve"}, arguments...)...).CombinedOutput()

@@ -15,6 +15,7 @@ import (
 	_ "github.com/zorvanne/cutover/internal/cli" // The test cache must depend on all code in the binary.
 	"github.com/zorvanne/cutover/internal/harness/bench"
 	"github.com/zorvanne/cutover/internal/harness/history"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 var binary string
@@ -35,6 +36,7 @@ func TestMain(m *testing.M) {
 // runCommand runs the binary and checks its exit code.
 func runCommand(t *testing.T, expectedCode int, arguments ...string) string {
 	t.Helper()
+	testsupport.SkipIfShort(t)
 	command := exec.CommandContext(t.Context(), binary, arguments...)
 	output, err := command.CombinedOutput()
 	if command.ProcessState.ExitCode() != expectedCode {
@@ -199,6 +201,7 @@ limits: {max_write_latency_ms: 0, max_leader_change_count: 0}
 }
 
 func TestRemoteGeneratorsOnABackgroundTopology(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	directory := t.TempDir()
 	t.Cleanup(func() { _ = exec.Command(binary, "dev", "down", "--dir", directory).Run() })
 	runCommand(t, 0, "dev", "up", "--dir", directory)

@@ -50,6 +50,7 @@ func (handle lineHandler) Write(line []byte) (int, error) {
 }
 
 func TestStartTargetWaitsForTheOperatorOfAnExistingTopology(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	config := testbed.Config{Binary: binary, Directory: t.TempDir(), SiteCount: 1, Groups: []string{"group_1"}, DefersTarget: true}
 	bed, err := testbed.Start(config, func(err error) { t.Error(err) })
 	testsupport.RequireNoError(t, err)

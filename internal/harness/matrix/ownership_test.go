@@ -73,6 +73,7 @@ func (c *contender) attemptTakeover(ctx context.Context) error {
 }
 
 func TestLeaseAndLockAreRefusedThroughBothClustersInEveryPhase(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	ctx := t.Context()
 	bed, err := testbed.Start(testbed.Config{Binary: os.Args[0], Directory: t.TempDir(), SiteCount: 1, Groups: holders},
 		func(err error) { t.Errorf("a process failed: %v", err) })

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/network/fault"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 const testPoint = "test.point"
@@ -45,6 +46,7 @@ func TestMain(m *testing.M) {
 
 func startMockTestbed(t *testing.T) (*Testbed, <-chan error) {
 	t.Helper()
+	testsupport.SkipIfShort(t)
 	failures := make(chan error, 100)
 	bed, err := startProcesses(Config{Binary: os.Args[0], Directory: t.TempDir(), SiteCount: 1, Groups: []string{"web"}}, func(err error) { failures <- err })
 	if err != nil {
@@ -186,6 +188,7 @@ func TestDiskFaults(t *testing.T) {
 }
 
 func TestStoppedChildEndsWithItsKilledParent(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	parent := exec.Command(os.Args[0], "parent", filepath.Join(t.TempDir(), "child.log"))
 	output, err := parent.StdoutPipe()
 	if err != nil || parent.Start() != nil {

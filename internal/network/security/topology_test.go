@@ -66,6 +66,7 @@ func (p topology) runUntilSuccess(t *testing.T, arguments ...string) (output str
 func (p topology) getDirectory(identity string) string { return filepath.Join(p.Plan.Certs, identity) }
 
 func TestTopologyWithTLS(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	directory := t.TempDir()
 	config := testbed.Config{Binary: os.Args[0], Directory: directory, SiteCount: 1, Groups: []string{"billing"}, TLS: true}
 	bed, err := testbed.Start(config, func(err error) { t.Errorf("a process failed: %v", err) })

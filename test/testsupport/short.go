@@ -1,0 +1,19 @@
+package testsupport
+
+import "testing"
+
+// SkipIfShort skips a test that starts real processes or waits for real timeouts, if the flag -short is set.
+func SkipIfShort(tb testing.TB) {
+	tb.Helper()
+	if testing.Short() {
+		tb.Skip("-short skips the tests that start real processes or wait for real timeouts")
+	}
+}
+
+// GetSeedCount returns count, or a tenth of it, rounded up, if the flag -short is set.
+func GetSeedCount(count uint64) uint64 {
+	if testing.Short() {
+		return (count + 9) / 10
+	}
+	return count
+}
