@@ -148,7 +148,8 @@ func TestGatewayAnswersLikeEtcd(t *testing.T) {
 			continue
 		}
 		head = expected.Header.Revision
-		actual.Header, expected.Header = &pb.ResponseHeader{Revision: actual.Header.Revision}, &pb.ResponseHeader{Revision: head}
+		actual.Header = &pb.ResponseHeader{Revision: actual.Header.Revision}
+		expected.Header = &pb.ResponseHeader{Revision: head}
 		if !proto.Equal(actual, expected) {
 			t.Fatalf("step %d: for %v the gateway returned %v, expected %v", step, request, actual, expected)
 		}

@@ -131,7 +131,8 @@ func (m *model) isFalse(compare *pb.Compare) bool {
 			order = cmp.Compare(pair.ModRevision, compare.GetModRevision())
 		}
 		return !map[pb.Compare_CompareResult]bool{
-			pb.Compare_EQUAL: order == 0, pb.Compare_NOT_EQUAL: order != 0, pb.Compare_LESS: order < 0, pb.Compare_GREATER: order > 0,
+			pb.Compare_EQUAL: order == 0, pb.Compare_NOT_EQUAL: order != 0,
+			pb.Compare_LESS: order < 0, pb.Compare_GREATER: order > 0,
 		}[compare.Result]
 	})
 }
@@ -195,7 +196,8 @@ func (t *transaction) putKey(request *pb.PutRequest) error {
 	}
 	revision := t.getRevision() + 1
 	pair := &mvccpb.KeyValue{
-		Key: request.Key, Value: request.Value, Lease: request.Lease, CreateRevision: revision, ModRevision: revision, Version: 1,
+		Key: request.Key, Value: request.Value, Lease: request.Lease,
+		CreateRevision: revision, ModRevision: revision, Version: 1,
 	}
 	first, last := findRange(t.pairs, request.Key, nil)
 	if last > first {

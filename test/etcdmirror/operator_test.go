@@ -86,7 +86,8 @@ func (s *simulation) aimFault() {
 	case choice == 1 && s.decision.IsStandbyReady:
 		s.cutBridges(sides[s.random.IntN(2)], s.now+s.drawDuration(3*time.Second))
 	case choice < 5 && s.decision.Transition == protocol.TransitionTakeover:
-		s.processes[s.random.IntN(len(s.gateways))].cutUntil[s.decision.Epoch.Primary] = s.now + s.drawDuration(3*time.Second)
+		gateway := s.processes[s.random.IntN(len(s.gateways))]
+		gateway.cutUntil[s.decision.Epoch.Primary] = s.now + s.drawDuration(3*time.Second)
 	}
 }
 

@@ -70,7 +70,8 @@ func (c *realCluster) listMemberFlags(host string) []string {
 func (c *realCluster) start() {
 	for index, host := range c.hosts {
 		arguments := append(c.listMemberFlags(host), "--listen-peer-urls", "http://"+host+":2480",
-			"--listen-client-urls", "http://"+c.addresses[index], "--advertise-client-urls", "http://"+c.addresses[index])
+			"--listen-client-urls", "http://"+c.addresses[index],
+			"--advertise-client-urls", "http://"+c.addresses[index])
 		child, err := testbed.StartChild(c.binary, arguments, filepath.Join(c.directory, host+".log"),
 			func(output io.Reader) {
 				_, _ = io.Copy(io.Discard, output)

@@ -97,21 +97,21 @@ func (c *Client) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRespon
 // Grant implements Cluster.
 func (c *Client) Grant(ctx context.Context, lease protocol.Lease) (protocol.Lease, error) {
 	var response pb.LeaseGrantResponse
-	err := c.invoke(ctx, pb.Lease_LeaseGrant_FullMethodName, &pb.LeaseGrantRequest{ID: lease.ID, TTL: lease.TTL},
-		&response)
+	request := &pb.LeaseGrantRequest{ID: lease.ID, TTL: lease.TTL}
+	err := c.invoke(ctx, pb.Lease_LeaseGrant_FullMethodName, request, &response)
 	return protocol.Lease{ID: response.ID, TTL: response.TTL}, err
 }
 
 // Revoke implements Cluster.
 func (c *Client) Revoke(ctx context.Context, leaseID int64) error {
-	return c.invoke(ctx, pb.Lease_LeaseRevoke_FullMethodName, &pb.LeaseRevokeRequest{ID: leaseID},
-		&pb.LeaseRevokeResponse{})
+	request := &pb.LeaseRevokeRequest{ID: leaseID}
+	return c.invoke(ctx, pb.Lease_LeaseRevoke_FullMethodName, request, &pb.LeaseRevokeResponse{})
 }
 
 // Compact implements Cluster.
 func (c *Client) Compact(ctx context.Context, revision int64) error {
-	return c.invoke(ctx, pb.KV_Compact_FullMethodName, &pb.CompactionRequest{Revision: revision},
-		&pb.CompactionResponse{})
+	request := &pb.CompactionRequest{Revision: revision}
+	return c.invoke(ctx, pb.KV_Compact_FullMethodName, request, &pb.CompactionResponse{})
 }
 
 // Renew pipelines the renewals on one stream. The timeout applies to each answer.

@@ -20,8 +20,7 @@ type DecisionLog interface {
 	Append(ctx context.Context, previous, next protocol.Decision) error
 }
 
-// Director executes the orchestrator's steps. After an error or a restart, a step may be repeated or another one
-// chosen.
+// Director executes the orchestrator's steps. After an error or a restart, any step may follow.
 type Director struct {
 	Site
 	Log DecisionLog

@@ -119,8 +119,9 @@ func isRefusal(err error) bool {
 }
 
 // executeFenced sends a transaction that is fenced on epoch, and returns its response once that may be released.
-func (g *Gateway) executeFenced(ctx context.Context, epoch protocol.Epoch, fenced *pb.TxnRequest) (*pb.TxnResponse,
-	error) {
+func (g *Gateway) executeFenced(ctx context.Context, epoch protocol.Epoch,
+	fenced *pb.TxnRequest,
+) (*pb.TxnResponse, error) {
 	response, err := g.Clusters[epoch.Primary].Txn(ctx, fenced)
 	switch {
 	case isRefusal(err):

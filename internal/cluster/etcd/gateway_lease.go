@@ -15,8 +15,7 @@ func (g *Gateway) Grant(ctx context.Context, requested protocol.Lease) (protocol
 		return protocol.Lease{}, rpctypes.ErrGRPCLeaseExist
 	}
 	var lease protocol.Lease
-	// isGranted is indexed by side. After a change of epoch, a second grant of a chosen id would collide with the
-	// first.
+	// isGranted is indexed by side. After a change of epoch, a second grant of a chosen id would fail.
 	var isGranted [2]bool
 	err := g.repeatAttempt(ctx, func(epoch protocol.Epoch, primary Cluster) error {
 		if !isGranted[epoch.Primary] {

@@ -15,13 +15,11 @@ import (
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 )
 
-// proposalID is the request id of every proposed entry. A member's own ids hold a timestamp, so none waits for this
-// one.
+// proposalID is the request id of every proposed entry. A member's own ids hold a timestamp, so none equals it.
 const proposalID = 1
 
 // ProposalTransport sends a batch as one Raft proposal to a member's peer URL, which keeps the replays in order.
-// That is not a public interface of etcd. It checks nothing, and reports no error of an entry. Only one task may use
-// it.
+// That is not a public interface of etcd. It checks nothing, and reports no error of an entry. It is for one task.
 type ProposalTransport struct {
 	Client *Client
 	// HTTPClient needs a peer certificate if the members check those.
@@ -53,8 +51,8 @@ func (t *ProposalTransport) Send(ctx context.Context, batch []protocol.Replay) e
 // findMember selects the member that answers the client's calls.
 func (t *ProposalTransport) findMember(ctx context.Context) error {
 	var response pb.MemberListResponse
-	if err := t.Client.invoke(ctx, pb.Cluster_MemberList_FullMethodName, &pb.MemberListRequest{},
-		&response); err != nil {
+	err := t.Client.invoke(ctx, pb.Cluster_MemberList_FullMethodName, &pb.MemberListRequest{}, &response)
+	if err != nil {
 		return err
 	}
 	for _, member := range response.Members {

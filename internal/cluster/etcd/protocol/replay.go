@@ -70,8 +70,7 @@ func newReplay(standby Side, previous Cursor, revision Revision, countKeys KeyCo
 	if err != nil {
 		return Replay{}, fmt.Errorf("count the keys before revision %d: %w", revision.Number, err)
 	}
-	// After a stray revision one more replay applies, at another revision. Each comparison alone would pass a later
-	// one.
+	// After a stray revision one more replay applies, at another revision. Stopping there takes both comparisons.
 	guard := []*pb.Compare{compareValue(cursorKey, pb.Compare_EQUAL, previous)}
 	if previous.Revision != 0 {
 		guard = append(guard, compareModRevision(cursorKey, pb.Compare_EQUAL, previous.Revision))
@@ -107,8 +106,9 @@ func listOperations(revision Revision, countKeys KeyCounter) ([]*pb.RequestOp, e
 
 // mergeDeletes uses a range delete for each part of run, which is in key order, whose span held no other key.
 // putKeys were put earlier in the revision, so the count before it says nothing about them.
-func mergeDeletes(run []*mvccpb.Event, putKeys [][]byte, revision int64, countKeys KeyCounter) ([]*pb.RequestOp,
-	error) {
+func mergeDeletes(run []*mvccpb.Event, putKeys [][]byte, revision int64,
+	countKeys KeyCounter,
+) ([]*pb.RequestOp, error) {
 	if len(run) < minRangeDeleteCount {
 		operations := make([]*pb.RequestOp, len(run))
 		for index, event := range run {
