@@ -186,7 +186,7 @@ func (o *restoreOptions) printResult(command *cobra.Command, result restoreResul
 		printLine(output, "imported %d keys and %d leases", summary.KeyCount, summary.LeaseCount)
 		return nil
 	}
-	printLine(output, "restored %d keys of revision %d, and revoked %d leases with %d keys; puts with a lease are refused for %v",
+	printLine(output, "restored %d keys of revision %d, and revoked %d leases with %d keys; locks are refused for at least %v",
 		summary.KeyCount-summary.LeasedKeyCount, summary.Revision, summary.LeaseCount, summary.LeasedKeyCount, replication.GetLockDelay(o.LongestTTL))
 	return nil
 }

@@ -33,6 +33,9 @@ func (n *Node) Restore(ctx context.Context, request *replication.RestoreRequest)
 	case request.Complete != 0:
 		return n.completeRestore(ctx, request.Complete)
 	case request.Fence != nil:
+		if request.Fence.Configuration.Primary == n.config.Cluster && n.current.Load().Control.Phase != replication.PhaseFenced {
+			return nil, kv.NewError(kv.CodeRefused, "cluster %s is the primary, which a restore does not fence", n.config.Cluster)
+		}
 		return n.Execute(ctx, &replication.Command{Fence: request.Fence})
 	}
 	return nil, kv.NewError(kv.CodeInvalidRequest, "the restore request has no known field set")

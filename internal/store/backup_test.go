@@ -284,6 +284,10 @@ func TestRestoreFencesTheStandbyUnlessThatHoldsMore(t *testing.T) {
 		!strings.Contains(err.Error(), "is the primary") {
 		t.Fatalf("a restore beside the primary got %v", err)
 	}
+	fence := &replication.RestoreRequest{Fence: s.source.getStatus(0).Control.NewFence()}
+	if _, err := s.source.nodes[0].Restore(s.source.newContext(), fence); !errors.Is(err, kv.ErrRefused) {
+		t.Fatalf("a fence of the primary got %v, expected a refusal", err)
+	}
 	s.stopBridge()
 	late := s.source.requireBackup()
 	s.source.stopAll()

@@ -129,6 +129,14 @@ func (e mockEndpoint) StageSeed(ctx context.Context, request *replication.StageS
 	return callMock[replication.SeedProgress](ctx, e, "StageSeed", request)
 }
 
+func (e mockEndpoint) ReadBackup(ctx context.Context, request *replication.ReadBackupRequest) (*replication.BackupBlock, error) {
+	return callMock[replication.BackupBlock](ctx, e, "ReadBackup", request)
+}
+
+func (e mockEndpoint) Restore(ctx context.Context, request *replication.RestoreRequest) (*replication.Status, error) {
+	return callMock[replication.Status](ctx, e, "Restore", request)
+}
+
 func (e mockEndpoint) Scan(ctx context.Context, request *replication.ScanRequest) (*replication.ScanResult, error) {
 	return callMock[replication.ScanResult](ctx, e, "Scan", request)
 }

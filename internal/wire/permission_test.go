@@ -51,15 +51,16 @@ func TestEachRoleReachesOnlyItsMethods(t *testing.T) {
 		"Init":         bindCall((*client).Execute, &replication.Command{Init: &replication.InitCommand{Keyspace: 1}}),
 		"ApplyChanges": bindCall((*client).ApplyChanges, nil), "Acknowledge": bindCall((*client).Acknowledge, nil),
 		"ReadSeed": bindCall((*client).ReadSeed, nil), "StageSeed": bindCall((*client).StageSeed, nil), "Scan": bindCall((*client).Scan, nil),
+		"ReadBackup": bindCall((*client).ReadBackup, nil), "Restore": bindCall((*client).Restore, nil),
 	}
 	permitted := map[string]string{
 		"client/east/app": "session",
 		"gateway/east/g1": "session",
 		"node/east/old":   "Confirm Forward GetStatus session",
 		"orchestrator":    "Execute GetStatus Scan",
-		"operator/alice":  "GetStatus Init",
+		"operator/alice":  "GetStatus Init ReadBackup Restore",
 		"monitor/alerts":  "GetStatus",
-		"bridge/east/b1":  "Acknowledge ApplyChanges Confirm Execute Forward GetStatus Init ReadChanges ReadSeed Scan StageSeed session",
+		"bridge/east/b1":  "Acknowledge ApplyChanges Confirm Execute Forward GetStatus Init ReadBackup ReadChanges ReadSeed Restore Scan StageSeed session",
 	}
 	runForFormats(t, func(t *testing.T, format codec.Format) {
 		for identity, expected := range permitted {
