@@ -163,7 +163,7 @@ func TestKubernetesDataMovesFromStockEtcdAndBack(t *testing.T) {
 
 	// The testbed has initialized the source, and its gateways have that keyspace.
 	restartBridges := s.testbed.Select(0, testbed.RoleBridge).Kill()
-	s.emptyCluster(testbed.RoleSource)
+	s.emptySource()
 	s.requireCommand("import", "stock.db", "--cluster", string(s.Source.Name))
 	restartBridges()
 	requireEqualStore("the import", s.Source.Endpoints)

@@ -14,25 +14,25 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-func (s *site) put(library *client.Client, key, value string) kv.Revision {
+func (s *site) putValue(library *client.Client, value string) kv.Revision {
 	s.t.Helper()
-	revision, err := library.Put(newContext(s.t), key, []byte(value))
+	revision, err := library.Put(newContext(s.t), "key", []byte(value))
 	testsupport.RequireNoError(s.t, err)
 	return revision
 }
 
-func (s *site) requireValue(library *client.Client, key, expected string) {
+func (s *site) requireValue(library *client.Client, expected string) {
 	s.t.Helper()
-	pair, _, err := library.Get(newContext(s.t), key)
+	pair, _, err := library.Get(newContext(s.t), "key")
 	if err != nil || pair == nil || string(pair.Value) != expected {
-		s.t.Fatalf("key %q is %+v with error %v, expected %q", key, pair, err, expected)
+		s.t.Fatalf("the key is %+v with error %v, expected %q", pair, err, expected)
 	}
 }
 
 func TestRunningClientContinuesAfterRestoreAndMigration(t *testing.T) {
 	s, ctx := startSite(t, true), newContext(t)
 	library := s.newClient(ctx)
-	s.put(library, "key", "saved")
+	s.putValue(library, "saved")
 	s.requireCommand("backup", "site.db")
 	if info, err := os.Stat(filepath.Join(s.directory, "site.db")); err != nil || info.Mode() != 0o600 {
 		t.Fatalf("the backup has %v with error %v, expected mode 0600", info, err)
@@ -42,36 +42,36 @@ func TestRunningClientContinuesAfterRestoreAndMigration(t *testing.T) {
 	}
 	watch, err := library.Watch(ctx, kv.SingleKey("key"), client.WatchOptions{})
 	testsupport.RequireNoError(t, err)
-	lost := s.put(library, "key", "lost")
+	lost := s.putValue(library, "lost")
 	_, err = watch.Next(ctx)
 	testsupport.RequireNoError(t, err)
 
 	restore := []string{"restore", "site.db", "--cluster", string(s.Source.Name), "--longest-ttl", "5s"}
 	s.requireRefusal("already holds keyspace", restore...)
-	s.emptyCluster(testbed.RoleSource)
+	s.emptySource()
 	s.requireCommand(restore...)
 
-	s.requireValue(library, "key", "saved")
-	if revision := s.put(library, "key", "later"); revision <= lost {
+	s.requireValue(library, "saved")
+	if revision := s.putValue(library, "later"); revision <= lost {
 		t.Errorf("a write after the restore has revision %d, and a lost one %d", revision, lost)
 	}
 	if events, err := watch.Next(ctx); !errors.Is(err, kv.ErrCompacted) {
 		t.Errorf("the watch got %+v with error %v, expected %v", events, err, kv.ErrCompacted)
 	}
 	s.runSteps("seed", "verify", "move all", "promote", "retire --yes")
-	s.requireValue(library, "key", "later")
+	s.requireValue(library, "later")
 }
 
 func TestBackupFromBeforeMigrationMakesNoSecondPrimary(t *testing.T) {
 	s := startSite(t, false)
 	library := s.newClient(newContext(t))
-	s.put(library, "key", "before")
+	s.putValue(library, "before")
 	s.requireCommand("backup", "before.db")
 	s.runSteps("seed", "verify", "move all", "promote", "retire --yes")
-	s.put(library, "key", "after")
+	s.putValue(library, "after")
 	s.requireCommand("backup", "after.db")
 
-	s.emptyCluster(testbed.RoleSource)
+	s.emptySource()
 	restore := []string{"restore", "before.db", "--cluster", string(s.Source.Name), "--timeout", "5s"}
 	s.requireRefusal("is the primary", restore...)
 	s.requireRefusal("is the primary", append(restore, "--destroyed", string(s.Target.Name))...)
@@ -85,13 +85,13 @@ func TestBackupFromBeforeMigrationMakesNoSecondPrimary(t *testing.T) {
 	restart()
 	s.testbed.Select(0, testbed.RoleSource).Kill()
 	s.requireCommand("restore", "after.db", "--cluster", string(s.Target.Name), "--destroyed", string(s.Source.Name))
-	s.requireValue(library, "key", "after")
+	s.requireValue(library, "after")
 }
 
 func TestRestoreRefusesClockBeforeBackup(t *testing.T) {
 	s := startSite(t, false)
 	s.requireCommand("backup", "site.db")
-	s.emptyCluster(testbed.RoleSource)
+	s.emptySource()
 	restore := []string{"restore", "site.db", "--cluster", string(s.Source.Name)}
 	s.requireRefusal("precedes the backup", append(restore, "--backup-time", time.Now().Add(time.Hour).Format(time.RFC3339))...)
 	s.requireCommand(restore...)

@@ -95,9 +95,9 @@ func (s *site) runSteps(steps ...string) {
 	}
 }
 
-// emptyCluster restarts the nodes of role without their data.
-func (s *site) emptyCluster(role testbed.Role) {
-	nodes := s.testbed.Select(0, role)
+// emptySource restarts the nodes of the source without their data.
+func (s *site) emptySource() {
+	nodes := s.testbed.Select(0, testbed.RoleSource)
 	defer nodes.Kill()()
 	testsupport.RequireNoError(s.t, nodes.EraseDisks())
 }
