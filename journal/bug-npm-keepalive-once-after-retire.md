@@ -4,7 +4,7 @@
 
 **Cause.** `keepaliveOnce` opens a stream on one random host. The package's retry policy covers only unary calls, and opening a stream counts as a success for the circuit breaker.
 
-**Open.** No running server takes part in a renewal that selects a retired node, so none can repair it. Letting `retire` name such a client was not built: the package ends a
-stream in the same way when it revokes an ordinary lease. The manual now tells such a client to list only the gateways.
+**Fixed** by [forwarding](forwarding.md): a retired node renews. No server can repair a renewal that selects a stopped one. Letting `retire` name such a client was not built: the package ends a
+stream in the same way when it revokes an ordinary lease.
 
-**Test.** `internal/knownissues/testdata/npm/retired-hosts-fail-npm-renewals.sh`, expected to fail.
+**Test.** `TestSourceOnlyNpmThroughMigration` in `test/compatibility`.

@@ -29,7 +29,8 @@ func TestClientv3ThroughMigration(t *testing.T) {
 	s := startSite(t)
 	etcd := newEtcdClient(t, clientv3.Config{Endpoints: s.listEndpoints()})
 	syncing := newEtcdClient(t, clientv3.Config{Endpoints: s.listEndpoints(), AutoSyncInterval: 50 * time.Millisecond})
-	idleWatch := etcd.Watch(t.Context(), "idle", clientv3.WithCreatedNotify())
+	// A node that stops gives only such a watch a point after the compactions to resume at.
+	idleWatch := etcd.Watch(t.Context(), "idle", clientv3.WithCreatedNotify(), clientv3.WithProgressNotify())
 	<-idleWatch
 	lock := &contendedLock{}
 	s.migrateUnderLoad(newCompactor(t, etcd),

@@ -82,7 +82,7 @@ func (d *differential) runPhase(s *site) {
 	d.compareLargeValues()
 	d.compareWatchPairs()
 	expectedCount := len(s.listEndpoints())
-	if d.step == "retire" || d.step == killSourceStep {
+	if d.step == "retire" || d.step == stopSourceStep {
 		expectedCount = len(s.ListGateways())
 	}
 	if len(d.memberIDs) < expectedCount {

@@ -32,7 +32,9 @@ func TestEtcdctlThroughMigration(t *testing.T) {
 	// The holder prints its key when it has the lock. The waiter's watch is idle for the whole migration.
 	holder := start("lock", "held")
 	holder.waitForLines(t, 1)
-	waiter, watch := start("lock", "held"), start("watch", "--rev", "1", "counter")
+	// As with etcd, a compaction would end that watch if its server stopped, so it is not on the source.
+	waiter := startProgram(t, etcdctl, listEtcdctlArguments(s.ListGateways(), "lock", "held")...)
+	watch := start("watch", "--rev", "1", "counter")
 	waitUntil(t, func(ctx context.Context) error { return checkKeyCount(ctx, etcd, "held/", 2) })
 
 	s.migrateUnderLoad(newCompactor(t, etcd), startCounter(t, "counter", etcd),

@@ -26,11 +26,11 @@ const (
 
 	maxLoggedRefusalCount = 3
 
-	killSourceStep = "kill the source"
+	stopSourceStep = "stop the source"
 )
 
 // migrationSteps is a migration, a rollback and a second migration.
-var migrationSteps = []string{"seed", "verify", "move all", "promote", "rollback all", "verify", "move all", "promote", "retire", killSourceStep}
+var migrationSteps = []string{"seed", "verify", "move all", "promote", "rollback all", "verify", "move all", "promote", "retire", stopSourceStep}
 
 func TestMain(m *testing.M) { testsupport.RunTestsOrCommand(m, cli.Main) }
 
@@ -63,8 +63,8 @@ func (s *site) listEndpoints() []string { return slices.Concat(s.Source.Endpoint
 
 // runStep runs a step, such as "move all". It repeats a refused step, because a slow machine may fail a gate.
 func (s *site) runStep(text string) error {
-	if text == killSourceStep {
-		s.testbed.Select(0, testbed.RoleSource).Terminate()
+	if text == stopSourceStep {
+		s.testbed.Select(0, testbed.RoleSource).Shutdown()
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(s.t.Context(), 2*waitTimeout)

@@ -31,12 +31,14 @@ func (s *site) listSourcePaths() map[string][]string {
 // migrateWithSourceRunning is migrateUnderLoad, but leaves the retired nodes running.
 func (s *site) migrateWithSourceRunning(loads []load) {
 	s.t.Helper()
+	compact := newCompactor(s.t, newEtcdClient(s.t, clientv3.Config{Endpoints: s.Source.Endpoints}))
 	waitForRounds(s.t, "", loads)
-	for _, step := range slices.DeleteFunc(slices.Clone(migrationSteps), func(step string) bool { return step == killSourceStep }) {
+	for _, step := range slices.DeleteFunc(slices.Clone(migrationSteps), func(step string) bool { return step == stopSourceStep }) {
 		start := time.Now()
 		testsupport.RequireNoError(s.t, s.runStep(step))
 		s.t.Logf("%s: %s", step, time.Since(start).Round(time.Millisecond))
 		waitForRounds(s.t, step, loads)
+		compact()
 	}
 }
 

@@ -174,7 +174,7 @@ func (r *run) issueStep(ctx context.Context, s *site, step scenario.Step) error 
 		return r.waitForClients(ctx, s, step.Target, destination)
 	case step.KeepProcesses:
 	case step.Action == scenario.StepRetire && r.testbed != nil && r.scenario.HasEtcdClients():
-		r.testbed.Select(s.index, testbed.RoleSource).Terminate()
+		r.testbed.Select(s.index, testbed.RoleSource).Shutdown()
 	case step.Action == scenario.StepRetire && r.testbed != nil:
 		r.testbed.Select(s.index, testbed.RoleSource, testbed.RoleBridge).Terminate()
 	}

@@ -177,6 +177,25 @@ func (processes Processes) Terminate() {
 	})
 }
 
+// shutdownTimeout outlasts a server's wait for its etcd clients.
+const shutdownTimeout = 15 * time.Second
+
+// Shutdown is Terminate after SIGTERM, which lets stock etcd clients finish their calls and leave.
+func (processes Processes) Shutdown() {
+	processes.updateAll(func(p *Process) {
+		p.terminated = true
+		if p.child != nil && p.pauseCount == 0 {
+			p.child.peakMemoryBytes.Store(p.child.GetUsage().PeakMemoryBytes)
+			p.child.SendSignal(syscall.SIGTERM)
+			select {
+			case <-p.child.Exited():
+			case <-time.After(shutdownTimeout):
+			}
+		}
+		p.stop()
+	})
+}
+
 // Kill sends SIGKILL and waits for the exits. restart starts the processes again.
 func (processes Processes) Kill() (restart func()) {
 	processes.updateAll(func(p *Process) {

@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/base/version"
@@ -34,10 +35,10 @@ func (f *siteFacts) checkForwarding() *refusal {
 		return refuseTemporarily("upgrade every node and bridge"+abandonRemedy,
 			"cluster %s cannot forward its clients at feature version %d, and needs %d", f.source.Name, used, version.Version4)
 	}
-	planned, isStored := f.getPlannedTopology()
+	planned, _ := f.getPlannedTopology()
 	var problems []string
 	for _, status := range f.source.fresh {
-		if problem := describeForwardingProblem(status.Forwarding, planned.Version, isStored); problem != "" {
+		if problem := describeForwardingProblem(status, planned.Gateways); problem != "" {
 			problems = append(problems, fmt.Sprintf("node %s %s", status.Node, problem))
 		}
 	}
@@ -48,12 +49,12 @@ func (f *siteFacts) checkForwarding() *refusal {
 		"cluster %s cannot forward its clients: %s", f.source.Name, formatList(problems))
 }
 
-// describeForwardingProblem returns "" if a node that reported forwarding is ready for a retire.
-func describeForwardingProblem(forwarding *replication.Forwarding, topologyVersion uint64, isTopologyStored bool) string {
-	switch {
+// describeForwardingProblem returns "" if the node that reported status is ready for a retire.
+func describeForwardingProblem(status *replication.Status, gateways []replication.Server) string {
+	switch forwarding, applied := status.Forwarding, &status.Control.Topology; {
 	case forwarding == nil:
 		return "runs a release that does not forward"
-	case !isTopologyStored || forwarding.TopologyVersion < topologyVersion:
+	case !slices.Equal(applied.Gateways, gateways) || forwarding.TopologyVersion < applied.Version:
 		return "has not stored the plan's gateways"
 	case !forwarding.IsReady:
 		return fmt.Sprintf("reaches no gateway (%q)", cmp.Or(forwarding.Problem, "no answer yet"))
