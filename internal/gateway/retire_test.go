@@ -23,20 +23,13 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-// connectFromHost returns a client whose connections come from the loopback address host.
-func (s *site) connectFromHost(host string, endpoints []string) *clientv3.Client {
+// connectFromHost opens a client whose connections come from the loopback address host.
+func (s *site) connectFromHost(host string, endpoints []string) {
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(host)}}
 	etcd := s.connectEtcd(endpoints, grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 		return dialer.DialContext(ctx, "tcp", address)
 	}))
 	s.putKey(etcd, host, "")
-	return etcd
-}
-
-func (s *site) waitForGateways() {
-	for _, endpoint := range s.ListGateways() {
-		s.connectFromHost("127.0.0.9", []string{endpoint})
-	}
 }
 
 // checkMembers returns an error unless MemberList has exactly the expected addresses.

@@ -94,7 +94,10 @@ func (s *Service) runLink(ctx context.Context, keyspace kv.KeyspaceID) error {
 	}
 	s.link.Store(nil)
 	// Closing the pool would end the watches that have not returned to the node yet.
-	for wakeup.Sleep(ctx, tickInterval) && (s.current.Load().link != nil || l.pool.CountSessions() > 0) {
+	for wakeup.Sleep(ctx, tickInterval) {
+		if s.current.Load().link == nil && l.pool.CountSessions() == 0 {
+			break
+		}
 	}
 	return nil
 }

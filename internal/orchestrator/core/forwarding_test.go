@@ -88,7 +88,7 @@ func TestDryRunCountsStockClientsInsteadOfTheGatewaysConnections(t *testing.T) {
 			status.UnmanagedHosts = []replication.HostClients{{Host: "a", ConnectionCount: connectionCount}}
 		})
 		s.runFor(time.Second)
-		report := fmt.Sprint(RunPreflight(s.plan.Sites[0], s.plan.Settings.ApplyDefaults(), s.views, Step{Action: ActionRun}))
+		report := fmt.Sprint(RunPreflight(s.plan.Sites[0], s.plan.ApplyDefaults(), s.views, Step{Action: ActionRun}))
 		for _, expected := range []string{fmt.Sprintf(" %d clients, ", connectionCount), fmt.Sprintf("move %d clients", connectionCount)} {
 			if !strings.Contains(report, expected) {
 				t.Errorf("the report is %s, expected %q", report, expected)
