@@ -1,2 +1,2 @@
-// Package knownissues holds only tests: expected failures that show known issues of the README, most of them by scripts on real processes.
+// Package knownissues holds only tests: expected failures that show issues of docs/known-issues.md, most of them by scripts on real processes.
 package knownissues
