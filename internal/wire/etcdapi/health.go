@@ -27,7 +27,8 @@ func getServingStatus(call *etcdconn.Call, service string) healthpb.HealthCheckR
 	return healthpb.HealthCheckResponse_SERVING
 }
 
-func (healthServer) Check(ctx context.Context, request *healthpb.HealthCheckRequest) (*healthpb.HealthCheckResponse, error) {
+func (healthServer) Check(ctx context.Context, request *healthpb.HealthCheckRequest,
+) (*healthpb.HealthCheckResponse, error) {
 	current := getServingStatus(etcdconn.GetCall(ctx), request.GetService())
 	if current == healthpb.HealthCheckResponse_SERVICE_UNKNOWN {
 		return nil, status.Error(codes.NotFound, "cutover: the health service knows only the empty service name")

@@ -16,7 +16,8 @@ const lockDelayInterval = time.Second
 
 // sendAfterLockDelay sends request, and repeats it while the lock delay after a restore refuses it, so that a stock
 // mutex waits as it would for another holder. It returns that refusal, which had no effect, if the call cannot wait.
-func (s *server) sendAfterLockDelay(ctx context.Context, call *etcdconn.Call, request *kv.Request) (*kv.Response, error) {
+func (s *server) sendAfterLockDelay(ctx context.Context, call *etcdconn.Call, request *kv.Request,
+) (*kv.Response, error) {
 	// See getCallTimeout for why a call of the npm package must end.
 	npmDeadline := time.Now().Add(longOutageTimeout)
 	for {

@@ -102,7 +102,8 @@ func (t *Table) endOutage() {
 	}
 }
 
-// GetOutage returns the duration of the server's outage, or 0. It counts checks, which excludes a pause of this process.
+// GetOutage returns the duration of the server's outage, or 0.
+// It counts checks, which excludes a pause of this process.
 func (t *Table) GetOutage() time.Duration {
 	return time.Duration(t.outageCheckCount.Load()) * checkInterval
 }

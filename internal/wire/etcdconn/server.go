@@ -89,7 +89,8 @@ func (s *Server) serveConnection(ctx context.Context, conn net.Conn) {
 func (s *Server) beginCall(ctx context.Context, c *connection, method string) (context.Context, error) {
 	call := &Call{Library: IdentifyLibrary(ctx), table: s.table, connection: c}
 	c.library.CompareAndSwap(nil, &call.Library)
-	if s.table.isUnusable() && strings.HasPrefix(method, etcdMethodPrefix) && !strings.HasPrefix(method, maintenanceMethodPrefix) {
+	needsStore := strings.HasPrefix(method, etcdMethodPrefix) && !strings.HasPrefix(method, maintenanceMethodPrefix)
+	if needsStore && s.table.isUnusable() {
 		if call.Library == replication.LibraryClientv3 {
 			return nil, call.Refuse(ctx)
 		}

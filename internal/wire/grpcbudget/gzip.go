@@ -20,7 +20,8 @@ var decompressionSlots = make(chan struct{}, 8)
 // AcceptGzip returns the option with which a server passes gzip messages to NewCodec, which decompresses them.
 // grpc-go's own decompressor would allocate MaxMessageBytes for any number of small messages, outside the budget.
 func AcceptGzip() grpc.ServerOption {
-	return grpc.RPCDecompressor(deferredDecompressor{}) //nolint:staticcheck // Its successor is global, and compresses replies too.
+	//nolint:staticcheck // Its successor is global, and compresses replies too.
+	return grpc.RPCDecompressor(deferredDecompressor{})
 }
 
 type deferredDecompressor struct{}
@@ -45,7 +46,8 @@ func decompressMessage(compressed []byte) (data []byte, err error) {
 	case err != nil:
 		return nil, status.Errorf(codes.Internal, "cutover: cannot decompress the message: %v", err)
 	case len(data) > MaxMessageBytes:
-		return nil, status.Errorf(codes.ResourceExhausted, "cutover: the decompressed message exceeds %d bytes", MaxMessageBytes)
+		return nil, status.Errorf(codes.ResourceExhausted,
+			"cutover: the decompressed message exceeds %d bytes", MaxMessageBytes)
 	}
 	return data, nil
 }
