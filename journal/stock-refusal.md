@@ -49,7 +49,7 @@ predicted: an immediate refusal could overtake the client's `Send`, and `KeepAli
 refusal after `created`, at which clientv3 closed the channel without an error. The compaction revision is the watch's next one: a client that watches again from there misses and repeats nothing.
 
 **A stopping server answers what still waits** after 5 of its 6 s. With 4,000 npm writers on two contended cores, a restart reached the timeout, and 124 puts took effect twice.
-On four quiet cores neither this build nor v0.2.0 repeated one. The contended run was not repeated after the fix.
+On four quiet cores neither this build nor v0.2.0 repeated one. After the fix a run on two cores held too, but its restarts ended before the timeout, so only the Go test shows the fix.
 
 ## Results
 
