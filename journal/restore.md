@@ -55,9 +55,18 @@ parentheses the CPU seconds stolen from the whole machine meanwhile. The runs al
 
 The pacer of background writes starts at 32 MB/s to protect a log that a restoring node does not use. I expected it to be half of the time; suspending it gained about 3 s of 13.
 The medians then are 19.7 and 9.9 s: the target is met only just, and single pairs range from 1.6 to 2.6 times. Three nodes take no longer than one, so the command is the limit.
-Reading and indexing the file, on one thread, takes 4 to 5 s of it; hashing and sorting in parallel is the next step, and was not tried.
+Reading and indexing the file, on one thread, took 4 to 5 s of it. So the index is now sorted on all cores:
 
-Writes at 2,000/s on three v1 nodes, timed from when each was due. The backup's command, its `fsync` of 750 MB and its verification shared the nodes' cores and disk.
+| Run, 3 nodes | etcd 3.7.4 | restore v1 | import v1 | restore v2 | import v2 |
+|---|---|---|---|---|---|
+| 1 | 22.5 (3.5) | 8.3 (2.2) | 8.4 (0.7) | 7.0 (0.1) | 7.3 (0.2) |
+| 2 | 24.7 (7.6) | 9.8 (2.2) | 8.9 (0.2) | 6.5 (0.1) | 7.3 (0.2) |
+| 3 | 21.7 (1.3) | 10.8 (2.9) | 18.9 (16.5) | 17.8 (7.2) | 20.5 (6.5) |
+
+The medians are 22.5 and 8.6 s, or 2.6 times. The last three loads missed the target. Much CPU was stolen during them and other jobs shared the disk, but I did not find the cause.
+Hashing beside the scan was not tried.
+
+Writes at 2,000/s on three v1 nodes, timed from when each was due, before the parallel sort. The backup's command, its `fsync` of 750 MB and its verification shared the nodes' cores and disk.
 
 | Run | Without: median, p99, longest in ms (stolen s) | During a backup | Backup | Verify |
 |---|---|---|---|---|

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"runtime"
 	"slices"
 	"time"
 
@@ -189,9 +190,9 @@ func (a *Archive) readEvents() error {
 	if stated := a.header.Position.Revision; a.reader.Metadata != nil && stated != a.Revision {
 		return newInvalidError("it ends at revision %d, but its metadata states %d", a.Revision, stated)
 	}
-	slices.SortFunc(a.events, func(first, second indexedEvent) int {
+	sortInParallel(a.events, func(first, second indexedEvent) int {
 		return cmp.Or(bytes.Compare(a.getKey(&first), a.getKey(&second)), cmp.Compare(first.keyOffset, second.keyOffset))
-	})
+	}, runtime.GOMAXPROCS(0))
 	return nil
 }
 
