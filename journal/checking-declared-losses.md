@@ -54,3 +54,6 @@ Nine losses in three runs, with two or three topologies on four cores. Stolen CP
 | takeover | 3 | 138 to 936 | 2.1 to 4.2 | 8.5 to 10.1 | 22.6 to 28.7 |
 
 No rule was broken. The lock delay of 20 s lasts up to 6 s more, because the lease clock stands still after a stall.
+
+Seeds 1 to 5 of the final test added 15 losses without a violation, and took 124 to 196 s each, with three or four topologies on the four cores.
+In two of those losses the branch served only 0.3 s before the last belief ended, so a much slower machine can fail the run as having tested nothing.
