@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 
+	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/internal/wire/mux"
@@ -36,7 +37,8 @@ func (c *Credentials) WrapDialer(dial func(context.Context, string) (net.Conn, e
 	return c.loaded.WrapDialer(dial, security.Identity{Role: security.RoleNode, Site: site}, security.Identity{Role: security.RoleBridge, Site: site})
 }
 
-// newDialer returns the dialer of cluster. With credentials it accepts only nodes of their site.
+// newDialer returns the dialer of cluster. With credentials it accepts only nodes of their site,
+// and its gateways for a v1 cluster without a name.
 func (c *Config) newDialer(cluster Cluster, onConnect func(net.Conn)) socket.DialFunc {
 	connect := c.Dial
 	if connect == nil {
@@ -55,6 +57,9 @@ func (c *Config) newDialer(cluster Cluster, onConnect func(net.Conn)) socket.Dia
 	})
 	if c.Credentials == nil {
 		return dial
+	}
+	if cluster.Name == "" && cluster.Protocol == codec.V1.String() {
+		return c.Credentials.WrapDialer(dial)
 	}
 	loaded := c.Credentials.loaded
 	return loaded.WrapDialer(dial, security.Identity{Role: security.RoleNode, Site: loaded.GetIdentity().Site, Name: string(cluster.Name)})

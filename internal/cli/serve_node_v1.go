@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"io"
 	"io/fs"
 	"log/slog"
 	"net"
@@ -22,7 +21,6 @@ import (
 	"github.com/zorvanne/cutover/internal/plan/certs"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/store"
-	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/internal/wire/etcdapi"
 	"github.com/zorvanne/cutover/internal/wire/etcdconn"
 	"github.com/zorvanne/cutover/internal/wire/wireserver"
@@ -87,13 +85,10 @@ func (f *v1Frontend) newMember() etcdapi.Member {
 	return etcdapi.Member{
 		ProgressNotifyInterval: f.options.progressInterval,
 		Cluster:                f.options.cluster, Name: f.options.name,
-		ClientURLs: []string{security.GetURL(f.listener, f.options.listen)},
-		SiteURLs:   security.ListURLs(f.listener, f.options.etcdEndpoints...),
-		GetStatus:  f.getMemberStatus,
-		WriteSnapshot: func(ctx context.Context, output io.Writer) error {
-			_, err := wire.CopyBackup(ctx, output, f.node)
-			return err
-		},
+		ClientURLs:    []string{security.GetURL(f.listener, f.options.listen)},
+		SiteURLs:      security.ListURLs(f.listener, f.options.etcdEndpoints...),
+		GetStatus:     f.getMemberStatus,
+		WriteSnapshot: f.service.WriteSnapshot,
 		IsRetired: func(siteURL string) bool {
 			_, address, _ := strings.Cut(siteURL, "://")
 			return f.service.IsObsoleteAddress(address)

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/zorvanne/cutover/client"
+	"github.com/zorvanne/cutover/internal/base/snapshot"
 	"github.com/zorvanne/cutover/internal/harness/testbed"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/orchestrator"
@@ -125,5 +127,33 @@ func TestOldAddressesServeLibraryClientsWithTLS(t *testing.T) {
 		testsupport.RequireNoError(t, err)
 		testsupport.RequireNoError(t, getError(library.Do(ctx, newPut("key"))))
 		library.Close()
+	}
+
+	gateway := client.Cluster{Protocol: "v1", Endpoints: []string{site.Bridges[0].Gateway}}
+	library, err := client.New(ctx, client.Config{Clusters: []client.Cluster{gateway}, Credentials: credentials})
+	testsupport.RequireNoError(t, err)
+	defer library.Close()
+	testsupport.RequireNoError(t, getError(library.Do(ctx, newPut("key"))))
+}
+
+func TestRetiredNodeServesACurrentSnapshot(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.runSteps("seed", "move all", "promote", "retire")
+	s.testbed.Select(0, testbed.RoleBridge)[:1].Terminate()
+	etcd := s.connectEtcd(s.Source.Endpoints[:1])
+	const value = "written after the retire"
+	s.putKey(etcd, "key", value)
+
+	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+	defer cancel()
+	stream, err := etcd.SnapshotWithVersion(ctx)
+	testsupport.RequireNoError(t, err)
+	defer stream.Snapshot.Close()
+	contents, err := io.ReadAll(stream.Snapshot)
+	testsupport.RequireNoError(t, err)
+	testsupport.RequireNoError(t, getError(snapshot.NewReader(bytes.NewReader(contents), int64(len(contents)))))
+	if !bytes.Contains(contents, []byte(value)) {
+		t.Errorf("the snapshot of %d bytes lacks the value %q", len(contents), value)
 	}
 }

@@ -28,6 +28,7 @@ const (
 // Node is the store of the process.
 type Node interface {
 	kv.Service
+	replication.BackupSource
 	GetControl() *replication.Control
 	IsServing() bool
 	// CloseLibrarySessions makes the node's library clients and gateways dial again.
