@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -11,8 +10,11 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// libraryName is the replication.HostClients.Library of the client library.
-const libraryName = "cutover"
+// These are the replication.HostClients.Library of the client library, and of a node that forwards its clients.
+const (
+	libraryName   = "cutover"
+	forwarderName = "forwarding node"
+)
 
 // SetSite lets s serve library clients, and must precede Open. They see it as a cluster called name, so a client that lists
 // the site's clusters too prefers those. getSite returns the site's newest known state, or nil, and must not block.
@@ -35,24 +37,28 @@ func (s *Service) getNotice(hello *kv.Hello, isServing bool, keyspace kv.Keyspac
 type sessionCounts struct {
 	mutex sync.Mutex
 	total int
-	// libraryCounts is indexed by host.
-	libraryCounts map[string]int64
+	// byHost has keys without a ConnectionCount.
+	byHost map[replication.HostClients]int64
 }
 
 func (c *sessionCounts) addSessions(hello *kv.Hello, delta int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.total += delta
+	key := replication.HostClients{Library: libraryName}
 	if hello.Unmanaged {
-		return
+		if hello.Group != kv.GatewayGroup {
+			return
+		}
+		key.Library = forwarderName
 	}
-	if c.libraryCounts == nil {
-		c.libraryCounts = map[string]int64{}
+	if c.byHost == nil {
+		c.byHost = map[replication.HostClients]int64{}
 	}
-	host, _, _ := net.SplitHostPort(hello.Address) // A session of this process has no host.
-	c.libraryCounts[host] += int64(delta)
-	if c.libraryCounts[host] == 0 {
-		delete(c.libraryCounts, host)
+	key.Host, _, _ = net.SplitHostPort(hello.Address) // A session of this process has no host.
+	c.byHost[key] += int64(delta)
+	if c.byHost[key] == 0 {
+		delete(c.byHost, key)
 	}
 }
 
@@ -64,11 +70,19 @@ func (s *Service) CountSessions() int {
 }
 
 // ListLibraryHosts returns the hosts of the library clients that have a session, sorted.
-func (s *Service) ListLibraryHosts() (hosts []replication.HostClients) {
-	s.counts.mutex.Lock()
-	defer s.counts.mutex.Unlock()
-	for _, host := range slices.Sorted(maps.Keys(s.counts.libraryCounts)) {
-		hosts = append(hosts, replication.HostClients{Host: host, Library: libraryName, ConnectionCount: s.counts.libraryCounts[host]})
+func (s *Service) ListLibraryHosts() []replication.HostClients {
+	return s.counts.listHosts(libraryName)
+}
+
+func (c *sessionCounts) listHosts(library replication.EtcdLibrary) (hosts []replication.HostClients) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for clients, sessionCount := range c.byHost {
+		if clients.Library == library {
+			clients.ConnectionCount = sessionCount
+			hosts = append(hosts, clients)
+		}
 	}
+	slices.SortFunc(hosts, func(a, b replication.HostClients) int { return cmp.Compare(a.Host, b.Host) })
 	return hosts
 }

@@ -86,6 +86,23 @@ func TestNextMigrationKeepsMembersAndClusterID(t *testing.T) {
 	}
 }
 
+func TestGatewayOfTheNextMigrationListsForwardingNodes(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.runSteps("seed", "move all", "promote", "retire")
+	s.testbed.Select(0, testbed.RoleBridge).Terminate()
+	address := s.Bridges[0].Gateway
+	startGateway(t, "--name", "next", "--listen", address,
+		"--cluster", "target", "--version", "v2", "--endpoints", strings.Join(s.Target.Endpoints, ","))
+	s.waitUntil(func() error {
+		status, err := s.orchestrator.GetStatus(s.ctx)
+		if err == nil && !strings.Contains(fmt.Sprint(status.Sites[0].EtcdHosts), "127.0.0.1 forwarding node") {
+			err = fmt.Errorf("the hosts are %v, expected the forwarding nodes", status.Sites[0].EtcdHosts)
+		}
+		return err
+	})
+}
+
 func TestSourceThatReturnsEmptyFailsNoCall(t *testing.T) {
 	t.Parallel()
 	s := startSite(t)

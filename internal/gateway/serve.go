@@ -105,6 +105,10 @@ func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net
 			status := &replication.Status{Node: bridge.Name, Groups: []replication.GroupClients{{Group: kv.GatewayGroup, ShedCount: load.ShedCount, QueueDelay: load.QueueDelay}}}
 			status.ReachesOnlyTarget = len(source.GetView().GetFresh()) == 0 && len(target.GetView().GetFresh()) > 0
 			status.Site, status.LibraryHosts = siteState.Load(), service.ListLibraryHosts()
+			if site.Source.Version != codec.V1 {
+				// These nodes are in no plan, so nothing else shows that the gateway is in use.
+				status.LibraryHosts = append(status.LibraryHosts, service.counts.listHosts(forwarderName)...)
+			}
 			etcdClients.FillStatus(status)
 			return status
 		},

@@ -60,7 +60,11 @@ func (t *Topology) FindNodeName(cluster kv.ClusterName, address string) string {
 }
 
 // Excludes reports whether c shows that the site has dropped cluster, by a retire, a cancel or a later migration.
-func (c *Control) Excludes(cluster kv.ClusterName) bool {
+// instance tells it from a later cluster with its name.
+func (c *Control) Excludes(cluster kv.ClusterName, instance InstanceID) bool {
+	if c.Link.GetMember(cluster).Instance.DiffersFrom(instance) {
+		return true
+	}
 	configuration := c.Configuration
 	if configuration.Epoch == 0 || configuration.Primary == cluster {
 		return false

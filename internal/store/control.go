@@ -31,7 +31,7 @@ func (n *Node) Execute(ctx context.Context, command *replication.Command) (*repl
 		}
 	}
 	if seed := command.BeginSeed; seed != nil {
-		if err := seed.Link.CheckMember(n.current.Load().Name, n.getInstance()); err != nil {
+		if err := seed.Link.CheckMember(n.current.Load().Name, n.GetInstance()); err != nil {
 			return nil, kv.NewError(kv.CodeRefused, "%v; restart every bridge with the running plan", err)
 		}
 	}

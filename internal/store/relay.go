@@ -214,13 +214,13 @@ func (n *Node) Confirm(ctx context.Context, _ *replication.Empty) (*replication.
 	}
 	v := n.current.Load()
 	if isBusy {
-		return &replication.Confirmation{IsBusy: true, Keyspace: v.Control.Link.Keyspace, Cluster: v.Name, Instance: n.getInstance()}, nil
+		return &replication.Confirmation{IsBusy: true, Keyspace: v.Control.Link.Keyspace, Cluster: v.Name, Instance: n.GetInstance()}, nil
 	}
 	if v.isRecovering {
 		return nil, n.newCatchingUpError()
 	}
 	confirmation := v.GetConfirmation()
-	confirmation.Cluster, confirmation.Instance = v.Name, n.getInstance()
+	confirmation.Cluster, confirmation.Instance = v.Name, n.GetInstance()
 	confirmation.MaxDatabaseBytes = n.config.Space.getOwnLimit()
 	confirmation.SupportedVersion = n.raft.GetSupportedVersion()
 	if staged := n.seed.getProgress(); staged.SeedID == confirmation.SeedID {

@@ -50,7 +50,7 @@ func (r *replayedRevisions) clearIfRecovered(raft *consensus.Node) {
 
 // newRestartCommand implements consensus.Config.NewRestartCommand.
 func (n *Node) newRestartCommand(details consensus.Restart) []byte {
-	restart := &state.RestartCommand{Keyspace: kv.KeyspaceID(n.getInstance()), FirstUncertain: n.replayed.findFirstAfter(details.ProvenIndex)}
+	restart := &state.RestartCommand{Keyspace: kv.KeyspaceID(n.GetInstance()), FirstUncertain: n.replayed.findFirstAfter(details.ProvenIndex)}
 	upgrade := n.current.Load().GetRestartUpgrade()
 	return state.EncodeCommand(n.format, state.Command{Restart: restart, Upgrade: upgrade, UnixMicroseconds: details.Time.UnixMicro()})
 }

@@ -45,7 +45,7 @@ func (n *Node) getNoticeInputs(v *view) noticeInputs {
 	// So may the whole cluster's. A fenced cluster's epoch may have been abandoned too.
 	if v.Control.Phase == replication.PhaseFenced {
 		// A primary from a backup of release v0.1.0 took its instance as its keyspace id, but its site may have another id.
-		if v.Control.Configuration.Primary == v.Name && v.Control.Link.Keyspace == kv.KeyspaceID(n.getInstance()) {
+		if v.Control.Configuration.Primary == v.Name && v.Control.Link.Keyspace == kv.KeyspaceID(n.GetInstance()) {
 			return noticeInputs{cluster: v.Name}
 		}
 		return noticeInputs{cluster: v.Name, keyspace: v.Control.Link.Keyspace}

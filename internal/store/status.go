@@ -13,7 +13,7 @@ func (n *Node) GetStatus(_ context.Context, request *replication.StatusRequest) 
 	v, raft := n.current.Load(), n.raft.GetState()
 	stats := v.Keys.GetStats()
 	status := &replication.Status{
-		Node: n.config.Name, Version: n.format.String(), BuildVersion: version.Current, Instance: n.getInstance(),
+		Node: n.config.Name, Version: n.format.String(), BuildVersion: version.Current, Instance: n.GetInstance(),
 		Leader: raft.Leader, IsLeader: raft.IsLeader, Term: raft.Term, Recovering: raft.Recovering, IsLagging: raft.IsLagging,
 		MissingMembers: raft.Wait.MissingMembers, NeedsRestore: raft.Wait.NeedsRestore,
 		KeyCount: stats.KeyCount, LeaseCount: int64(v.LeaseCount), DataBytes: stats.LiveBytes + stats.HistoryBytes,
@@ -31,6 +31,7 @@ func (n *Node) GetStatus(_ context.Context, request *replication.StatusRequest) 
 	return status, nil
 }
 
-func (n *Node) getInstance() replication.InstanceID {
+// GetInstance returns the id of the node's cluster, or 0 until it has joined.
+func (n *Node) GetInstance() replication.InstanceID {
 	return replication.InstanceID(n.raft.GetInstance())
 }

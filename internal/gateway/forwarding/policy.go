@@ -19,8 +19,8 @@ type policy struct {
 
 // isRetired reports whether site, the newest state that a gateway knows, has dropped the cluster whose state is own.
 // A later epoch of its own, as after a takeover, overrides that.
-func isRetired(cluster kv.ClusterName, own, site *replication.Control) bool {
-	return site != nil && site.Excludes(cluster) && site.Configuration.Epoch > own.Configuration.Epoch
+func isRetired(cluster kv.ClusterName, instance replication.InstanceID, own, site *replication.Control) bool {
+	return site != nil && site.Excludes(cluster, instance) && site.Configuration.Epoch > own.Configuration.Epoch
 }
 
 func (p *policy) isOtherCluster(name kv.ClusterName) bool { return name != "" && name != p.cluster }

@@ -9,11 +9,16 @@ import (
 )
 
 func TestOnlyALaterStateWithoutTheClusterRetiresANode(t *testing.T) {
+	const ownInstance = 7
 	newControl := func(epoch replication.Epoch, primary kv.ClusterName, mode replication.Mode, peer kv.ClusterName) *replication.Control {
 		return &replication.Control{
 			Configuration: replication.Configuration{Epoch: epoch, Primary: primary, Mode: mode},
-			Link:          replication.Link{Members: []replication.Member{{Name: "new"}, {Name: peer}}},
+			Link:          replication.Link{Members: []replication.Member{{Name: "new"}, {Name: peer, Instance: ownInstance}}},
 		}
+	}
+	reuseName := func(site *replication.Control) *replication.Control {
+		site.Link.Members[1].Instance++
+		return site
 	}
 	own := newControl(3, "new", replication.ModeSync, "old")
 	for name, test := range map[string]struct {
@@ -26,9 +31,11 @@ func TestOnlyALaterStateWithoutTheClusterRetiresANode(t *testing.T) {
 		"retired":                     {own, newControl(4, "new", replication.ModeStandalone, "old"), true},
 		"retired, and log unreplayed": {&replication.Control{}, newControl(4, "new", replication.ModeStandalone, "old"), true},
 		"next migration":              {own, newControl(5, "new", replication.ModeAsync, "next"), true},
+		"next target has its name":    {own, reuseName(newControl(5, "new", replication.ModeAsync, "old")), true},
+		"next primary has its name":   {own, reuseName(newControl(7, "old", replication.ModeStandalone, "old")), true},
 		"takeover after the retire":   {newControl(5, "old", replication.ModeStandalone, "old"), newControl(4, "new", replication.ModeStandalone, "old"), false},
 	} {
-		if actual := isRetired("old", test.own, test.site); actual != test.expected {
+		if actual := isRetired("old", ownInstance, test.own, test.site); actual != test.expected {
 			t.Errorf("%s: isRetired returned %t, expected %t", name, actual, test.expected)
 		}
 	}

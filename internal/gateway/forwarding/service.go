@@ -30,6 +30,7 @@ type Node interface {
 	kv.Service
 	replication.BackupSource
 	GetControl() *replication.Control
+	GetInstance() replication.InstanceID
 	IsServing() bool
 	// CloseLibrarySessions makes the node's library clients and gateways dial again.
 	CloseLibrarySessions()
@@ -101,7 +102,7 @@ func (s *Service) updateDecision() {
 	}
 	if next.link != nil {
 		next.cluster, next.route = s.config.Cluster, own.Routes.Get(kv.GatewayGroup)
-		next.isRetired = isRetired(s.config.Cluster, own, next.link.site.Load())
+		next.isRetired = isRetired(s.config.Cluster, s.config.Node.GetInstance(), own, next.link.site.Load())
 		next.isGatewayServing = next.link.pool.IsServing()
 		next.hasBypass = next.isGatewayServing && next.link.getProvenAt().After(s.servedAt)
 	}
