@@ -120,15 +120,25 @@ func (s *site) requireProgress() {
 	if _, isKnown := s.orchestrator.state.Sites[siteName]; !isKnown {
 		s.orchestrator.submit(core.Step{Action: core.ActionResume}) // A wiped orchestrator learns the plan from any step.
 	}
-	if s.checker.hasLoss || s.needsOverride {
+	if s.checker.hasLoss {
 		s.followAlertsUntilQuiet()
 		if !s.source.committed.Control.HoldsCopy() && !s.target.committed.Control.HoldsCopy() {
 			return // The primary was wiped while its seed was erasing the standby.
 		}
+	} else if s.needsOverride {
+		// The checker excuses what any override loses, but this one must lose nothing.
+		acknowledged := s.checker.head
+		s.followAlertsUntilQuiet()
+		if s.checker.hasLoss {
+			s.coverage["override without a loss"]++
+		}
+		s.requireHistoryWith(acknowledged)
 	}
 	s.requireWrites()
-	if link := s.target.committed.Control.Link; len(link.Members) == 0 && !s.source.committed.Control.HoldsCopy() && s.orchestrator.getRecord().Keyspace == 0 {
-		return // Nothing ties a restored target to this plan any more. It is the source of the next one.
+	if s.hasOnlyRestoredTarget() {
+		s.coverage["restored target outside the plan"]++
+		s.requireFinalPrimary(s.target)
+		return
 	}
 	s.requireStep(core.Step{Action: core.ActionResume})
 	s.requireStep(core.Step{Action: core.ActionRun})
@@ -144,6 +154,19 @@ func (s *site) requireProgress() {
 		s.requireWrites()
 	}
 	s.requireStep(last)
+	s.requireFinalPrimary(survivor)
+}
+
+// hasOnlyRestoredTarget reports whether nothing ties the target to this plan since its restore. It is then the source
+// of the next plan.
+func (s *site) hasOnlyRestoredTarget() bool {
+	control := s.target.committed.Control
+	return control.Restore.UnixMicroseconds != 0 && len(control.Link.Members) == 0 &&
+		!s.source.committed.Control.HoldsCopy() && s.orchestrator.getRecord().Keyspace == 0
+}
+
+// requireFinalPrimary requires that survivor accepts writes, expires every lease and holds the latest released revision.
+func (s *site) requireFinalPrimary(survivor *cluster) {
 	s.requireWrites()
 	s.runUntil("all leases expired", func() bool { return survivor.committed.LeaseCount == 0 })
 	if final := survivor.committed; !final.IsAuthoritative() || final.Position.Revision < s.checker.head && !s.checker.mayHaveTwoPrimaries {
