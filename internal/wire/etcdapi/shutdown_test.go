@@ -155,6 +155,23 @@ func TestShutdownOfNpmKeepalivesCountsAsNoHostFailure(t *testing.T) {
 	requireEqual(t, "status code", status.Code(err), codes.FailedPrecondition)
 }
 
+// Only the npm package asks for progress in every create. Another client of its gRPC library gets the usual code.
+func TestShutdownOfAnNpmWatchCountsAsNoHostFailure(t *testing.T) {
+	t.Parallel()
+	node := startNode(t)
+	for hasProgressNotify, expected := range map[bool]codes.Code{true: codes.FailedPrecondition, false: codes.Unavailable} {
+		address, table := serveWithTable(t, node)
+		stream, err := pb.NewWatchClient(connectNpm(t, address)).Watch(newContext(t))
+		testsupport.RequireNoError(t, err)
+		rawWatch{t, stream}.createWatch(&pb.WatchCreateRequest{Key: []byte("k"), ProgressNotify: hasProgressNotify})
+		table.CloseConnections(t.Context())
+		for err == nil {
+			_, err = stream.Recv()
+		}
+		requireEqual(t, "status code", status.Code(err), expected)
+	}
+}
+
 // The npm package would repeat a write whose connection closes without an answer.
 func TestShutdownAnswersAWriteThatIsStillInProgress(t *testing.T) {
 	t.Parallel()
