@@ -5,12 +5,15 @@ import (
 
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/test/simulation/virtual"
 )
 
 const (
 	faultPeriod      = 10 * time.Second
 	maxFaultDuration = 4 * time.Second
-	maxControlDelay  = 300 * time.Millisecond
+	// maxLongFaultDuration lets a single fault outlast a lease.
+	maxLongFaultDuration = virtual.MaxDelay
+	maxControlDelay      = 300 * time.Millisecond
 )
 
 // runFaults lets an operator issue random steps under random faults, and then heals the site.
@@ -83,6 +86,9 @@ func (s *site) injectFault() {
 	}
 	c := drawElement(s.scheduler, []*cluster{s.source, s.target})
 	n, b, duration := drawElement(s.scheduler, c.nodes), drawElement(s.scheduler, s.bridges), s.drawDuration(maxFaultDuration)
+	if s.drawChance(0.2) {
+		duration = s.drawDuration(maxLongFaultDuration)
+	}
 	o := s.orchestrator
 	setLink := func(cut bool) func() { return func() { c.isolated, c.peer.isolated = cut, cut } }
 	chosen := drawElement(s.scheduler, []fault{
