@@ -365,6 +365,9 @@ var restartCases = []restartCase{
 	}},
 	{name: "standalone source is restored while locks are held", state: standalone, isLossy: true, isDefault: true, inject: restoreWithHeldLocks},
 	{name: "clusters forget the moves of a run", state: async, isLossy: true, inject: restoreDuringRun},
+	// scenarios/source-restored-after-rollback.yaml has this fault without leases and locks.
+	{name: "source is restored from before the rollback", state: promoted, isLossy: true,
+		inject: restoreRoles("rollback all", source)},
 }
 
 // killWithRestart kills the processes of all the roles at once, and starts those of restarted again.
