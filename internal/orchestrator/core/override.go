@@ -130,7 +130,8 @@ func (t *tick) checkOverride(cluster *clusterFacts, destroyed kv.ClusterName) *r
 		return refusePermanently("cutover status", "cluster %s is %s, and holds no copy of the site's keyspace",
 			cluster.Name, cluster.getPhase())
 	}
-	return cmp.Or(t.checkStatement(cluster, destroyed), t.checkNoWitness(cluster, destroyed))
+	return cmp.Or(t.checkStatement(cluster, destroyed), t.checkNoWitness(cluster, destroyed),
+		cluster.checkLockDelaySupport())
 }
 
 // fenceBeforeOverride reports whether other is known to serve nothing, and to refuse every transition decided so far.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
@@ -150,4 +151,24 @@ func TestPrimaryBehindTheWatermarkWaitsForTheOperator(t *testing.T) {
 			s.runUntil("the source has resumed", s.source.control.IsUsable)
 		})
 	}
+}
+
+// A node of feature version 3 would log the takeover without its LongestTTL, and so grant locks at once.
+func TestOverrideIsRefusedWhileANodeCannotDelayLocks(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.runSteps("seed")
+	s.source.down, s.target.control.Phase = true, replication.PhaseFenced
+	s.target.modifyStatus = func(status *replication.Status) {
+		if status.Node == "n4" {
+			status.BuildVersion = version.Version3
+		}
+	}
+	s.runFor(2 * time.Second)
+	const step, expected = "recover --primary new --destroyed old", "node n4 of cluster new cannot delay locks"
+	s.expectOutcome(s.submitStep(step), OutcomeRefused, expected)
+	if _, err := s.overrideStandalone("new", "old"); err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("the override without an orchestrator returned %v, expected %q", err, expected)
+	}
+	s.target.modifyStatus = nil
+	s.runSteps(step)
 }

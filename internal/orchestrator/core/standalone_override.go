@@ -58,6 +58,9 @@ func NewStandaloneTakeover(
 	if failed := f.checkNoWitness(cluster, step.Destroyed); failed != nil {
 		return nil, fmt.Errorf("%s; %w", failed.reason, ErrOtherClusterMayRun)
 	}
+	if failed := cluster.checkLockDelaySupport(); failed != nil {
+		return nil, fmt.Errorf("%s", failed)
+	}
 	transition := replication.Transition{
 		Kind: replication.Takeover, From: cluster.getEpoch(), LongestTTL: step.getLongestTTL(),
 		To: replication.Configuration{Epoch: f.getOverrideEpoch(now, cluster), Primary: cluster.Name},
