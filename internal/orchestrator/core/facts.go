@@ -58,6 +58,9 @@ func (f *siteFacts) isTransitionPending() bool {
 
 // getKeyspace returns the id of the site's keyspace, or 0 if it is unknown. Outside a migration the source defines it.
 func (f *siteFacts) getKeyspace() kv.KeyspaceID {
+	if restored := f.findSoleRestoredCopy(); restored != nil {
+		return restored.getLink().Keyspace
+	}
 	keyspace, decided := f.source.getLink().Keyspace, f.record.Transition.To
 	if f.isSourceFencedBackup() {
 		keyspace = 0

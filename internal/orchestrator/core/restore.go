@@ -28,6 +28,20 @@ func (f *siteFacts) findUnadoptedRestore() *clusterFacts {
 	return nil
 }
 
+// findSoleRestoredCopy returns the cluster whose restore follows the decided epoch if the other one is empty, or nil.
+// The site then has no other keyspace, so the new id that a snapshot of stock etcd gets replaces the recorded one.
+func (f *siteFacts) findSoleRestoredCopy() *clusterFacts {
+	for _, cluster := range []*clusterFacts{f.source, f.target} {
+		other := f.getOtherCluster(cluster)
+		isOtherEmpty := other.isHealthy() && other.getPhase() == replication.PhaseEmpty
+		if isOtherEmpty && f.record.Keyspace != 0 && cluster.isRestored() &&
+			cluster.getEpoch() > f.record.Transition.To.Epoch {
+			return cluster
+		}
+	}
+	return nil
+}
+
 // isMigratingSinceRestore reports whether a restored source has been linked to the target since the decided epoch.
 // After a retire that shows an old log, and no next migration.
 func (f *siteFacts) isMigratingSinceRestore() bool {

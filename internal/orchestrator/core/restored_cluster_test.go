@@ -158,3 +158,36 @@ func TestNewLogDoesNotSuggestAnInitBesideARestoredTarget(t *testing.T) {
 	s.target.control.Restore.UnixMicroseconds = 1
 	s.expectOutcome(s.submitStep("seed"), OutcomeRefused, "cluster new was restored", "as its source")
 }
+
+// A snapshot of stock etcd has no keyspace id, so its restore draws one.
+func TestRestoreWithANewKeyspaceIsAdoptedBesideAnEmptyCluster(t *testing.T) {
+	for _, step := range []string{"seed", "run", "run --retire"} {
+		for _, isTarget := range []bool{false, true} {
+			s := newSimulation(t, 1)
+			s.runSteps(step)
+			restored, other, keyspace := s.source, s.target, s.getRecord().Keyspace+1
+			if isTarget {
+				restored, other = other, restored
+			}
+			restored.eraseDisks()
+			restored.control = replication.Control{
+				Phase: replication.PhaseReady, Configuration: replication.Configuration{Epoch: 101, Primary: restored.Name},
+				Link: replication.Link{SeedID: 50, Keyspace: keyspace}, Restore: replication.RestoreRecord{UnixMicroseconds: 1},
+			}
+			other.down = true
+			s.runFor(2 * time.Second)
+			if s.getRecord().Keyspace == keyspace {
+				t.Errorf("after %q, keyspace %d was adopted while cluster %s may hold the site's", step, keyspace, other.Name)
+			}
+			other.eraseDisks()
+			other.down = false
+			s.runFor(2 * time.Second)
+			if record := s.getRecord(); record.Keyspace != keyspace || record.Transition.To != restored.control.Configuration {
+				t.Errorf("after %q and a restore of cluster %s, the record has keyspace %d and %+v", step, restored.Name,
+					record.Keyspace, record.Transition.To)
+			} else if !isTarget {
+				s.runSteps("run")
+			}
+		}
+	}
+}
