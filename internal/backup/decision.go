@@ -198,5 +198,11 @@ func checkOther(a *Archive, options *Options, nodes cluster.View) (*replication.
 		return nil, fmt.Errorf("cluster %s holds changes after revision %d, up to revision %d, that the backup lacks; `cutover recover --primary %[4]s` keeps them; "+
 			"to lose them, stop its nodes for good and pass --destroyed %[4]s", name, loss.After, loss.Through.Revision, quote.FormatShellWord(string(name)))
 	}
+	for _, node := range fresh {
+		if node.BuildVersion < version.Version4 {
+			return nil, fmt.Errorf("node %s of cluster %s cannot be fenced: it supports only feature version %d, "+
+				"expected %d; upgrade it", node.Node, name, node.BuildVersion, version.Version4)
+		}
+	}
 	return status, nil
 }

@@ -37,6 +37,13 @@ func TestUnsafeRestoreIsRefused(t *testing.T) {
 		"every node must run":                         func(_ *Archive, _ *Options, o *observation) { o.own.Nodes[1].Age = time.Minute },
 		"expected new":                                func(_ *Archive, options *Options, _ *observation) { options.Cluster = "new" },
 		"pass --destroyed new":                        func(_ *Archive, options *Options, _ *observation) { options.Other = "new" },
+		"node n1 of cluster new cannot be fenced": func(_ *Archive, options *Options, o *observation) {
+			options.Other = "new"
+			o.other.Nodes = []cluster.NodeView{{Status: &replication.Status{
+				Cluster: "new", Node: "n1", Leader: "n1", IsLeader: true, BuildVersion: version.Version3,
+				Control: replication.Control{Phase: replication.PhaseReady},
+			}}}
+		},
 	} {
 		a, options, seen := &Archive{}, &Options{}, newObservation(testTime)
 		_, err := decideRestore(a, options, seen)

@@ -20,7 +20,7 @@ type StoredLog struct {
 // OpenDiskCopy copies a stopped node's data directory to copyPath and opens the copy, because opening repairs and cleans a directory.
 // It also returns the time of the original's last modification.
 func OpenDiskCopy(path, copyPath string) (*disk.Store, time.Time, error) {
-	format, modifiedAt, err := disk.CopyDirectory(path, copyPath)
+	format, modifiedAt, err := disk.CopyDirectory(path, copyPath, backends)
 	if err != nil {
 		return nil, time.Time{}, fmt.Errorf("data directory %s: %w", path, err)
 	}

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -241,6 +242,13 @@ func TestUncommittedWritesOfDirectoryGetNewRevisions(t *testing.T) {
 	if !maps.Equal(before, hashFiles(t, leader.directory)) {
 		t.Error("the directory was modified")
 	}
+	// A volume's lost+found is unreadable except to root. No user can copy a named pipe.
+	foreignDirectory := filepath.Join(leader.directory, "lost+found")
+	testsupport.RequireNoError(t, os.Mkdir(foreignDirectory, 0o700))
+	testsupport.RequireNoError(t, syscall.Mkfifo(filepath.Join(foreignDirectory, "pipe"), 0o600))
+	volume, err := backup.OpenDirectory(t.Context(), leader.directory)
+	testsupport.RequireNoError(t, err)
+	volume.Close()
 	restored := startCluster(t, "site", codec.V2, true)
 	startedAt := kv.Revision(time.Now().UnixMicro())
 	revision := restored.requireRestore(archive, backup.Options{}).Position.Revision

@@ -4,13 +4,16 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 )
 
 // CopyDirectory copies a data directory that no process has open, and returns its format and the latest modification time of its entries.
-func CopyDirectory(directory, copyPath string) (format codec.Format, modifiedAt time.Time, err error) {
+func CopyDirectory(
+	directory, copyPath string, backends map[codec.Format]Backend,
+) (format codec.Format, modifiedAt time.Time, err error) {
 	lockFile, err := lockDirectory(directory)
 	if err != nil {
 		return 0, time.Time{}, err
@@ -25,6 +28,7 @@ func CopyDirectory(directory, copyPath string) (format codec.Format, modifiedAt 
 	if format == 0 {
 		return 0, time.Time{}, errors.New("it has no format marker, so it is not a node's data directory")
 	}
+	files = storeFiles{files, backends[format]}
 	err = fs.WalkDir(files, ".", func(_ string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return err
@@ -39,4 +43,19 @@ func CopyDirectory(directory, copyPath string) (format codec.Format, modifiedAt 
 		return 0, time.Time{}, err
 	}
 	return format, modifiedAt, os.CopyFS(copyPath, files)
+}
+
+// storeFiles omits the subdirectories that Open does not read, such as corrupt contents and a volume's lost+found.
+type storeFiles struct {
+	fs.FS
+	backend Backend
+}
+
+// ReadDir implements fs.ReadDirFS.
+func (f storeFiles) ReadDir(name string) ([]fs.DirEntry, error) {
+	entries, err := fs.ReadDir(f.FS, name)
+	ownNames := append([]string{f.backend.LogDirectory, partialCopyName}, f.backend.BlobNames...)
+	return slices.DeleteFunc(entries, func(entry fs.DirEntry) bool {
+		return name == "." && entry.IsDir() && !slices.Contains(ownNames, entry.Name())
+	}), err
 }
