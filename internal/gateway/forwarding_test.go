@@ -125,7 +125,7 @@ func TestWriteTakesEffectOnceOnEveryPath(t *testing.T) {
 		return connection.Do(s.ctx, request)
 	}
 	before := s.connectLibrary(client.Cluster{Protocol: "v1", Endpoints: s.Source.Endpoints})
-	request := newPut("key")
+	request := newPut("repeated")
 	request.ID, request.OldestPending, request.Group = kv.RequestID{Writer: 7, Sequence: 1}, 1, "native"
 	request.Floor = before.GetFloor()
 	before.Close()

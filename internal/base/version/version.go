@@ -10,8 +10,9 @@ type Number uint32
 const (
 	// Version2 is that of stored data that names none. Its rules apply only while such a log is replayed.
 	Version2 Number = 2
-	// Version3 and Version4 have the rules that docs/upgrades.md lists for them.
+	// Version3 is that of release v0.2.0.
 	Version3 Number = 3
+	// Version4 has the rules that docs/upgrades.md lists for it.
 	Version4 Number = 4
 	// Oldest is the lowest version at which a cluster serves, and the lowest build that a process talks to.
 	Oldest = Version3

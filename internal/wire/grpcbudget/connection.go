@@ -29,7 +29,9 @@ type Connection struct {
 	net.Conn
 	account  *budget.Account
 	inFlight *semaphore.Weighted
-	writer   frameWriter
+	calls    callCounts
+	server   *ServerLoad
+	writer   settingsWriter
 	// The reader owns these. headerBlock is the charge for an incomplete one.
 	scanner      frameScanner
 	lastStreamID uint32
@@ -40,10 +42,10 @@ type Connection struct {
 	streams map[uint32]*Stream
 }
 
-// NewConnection returns conn with its account. The caller closes both.
-func NewConnection(conn net.Conn, account *budget.Account) *Connection {
+// NewConnection returns conn with its account. The caller closes both. The connections of one listener share server.
+func NewConnection(conn net.Conn, account *budget.Account, server *ServerLoad) *Connection {
 	c := &Connection{
-		Conn: conn, account: account, inFlight: semaphore.NewWeighted(maxInFlightBytes), writer: frameWriter{output: conn},
+		Conn: conn, account: account, inFlight: semaphore.NewWeighted(maxInFlightBytes), server: server, writer: settingsWriter{output: conn},
 		scanner: newFrameScanner(), streams: map[uint32]*Stream{},
 	}
 	c.writer.closeStream = c.closeStream
@@ -81,6 +83,10 @@ func (c *Connection) Write(data []byte) (int, error) {
 // recordInput charges for part before grpc-go sees it.
 func (c *Connection) recordInput(part framePart) {
 	switch part.Type {
+	case http2.FrameSettings:
+		if part.Flags.Has(http2.FlagSettingsAck) && part.isLast {
+			c.writer.recordAcknowledgement()
+		}
 	case http2.FrameHeaders, http2.FrameContinuation:
 		if part.StreamID > c.lastStreamID {
 			c.openStream(part.StreamID)

@@ -22,7 +22,7 @@ func TestInputIsChargedUntilItsStreamCloses(t *testing.T) {
 	}
 	_ = framer.WriteRSTStream(1, http2.ErrCodeCancel)
 	for readBytes := 1; readBytes <= input.Len(); readBytes++ {
-		c := NewConnection(nil, budget.New(budget.DefaultLimits).OpenAccount(func() {}))
+		c := NewConnection(nil, budget.New(budget.DefaultLimits).OpenAccount(func() {}), &ServerLoad{})
 		c.writer.output = io.Discard
 		for data := range slices.Chunk(input.Bytes(), readBytes) {
 			c.ScanInput(data)
