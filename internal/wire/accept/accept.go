@@ -29,6 +29,8 @@ type Router struct {
 	NewTransport func(conn net.Conn, reader *socket.Reader) (mux.Transport, error)
 	Multiplexer  *muxserver.Server
 	GRPC         GRPCServer
+	// GRPCLoad counts the calls of the connections that go to GRPC.
+	GRPCLoad *grpcbudget.ServerLoad
 }
 
 // GRPCServer is the part of a grpc.Server that a Router uses. Accept fails before Stop is called.
@@ -105,7 +107,7 @@ func (r Router) routeConnection(ctx context.Context, conn net.Conn, handoff chan
 			account.Close()
 			return closeUncounted()
 		})
-		metered := grpcbudget.NewConnection(conn, account)
+		metered := grpcbudget.NewConnection(conn, account, r.GRPCLoad)
 		metered.ScanInput(reader.GetBuffered())
 		select {
 		case handoff <- &grpcConnection{Connection: metered, peer: peer, replayed: bytes.Clone(reader.GetBuffered()), close: closeConnection}:

@@ -74,7 +74,7 @@ func (s *Server) serveConnection(ctx context.Context, conn net.Conn) {
 		return
 	}
 	defer s.table.removeConnection(c)
-	server = s.newGRPCServer(grpc.InTapHandle(s.table.load.newTapHandle(c)),
+	server = s.newGRPCServer(
 		grpc.ChainUnaryInterceptor(s.newUnaryInterceptor(c)), grpc.ChainStreamInterceptor(s.newStreamInterceptor(c)))
 	close(created)
 	// Serve returns when it has handed over the connection, which the server continues to serve.

@@ -1,5 +1,5 @@
-// Package etcdconn serves the gRPC connections of stock etcd clients. It lists them for the status, sheds their calls
-// in an overload, and closes them when the server cannot serve or stops, so that their clients use another server.
+// Package etcdconn serves the gRPC connections of stock etcd clients. It lists them for the status,
+// and closes them when the server cannot serve or stops, so that their clients use another server.
 package etcdconn
 
 import (
@@ -39,7 +39,6 @@ type Table struct {
 	// because in a rolling restart that client may still avoid the gateway that has just returned.
 	IsGateway bool
 
-	load callLoad
 	// waitingCalls maps each *Call that waits for the store to its outageAction.
 	waitingCalls sync.Map
 	// unusableReason is nil unless the server can serve no call.
@@ -64,8 +63,6 @@ type connection struct {
 	isCloseScheduled atomic.Bool
 	// stopSignal is closed when the streams must end, because the server stops.
 	stopSignal chan struct{}
-	// callCount is guarded by the mutex of callLoad.
-	callCount int
 }
 
 func (c *connection) getLibrary() replication.EtcdLibrary {

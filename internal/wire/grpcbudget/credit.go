@@ -1,7 +1,6 @@
 package grpcbudget
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -9,7 +8,8 @@ import (
 
 // grpc-go starts a goroutine for every call that arrives, before any admission queue sees it, so a greedy client could
 // take all of a server's CPU and memory. A busy server therefore gives each connection a credit of unary calls, as
-// HTTP/2's limit on concurrent streams. Further calls wait in the client, and open streams keep flowing. See journal/stock-overload.md.
+// HTTP/2's limit on concurrent streams. Further calls wait in the client, and open streams keep flowing.
+// A new stream waits there too, but shedding the calls instead loses far more leases; see journal/stock-call-shedding.md.
 const (
 	// callCapacity is the number of unary calls that a server should have in progress.
 	callCapacity = 1024
@@ -49,8 +49,8 @@ func (l *ServerLoad) addCall() (callCount int64) {
 	return callCount
 }
 
-// IsBusy reports whether the server's clients may have backlogs, behind which a new stream would wait.
-func (l *ServerLoad) IsBusy() bool {
+// isBusy reports whether the server's clients may have backlogs.
+func (l *ServerLoad) isBusy() bool {
 	busyAt := l.busyAt.Load()
 	return l.callCount.Load() > callCapacity/2 || busyAt != nil && time.Since(*busyAt) < busyDuration
 }
@@ -59,8 +59,6 @@ func (l *ServerLoad) IsBusy() bool {
 type callCounts struct {
 	mutex                          sync.Mutex
 	callCount, streamCount, credit int64
-	// suspendedUntil is when the connection may get a credit again.
-	suspendedUntil time.Time
 }
 
 // beginCall counts a unary call until endCall.
@@ -71,32 +69,13 @@ func (c *Connection) beginCall() {
 		c.server.callerCount.Add(1)
 	}
 	switch credit := getCredit(c.calls.credit, c.calls.callCount, c.server.addCall(), c.server.callerCount.Load()); {
-	case c.calls.credit != unlimitedCredit && !c.server.IsBusy():
+	case c.calls.credit != unlimitedCredit && !c.server.isBusy():
 		// Calls in transit are not counted, so a distant client's credit may never grow by use.
-		c.removeCredit()
-	case credit != c.calls.credit && time.Now().After(c.calls.suspendedUntil):
+		c.calls.credit = unlimitedCredit
+		c.writer.setStreamLimit(MaxStreamCount)
+	case credit != c.calls.credit:
 		c.calls.credit = credit
 		c.writer.setStreamLimit(c.calls.streamCount + credit)
-	}
-}
-
-// removeCredit needs the mutex of c.calls.
-func (c *Connection) removeCredit() {
-	c.calls.credit = unlimitedCredit
-	c.writer.setStreamLimit(MaxStreamCount)
-}
-
-// SuspendCredit lets the connection of ctx's call open streams without a credit for the next duration.
-// The credit relies on calls to complete: while none does, a new keepalive stream would wait in the client indefinitely.
-func SuspendCredit(ctx context.Context, duration time.Duration) {
-	c := findConnection(ctx)
-	if c == nil {
-		return
-	}
-	c.calls.mutex.Lock()
-	defer c.calls.mutex.Unlock()
-	if c.calls.suspendedUntil = time.Now().Add(duration); c.calls.credit != unlimitedCredit {
-		c.removeCredit()
 	}
 }
 
@@ -116,10 +95,4 @@ func (c *Connection) addStreams(count int64) {
 	if c.calls.streamCount += count; c.calls.credit != unlimitedCredit {
 		c.writer.setStreamLimit(c.calls.streamCount + c.calls.credit)
 	}
-}
-
-// WasBusyWithin reports whether the server had more than half of callCapacity during the last period.
-func (l *ServerLoad) WasBusyWithin(period time.Duration) bool {
-	busyAt := l.busyAt.Load()
-	return busyAt != nil && time.Since(*busyAt) < period
 }

@@ -75,6 +75,8 @@ func wrapUnaryHandler(handler grpc.MethodHandler) grpc.MethodHandler {
 			err = etcdconn.ConvertOverloadError(ctx, err)
 			stream.End(err)
 		}()
+		c.beginCall()
+		defer c.endCall()
 		if !c.account.TryReserve(budget.Requests, callOverheadBytes) {
 			return nil, rpctypes.ErrGRPCRequestTooManyRequests
 		}
@@ -121,6 +123,8 @@ func wrapStreamHandler(handler grpc.StreamHandler, isRenewal bool) grpc.StreamHa
 			return errNoRoomForStream
 		}
 		defer c.account.Release(budget.Requests, streamOverheadBytes)
+		c.addStreams(1)
+		defer c.addStreams(-1)
 		return handler(service, charged)
 	}
 }

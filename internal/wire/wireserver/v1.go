@@ -34,7 +34,9 @@ func serveV1(ctx context.Context, listener net.Listener, server *muxserver.Serve
 		table = &etcdconn.Table{}
 	}
 	grpcServer := table.NewServer(func(options ...grpc.ServerOption) *grpc.Server { return newGRPCServer(server, register, options) })
-	return accept.Router{NewTransport: wirev1.NewServerTransport, Multiplexer: server, GRPC: grpcServer}.Serve(ctx, listener)
+	return accept.Router{
+		NewTransport: wirev1.NewServerTransport, Multiplexer: server, GRPC: grpcServer, GRPCLoad: new(grpcbudget.ServerLoad),
+	}.Serve(ctx, listener)
 }
 
 func newGRPCServer(server *muxserver.Server, register func(*grpc.Server), options []grpc.ServerOption) *grpc.Server {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/zorvanne/cutover/internal/wire/accept"
+	"github.com/zorvanne/cutover/internal/wire/grpcbudget"
 	"github.com/zorvanne/cutover/internal/wire/mux/muxserver"
 	"github.com/zorvanne/cutover/internal/wire/wirev2"
 )
@@ -19,5 +20,5 @@ func serveV2(ctx context.Context, listener net.Listener, server *muxserver.Serve
 	refuser := grpc.NewServer(grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error {
 		return status.Errorf(codes.FailedPrecondition, "the server at %s speaks protocol v2; this client speaks gRPC (protocol v1)", listener.Addr())
 	}))
-	return accept.Router{NewTransport: wirev2.NewServerTransport, Multiplexer: server, GRPC: refuser}.Serve(ctx, listener)
+	return accept.Router{NewTransport: wirev2.NewServerTransport, Multiplexer: server, GRPC: refuser, GRPCLoad: new(grpcbudget.ServerLoad)}.Serve(ctx, listener)
 }
