@@ -172,7 +172,9 @@ func checkEmpty(nodes cluster.View, expectedName kv.ClusterName) (*replication.S
 // checkOther passes if the other cluster is not the primary, and holds nothing that the backup lacks. It returns its status, or a zero one.
 func checkOther(a *Archive, options *Options, nodes cluster.View) (*replication.Status, error) {
 	status, isHealthy := nodes.GetLatest()
-	fresh, name := nodes.GetFresh(), options.Other
+	// A gateway that has inherited a node's address names no cluster.
+	fresh := slices.DeleteFunc(nodes.GetFresh(), func(node *replication.Status) bool { return node.Cluster == "" })
+	name := options.Other
 	if name == "" || options.IsOtherDestroyed && len(fresh) == 0 {
 		return &replication.Status{}, nil
 	}

@@ -72,3 +72,14 @@ func TestLaterRestoreOfOneBackupOutranksEarlier(t *testing.T) {
 		}
 	}
 }
+
+func TestGatewayAtAnOldAddressIsNoNode(t *testing.T) {
+	options, seen := &Options{Other: "retired"}, newObservation(testTime)
+	seen.other.Nodes = []cluster.NodeView{{Status: &replication.Status{Node: "gateway"}}}
+	if _, err := decideRestore(&Archive{}, options, seen); err == nil || !strings.Contains(err.Error(), "0 of its 1 nodes") {
+		t.Errorf("error is %v, expected that no node answers", err)
+	}
+	options.IsOtherDestroyed = true
+	_, err := decideRestore(&Archive{}, options, seen)
+	testsupport.RequireNoError(t, err)
+}

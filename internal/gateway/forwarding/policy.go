@@ -25,10 +25,11 @@ func isRetired(cluster kv.ClusterName, instance replication.InstanceID, own, sit
 
 func (p *policy) isOtherCluster(name kv.ClusterName) bool { return name != "" && name != p.cluster }
 
+func isStockRequest(request *kv.Request) bool { return request.Group == "" && request.GroupEpoch == 0 }
+
 // forwardsRequest keeps requests local before a retire: a standby relays them itself, and completes them after a rollback.
 func (p *policy) forwardsRequest(request *kv.Request) bool {
-	isStock := request.Group == "" && request.GroupEpoch == 0
-	return p.isRetired || isStock && p.hasBypass && p.isOtherCluster(p.route.Home)
+	return p.isRetired || isStockRequest(request) && p.hasBypass && p.isOtherCluster(p.route.Home)
 }
 
 // forwardsSession moves the watches of stock clients with the gateways' group, at the pace of that move.

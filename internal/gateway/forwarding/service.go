@@ -68,13 +68,14 @@ type Service struct {
 // decision is immutable. Without a link, its policy forwards nothing.
 type decision struct {
 	policy
-	link *link
+	link  *link
+	local localRequests
 }
 
 // New returns a Service that passes everything to the node until Run has been called.
 func New(config Config) *Service {
 	s := &Service{config: config, record: newRecordKeeper(config), queue: admission.NewQueue(), sessions: map[*session]struct{}{}}
-	s.current.Store(&decision{})
+	s.current.Store(&decision{local: localRequests{}.renew(time.Now())})
 	return s
 }
 
@@ -106,7 +107,7 @@ func (s *Service) updateDecision() {
 		next.isGatewayServing = next.link.pool.IsServing()
 		next.hasBypass = next.isGatewayServing && next.link.getProvenAt().After(s.servedAt)
 	}
-	previous := s.current.Swap(next)
+	previous := s.publishDecision(next, now)
 	if next.isRetired != previous.isRetired {
 		s.config.Logger.Info("changed which clients are forwarded to the gateways", "forwards_all", next.isRetired)
 	}
@@ -144,12 +145,6 @@ func (s *Service) getSide(current *decision, isForwarded bool) kv.Service {
 		return current.link.admitted
 	}
 	return s.config.Node
-}
-
-// Do implements kv.Service. A request finishes on the side where it began.
-func (s *Service) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
-	current := s.current.Load()
-	return s.getSide(current, current.forwardsRequest(request)).Do(ctx, request)
 }
 
 // Open implements kv.Service.
