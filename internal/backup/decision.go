@@ -142,7 +142,7 @@ func checkEmpty(nodes cluster.View, expectedName kv.ClusterName) (*replication.S
 		switch control := &status.Control; {
 		case expectedName != "" && status.Cluster != expectedName:
 			return nil, fmt.Errorf("node %s belongs to cluster %s, expected %s", status.Node, status.Cluster, expectedName)
-		case control.Phase != replication.PhaseEmpty && !control.IsRestoring():
+		case !control.IsVacant():
 			return nil, fmt.Errorf("cluster %s already holds keyspace %d at revision %d; a restore needs nodes with empty data directories",
 				status.Cluster, control.Link.Keyspace, status.Position.Revision)
 		case status.BuildVersion < version.Current:
@@ -190,7 +190,7 @@ func checkOther(a *Archive, options *Options, nodes cluster.View) (*replication.
 		return nil, fmt.Errorf("cluster %s is the primary of epoch %d, and a restore would make a second one; `cutover seed` copies its data to an empty cluster",
 			name, control.Configuration.Epoch)
 	case control.IsRestoring():
-		return nil, fmt.Errorf("cluster %s has an unfinished restore; repeat that one, or empty its data directories", name)
+		return nil, fmt.Errorf("cluster %s %s", name, replication.UnfinishedRestoreAdvice)
 	case !control.HoldsCopy():
 		return status, nil
 	case control.Link.Keyspace != a.Keyspace:

@@ -67,5 +67,11 @@ type RestoreRecord struct {
 	IsImport bool `field:"4" json:"is_import,omitempty"`
 }
 
+// UnfinishedRestoreAdvice is the rest of a sentence whose subject is a cluster for which IsRestoring is true.
+const UnfinishedRestoreAdvice = "has an unfinished restore; repeat that one, or empty its data directories"
+
 // IsRestoring reports whether the cluster awaits the image of a restore. A seed has the primary's epoch.
 func (c *Control) IsRestoring() bool { return c.Phase == PhaseSeeding && c.Configuration.Epoch == 0 }
+
+// IsVacant reports whether the cluster has no keyspace. A seed or another restore may replace an unfinished restore.
+func (c *Control) IsVacant() bool { return c.Phase == PhaseEmpty || c.IsRestoring() }

@@ -78,7 +78,7 @@ func (i *Image) visitHistory(floor kv.Revision, visit func(*kv.Event) error, pau
 // beginRestore makes a cluster that holds nothing await the image named seedID. The keyspace id comes with the image.
 func (m *Machine) beginRestore(seedID replication.SeedID) *kv.Error {
 	switch {
-	case m.control.Phase != replication.PhaseEmpty && !m.control.IsRestoring():
+	case !m.control.IsVacant():
 		return kv.NewError(kv.CodeRefused, "cluster %s is %s with keyspace %d; a restore needs an empty cluster",
 			m.name, m.control.Phase, m.control.Link.Keyspace)
 	case seedID < m.control.Link.SeedID || seedID == m.control.Link.SeedID && !m.control.IsRestoring():

@@ -169,7 +169,7 @@ func (m *Machine) beginSeed(command *replication.SeedCommand, isUnversioned bool
 	switch {
 	case command.Configuration.Primary == m.name || link.GetMember(m.name).Name == "":
 		return kv.NewError(kv.CodeRefused, "cluster %s is not the standby of seed %d", m.name, link.SeedID)
-	case m.control.Phase != replication.PhaseEmpty && (m.control.Link.Keyspace != link.Keyspace || own.Mode == replication.ModeStandalone && !isFenced):
+	case !m.control.IsVacant() && (m.control.Link.Keyspace != link.Keyspace || own.Mode == replication.ModeStandalone && !isFenced):
 		return kv.NewError(kv.CodeRefused, "cluster %s holds data that does not come from this migration; seeding would erase it", m.name)
 	case link.SeedID <= m.control.Link.SeedID:
 		return nil

@@ -16,6 +16,8 @@ func (m *Machine) applyInit(command *Command) *kv.Error {
 	switch keyspace := command.Control.Init.Keyspace; {
 	case keyspace == 0 && !command.isUnversioned:
 		return kv.NewError(kv.CodeInvalidRequest, "init needs a keyspace id other than 0")
+	case m.control.IsRestoring():
+		return kv.NewError(kv.CodeInvalidRequest, "cluster %s %s", m.name, replication.UnfinishedRestoreAdvice)
 	case m.control.Phase == replication.PhaseEmpty:
 		m.createKeyspace(keyspace)
 		m.upgradeWithoutStandby(command.Upgrade)

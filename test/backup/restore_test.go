@@ -1,15 +1,21 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/zorvanne/cutover/client"
+	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/harness/testbed"
+	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -95,4 +101,33 @@ func TestRestoreRefusesClockBeforeBackup(t *testing.T) {
 	restore := []string{"restore", "site.db", "--cluster", string(s.Source.Name)}
 	s.requireRefusal("precedes the backup", append(restore, "--backup-time", time.Now().Add(time.Hour).Format(time.RFC3339))...)
 	s.requireCommand(restore...)
+}
+
+// beginRestore leaves a cluster as a restore does that is interrupted after its first step.
+func (s *site) beginRestore(planned plan.Cluster) {
+	ctx, cancel := context.WithCancel(newContext(s.t))
+	nodes := cluster.New(cluster.Address{Format: planned.Version, Endpoints: planned.Endpoints}, network.DialTCP)
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel()
+	group.Go(func() { nodes.Run(ctx) })
+	waitUntil(s.t, func(ctx context.Context) error {
+		request := &replication.RestoreRequest{Begin: replication.SeedID(time.Now().UnixMilli())}
+		_, err := nodes.GetArchiver(0).Restore(ctx, request)
+		return err
+	})
+}
+
+func TestAbandonedRestoreIsReplacedByASeed(t *testing.T) {
+	s := startSite(t, false)
+	library := s.newClient(newContext(t))
+	s.putValue(library, "kept")
+	s.beginRestore(s.Target)
+	s.runSteps("seed")
+	s.emptySource()
+	s.beginRestore(s.Source)
+	s.requireRefusal("unfinished restore", "init")
+	s.requireRefusal("unfinished restore", "init", "--endpoints", s.Source.Endpoints[0], "--protocol", "v1")
+	s.runSteps("recover --primary "+string(s.Target.Name), "rollback all")
+	s.requireValue(library, "kept")
 }

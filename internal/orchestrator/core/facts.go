@@ -90,7 +90,7 @@ func (f *siteFacts) isSourceFencedBackup() bool {
 // isForeign reports whether status, which cluster gave, shows data from outside this migration.
 func (f *siteFacts) isForeign(cluster *clusterFacts, status *replication.Status) bool {
 	keyspace := f.getKeyspace()
-	return status.Control.Phase != replication.PhaseEmpty && (status.Control.Link.Keyspace != keyspace || keyspace == 0 && cluster == f.target)
+	return !status.Control.IsVacant() && (status.Control.Link.Keyspace != keyspace || keyspace == 0 && cluster == f.target)
 }
 
 func (f *siteFacts) isTargetForeign() bool { return f.isForeign(f.target, f.target.latest) }

@@ -29,6 +29,9 @@ func CheckInit(site plan.Site, observation Observation, orchestrator Orchestrato
 	if failed := f.checkIdentity(); failed != nil {
 		return errors.New(failed.reason)
 	}
+	if f.source.latest.Control.IsRestoring() {
+		return fmt.Errorf("cluster %s %s", f.source.Name, replication.UnfinishedRestoreAdvice)
+	}
 	if keyspace, found := f.source.findKeyspace(); found {
 		return fmt.Errorf("cluster %s already holds keyspace %d; %w", f.source.Name, keyspace, ErrInitialized)
 	}
