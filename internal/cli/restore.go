@@ -42,7 +42,7 @@ func addRestoreFlags(command *cobra.Command) *restoreOptions {
 	flags.StringVar(&options.cluster, "cluster", "", "`name` of the plan's empty cluster to load")
 	flags.StringVar(&options.destroyed, "destroyed", "", "state that the site's other cluster, with this `name`, will never run with its data again")
 	flags.TimeVar(&options.BackupTime, "backup-time", time.Time{}, []string{time.RFC3339},
-		"when the backup was taken, in RFC 3339, if it records no time or a wrong one; an earlier `time` is safe")
+		"the `time` when the backup was taken, in RFC 3339, if it records none or a wrong one")
 	flags.DurationVar(&options.timeout, "timeout", 10*time.Second, "timeout for the clusters' first answers")
 	command.MarkFlagsOneRequired("cluster", "endpoints")
 	command.MarkFlagsMutuallyExclusive("endpoints", "cluster")
