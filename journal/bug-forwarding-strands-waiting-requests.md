@@ -9,6 +9,7 @@ so one stalled renewal held all later ones, although those succeeded through a g
 
 **Fix.** When the gateways get the new requests, the node cancels the waiting reads and renewals, and repeats them there. A stock write has no ID, so it cannot be repeated.
 It waits 2 s more, which outlasts an election, and then has an unknown outcome. Failing it at once would have failed writes in ordinary elections and steps.
+The same applies to forwarded requests when the node serves again.
 In the same run, no lease was lost and the longest call took 2.9 s.
 
-**Test.** `TestWaitingRequestEndsWhenTheGatewaysTakeOver`.
+**Test.** `TestWaitingRequestEndsWhenTheOtherSideTakesOver`.

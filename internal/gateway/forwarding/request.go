@@ -7,22 +7,23 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// localWriteTimeout is how long a write may still wait in the store once the gateways get the new requests.
-const localWriteTimeout = 2 * time.Second
+// abandonTimeout is how long a write may still wait on one side once the other gets the new requests.
+const abandonTimeout = 2 * time.Second
 
-var errWriteAbandoned = kv.NewError(kv.CodeUnknownOutcome, "this node is cut off from its cluster; the write may have taken effect")
+var errWriteAbandoned = kv.NewError(kv.CodeUnknownOutcome,
+	"the node has lost the path by which it sent the write, which may have taken effect")
 
-// localRequests ends the requests of stock clients that wait in the store while the gateways get the new ones.
-// Nothing else would: such a node has no outage. It is immutable.
-type localRequests struct {
+// sideRequests ends the requests of stock clients that wait on one side while the other gets the new ones.
+// Nothing else would: such a node has no outage. It is immutable, and its zero value has no requests.
+type sideRequests struct {
 	repeatable, writes             context.Context
 	cancelRepeatable, cancelWrites context.CancelFunc
-	// usedAt is when the store last got new requests.
+	// usedAt is when the side last got the new requests.
 	usedAt time.Time
 }
 
-// renew returns r for a decision that sends new requests to the store.
-func (r localRequests) renew(now time.Time) localRequests {
+// renew returns r for a decision that sends new requests to its side.
+func (r sideRequests) renew(now time.Time) sideRequests {
 	if r.repeatable == nil || r.repeatable.Err() != nil {
 		r.repeatable, r.cancelRepeatable = context.WithCancel(context.Background())
 	}
@@ -33,20 +34,26 @@ func (r localRequests) renew(now time.Time) localRequests {
 	return r
 }
 
+func (r sideRequests) cancelWaiting(now time.Time) {
+	if r.usedAt.IsZero() {
+		return
+	}
+	r.cancelRepeatable()
+	if now.Sub(r.usedAt) >= abandonTimeout {
+		r.cancelWrites()
+	}
+}
+
 // publishDecision makes next the current decision, and returns the previous one.
 func (s *Service) publishDecision(next *decision, now time.Time) (previous *decision) {
 	previous = s.current.Load()
-	if !next.forwardsRequest(&kv.Request{}) {
-		next.local = previous.local.renew(now)
-		s.current.Store(next)
-		return previous
+	next.active, next.inactive = previous.active, previous.inactive
+	if stock := new(kv.Request); next.forwardsRequest(stock) != previous.forwardsRequest(stock) {
+		next.active, next.inactive = next.inactive, next.active
 	}
-	next.local = previous.local
+	next.active = next.active.renew(now)
 	s.current.Store(next)
-	next.local.cancelRepeatable()
-	if now.Sub(next.local.usedAt) >= localWriteTimeout {
-		next.local.cancelWrites()
-	}
+	next.inactive.cancelWaiting(now)
 	return previous
 }
 
@@ -55,14 +62,15 @@ func (s *Service) Do(ctx context.Context, request *kv.Request) (*kv.Response, er
 	isRepeatable := !request.IsWrite() || request.ID.Writer != 0
 	for {
 		current := s.current.Load()
-		if isForwarded := current.forwardsRequest(request); isForwarded || !isStockRequest(request) {
-			return s.getSide(current, isForwarded).Do(ctx, request)
+		side := s.getSide(current, current.forwardsRequest(request))
+		if !isStockRequest(request) {
+			return side.Do(ctx, request)
 		}
-		lifetime := current.local.writes
+		lifetime := current.active.writes
 		if isRepeatable {
-			lifetime = current.local.repeatable
+			lifetime = current.active.repeatable
 		}
-		response, err := s.executeLocally(ctx, lifetime, *request)
+		response, err := executeUntil(ctx, lifetime, side, *request)
 		switch {
 		case err == nil || ctx.Err() != nil || lifetime.Err() == nil:
 			return response, err
@@ -72,10 +80,10 @@ func (s *Service) Do(ctx context.Context, request *kv.Request) (*kv.Response, er
 	}
 }
 
-// executeLocally passes request to the store until ctx or lifetime ends.
-func (s *Service) executeLocally(ctx, lifetime context.Context, request kv.Request) (*kv.Response, error) {
+// executeUntil passes request to side until ctx or lifetime ends.
+func executeUntil(ctx, lifetime context.Context, side kv.Service, request kv.Request) (*kv.Response, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(lifetime, cancel)()
-	return s.config.Node.Do(ctx, &request)
+	return side.Do(ctx, &request)
 }

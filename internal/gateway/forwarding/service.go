@@ -68,14 +68,15 @@ type Service struct {
 // decision is immutable. Without a link, its policy forwards nothing.
 type decision struct {
 	policy
-	link  *link
-	local localRequests
+	link *link
+	// active belongs to the side that gets the requests of stock clients, and inactive to the other.
+	active, inactive sideRequests
 }
 
 // New returns a Service that passes everything to the node until Run has been called.
 func New(config Config) *Service {
 	s := &Service{config: config, record: newRecordKeeper(config), queue: admission.NewQueue(), sessions: map[*session]struct{}{}}
-	s.current.Store(&decision{local: localRequests{}.renew(time.Now())})
+	s.current.Store(&decision{active: sideRequests{}.renew(time.Now())})
 	return s
 }
 
