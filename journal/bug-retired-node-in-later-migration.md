@@ -11,3 +11,6 @@ Test: `TestOnlyALaterStateWithoutTheClusterRetiresANode`.
 **Invisible clients.** The second `retire` said to stop the bridges unless their gateways have clients, and `cutover status` listed none, while twelve were
 being forwarded. The retired nodes are in no plan, so nobody polls them. A gateway whose plan has no v1 source now lists the nodes that are connected to it.
 Test: `TestGatewayOfTheNextMigrationListsForwardingNodes`.
+
+**A plan without gateways.** Retired nodes adopted its empty list at once, although the gateways still ran, and their clients' watches stalled.
+A node that no plan lists could never have learned another address. It now keeps the addresses that it has. Test: `TestRecordKeepsItsGatewaysIfAPlanHasNone`.

@@ -87,3 +87,12 @@ func TestRecordKeepsTheNewestTopologyOfItsKeyspace(t *testing.T) {
 		}
 	}
 }
+
+func TestRecordKeepsItsGatewaysIfAPlanHasNone(t *testing.T) {
+	keeper := newRecordKeeper(Config{})
+	keeper.mergeTopology(0, &replication.Topology{Version: 1, Gateways: []replication.Server{{Address: "gateway:1"}}})
+	keeper.mergeTopology(0, &replication.Topology{Version: 2})
+	if addresses := keeper.listGatewayAddresses(); len(addresses) != 1 {
+		t.Errorf("the gateways are %v, expected that of version 1", addresses)
+	}
+}

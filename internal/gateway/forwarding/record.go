@@ -55,7 +55,12 @@ func (k *recordKeeper) mergeTopology(keyspace kv.KeyspaceID, topology *replicati
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	if keyspace == k.newest.Keyspace && topology.Version > k.newest.Topology.Version {
+		previous := k.newest.Topology.Gateways
 		k.newest.Topology = *topology
+		// Without a gateway a retired node serves nobody, and may never learn of a later topology.
+		if len(topology.Gateways) == 0 {
+			k.newest.Topology.Gateways = previous
+		}
 	}
 }
 
