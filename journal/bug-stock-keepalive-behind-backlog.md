@@ -8,6 +8,6 @@
 
 **Still open.** The client must open such a stream for its first lease, and after its server has failed.
 
-**Test.** `TestKnownIssueFirstKeepaliveWaitsBehindItsClientsBacklog` is an expected failure.
+**Test.** `TestFirstKeepaliveDoesNotWaitBehindItsClientsBacklog` is an expected failure.
 
-**Superseded** by [stock-call-shedding.md](stock-call-shedding.md).
+**Failed fix.** [Shedding calls](stock-call-shedding.md#reverted) passed that test, and lost hundreds of leases in the scenario. The drain is gone, so only those two cases remain.

@@ -1,4 +1,4 @@
-# Shedding stock calls instead of limiting streams
+# Shedding stock calls instead of limiting streams (reverted)
 
 ## Problem
 
@@ -48,3 +48,30 @@ One loop of the table now visits the waiting calls, and only in an outage. With 
 
 At 35 times the servers are only just saturated, and the builds do not differ. At 50 times two reads of the light groups exceeded the scenario's 2 s. A deep overload is probably worse than with
 the stream limit, which kept the backlog in the client for free. The kept build was not run on one core or at scale 0.025. An untried next step is to let an excess call wait before its request is decoded.
+
+## Reverted
+
+The unchanged scenario, at scale 0.025 on four cores while other work used the rest of the machine, decided it. Each build alternated with v0.2.0.
+Stolen time was 0.5 to 2.2% in the last six runs, and was not recorded in the first six.
+
+| Build | Leases lost | Light groups' longest wait, s | Lowest third of an overload, requests a second |
+|---|---|---|---|
+| shedding past 16,384 calls (bccac7a) | 285, 86, 343 | 8.2, 2.8, 3.1 | 1,701, 2,028, 3,509 |
+| v0.2.0, beside it | 0, 20, 0 | 1.1, 1.2, 1.1 | 6,434, 5,049, 6,103 |
+| the stream limit again (952118b) | **0, 0, 0** | 1.5, 1.0, 0.9 | 7,246, 7,148, 6,753 |
+| v0.2.0, beside it | 5, 236, 5 | 1.5, 1.8, 1.3 | 5,410, 4,538, 4,975 |
+
+In two of the three runs with the stream limit, a few requests of the greedy group itself waited 2.2 to 2.3 s just after an overload, which misses the scenario's limit. Three of v0.2.0's six runs did too.
+v0.2.0 probably lost its leases in the drain, which made clients open new keepalive streams; that was not traced.
+
+**The wrong guess** was that a refusal in the connection's reader is nearly free. The application repeats it a second later, so the whole backlog arrives again every second, and
+[an earlier trial](stock-overload.md#the-remaining-losses) had already shown that. A backlog is free only while it stays in the client. Shedding removed one way to lose a lease, in a client that has a backlog
+and needs a new stream, and added another that hit every stock client of the site.
+
+So the stream limit is back, without its suspension in an outage: a GOAWAY after 1 s now frees the waiting streams. `FailedPrecondition` for npm `etcd3` stays.
+
+| Other ways to let a new stream pass | Why not |
+|---|---|
+| Limit only connections that already have a keepalive stream | clientv3 has one stream and a connection to each endpoint, and a client without leases would never be limited. |
+| Lift the limit after a grant | The stream goes to the next endpoint in turn, and clients that take locks grant all the time. |
+| Accept every stream, and park it before it has a goroutine | The one that could work, at perhaps 100 bytes a call. grpc-go starts the goroutine in its reader, so it needs an HTTP/2 server of our own. |

@@ -105,4 +105,4 @@ The [gate](etcd-retire-gate.md#client-churn) explains the refusals, and [other-s
 
 `gateway` grew from 560 to 607 product lines, and `grpcbudget` from 289 to 455, with three tuning constants. `etcdapi` stayed at about 1,340.
 
-**Superseded** by [stock-call-shedding.md](stock-call-shedding.md).
+The drain is gone. Shedding calls in place of the stream limit was [tried again, and reverted](stock-call-shedding.md#reverted).
