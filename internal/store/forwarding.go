@@ -8,10 +8,14 @@ import (
 // GetControl returns the cluster's migration state, as far as this node has applied it. The caller must not modify it.
 func (n *Node) GetControl() *replication.Control { return &n.current.Load().Control }
 
-// CloseLibrarySessions ends every session but those of stock etcd clients.
-func (n *Node) CloseLibrarySessions() {
+// CloseLibrarySessions ends every session but those of stock etcd clients, and but the idle ones if keepsIdle.
+func (n *Node) CloseLibrarySessions(keepsIdle bool) {
 	var closing []*session
-	n.sessions.visitSessions(func(group string) bool { return group != "" }, func(s *session) { closing = append(closing, s) })
+	n.sessions.visitSessions(func(group string) bool { return group != "" }, func(s *session) {
+		if s.active || !keepsIdle {
+			closing = append(closing, s)
+		}
+	})
 	for _, s := range closing {
 		s.Close()
 	}

@@ -23,6 +23,9 @@ const (
 	tickInterval = 50 * time.Millisecond
 	// maxSwitchWeight paces the switches that no move does. A session counts 1, and 1 for each watch.
 	maxSwitchWeight = 2500
+	// idleCloseDelay lets the target's clients learn of a retire from their next progress notice, and close their idle
+	// sessions themselves. Before that they would all dial again.
+	idleCloseDelay = kv.ProgressInterval + kv.MaxHeartbeatInterval
 )
 
 // Node is the store of the process.
@@ -33,7 +36,7 @@ type Node interface {
 	GetInstance() replication.InstanceID
 	IsServing() bool
 	// CloseLibrarySessions makes the node's library clients and gateways dial again.
-	CloseLibrarySessions()
+	CloseLibrarySessions(keepsIdle bool)
 }
 
 // Config describes the Service of one node.
@@ -114,7 +117,7 @@ func (s *Service) updateDecision() {
 	}
 	if next.isRetired {
 		// Each tick repeats this, because a session may have been opening during the previous one.
-		s.config.Node.CloseLibrarySessions()
+		s.config.Node.CloseLibrarySessions(now.Sub(s.servedAt) < idleCloseDelay)
 	}
 }
 
