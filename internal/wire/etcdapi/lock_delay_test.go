@@ -2,6 +2,7 @@ package etcdapi_test
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -15,14 +16,17 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-// lockDelayService refuses every request with the lock delay until delayEnd.
+// lockDelayService refuses every request but a range with the lock delay until delayEnd.
 type lockDelayService struct {
 	kv.Service
 	delayEnd     time.Time
 	requestCount atomic.Int64
 }
 
-func (s *lockDelayService) Do(context.Context, *kv.Request) (*kv.Response, error) {
+func (s *lockDelayService) Do(_ context.Context, request *kv.Request) (*kv.Response, error) {
+	if request.Op.Range != nil {
+		return &kv.Response{Result: kv.OpResult{Range: &kv.RangeResponse{}}}, nil
+	}
 	if s.requestCount.Add(1); time.Now().Before(s.delayEnd) {
 		return nil, kv.ErrLockDelay
 	}
@@ -70,4 +74,25 @@ func TestLockDelayDoesNotHoldACallOnAServerThatStops(t *testing.T) {
 	f.SetEndpoints(stoppingAddress, otherAddress)
 	table.CloseConnections(f.ctx)
 	testsupport.RequireNoError(t, <-result)
+}
+
+func TestTransactionsThatWaitForTheLockDelayDoNotBlockOtherCalls(t *testing.T) {
+	t.Parallel()
+	// transactionCount exceeds the calls that a server keeps in progress.
+	const transactionCount = 1500
+	delaying := &lockDelayService{delayEnd: time.Now().Add(time.Hour)}
+	address, _ := serveWithTable(t, delaying)
+	f := connectClient(t, address)
+	var transactions sync.WaitGroup
+	defer transactions.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for range transactionCount {
+		transactions.Go(func() { _, _ = f.Do(ctx, writeOps["txn"]) })
+	}
+	testsupport.WaitUntil(t, testTimeout, "the transactions are repeated", func() bool {
+		return delaying.requestCount.Load() >= 2*transactionCount
+	})
+	_, err := f.Get(f.ctx, "k")
+	testsupport.RequireNoError(t, err)
 }

@@ -1,6 +1,7 @@
 package grpcbudget
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -94,5 +95,20 @@ func (c *Connection) addStreams(count int64) {
 	defer c.calls.mutex.Unlock()
 	if c.calls.streamCount += count; c.calls.credit != unlimitedCredit {
 		c.writer.setStreamLimit(c.calls.streamCount + c.calls.credit)
+	}
+}
+
+// ReleaseCredit counts the unary call of ctx as a stream until it calls reacquire, which it must do before it returns.
+// A call that waits for long would otherwise block its connection's other calls, and make the server seem busy.
+func ReleaseCredit(ctx context.Context) (reacquire func()) {
+	c := findConnection(ctx)
+	if c == nil {
+		return func() {}
+	}
+	c.endCall()
+	c.addStreams(1)
+	return func() {
+		c.addStreams(-1)
+		c.beginCall()
 	}
 }
