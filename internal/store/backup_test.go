@@ -246,8 +246,15 @@ func TestUncommittedWritesOfDirectoryGetNewRevisions(t *testing.T) {
 	foreignDirectory := filepath.Join(leader.directory, "lost+found")
 	testsupport.RequireNoError(t, os.Mkdir(foreignDirectory, 0o700))
 	testsupport.RequireNoError(t, syscall.Mkfifo(filepath.Join(foreignDirectory, "pipe"), 0o600))
+	// A log on another disk is a symbolic link, which the copy must follow.
+	logPath, movedLogPath := filepath.Join(leader.directory, "wal"), filepath.Join(t.TempDir(), "wal")
+	testsupport.RequireNoError(t, os.Rename(logPath, movedLogPath))
+	testsupport.RequireNoError(t, os.Symlink(movedLogPath, logPath))
 	volume, err := backup.OpenDirectory(t.Context(), leader.directory)
 	testsupport.RequireNoError(t, err)
+	if volume.Revision != archive.Revision {
+		t.Errorf("with a linked log the directory ends at revision %d, expected %d", volume.Revision, archive.Revision)
+	}
 	volume.Close()
 	restored := startCluster(t, "site", codec.V2, true)
 	startedAt := kv.Revision(time.Now().UnixMicro())

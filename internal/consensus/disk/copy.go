@@ -46,6 +46,7 @@ func CopyDirectory(
 }
 
 // storeFiles omits the subdirectories that Open does not read, such as corrupt contents and a volume's lost+found.
+// It follows the root's symbolic links, because opening a copy that had one would modify the original.
 type storeFiles struct {
 	fs.FS
 	backend Backend
@@ -54,6 +55,15 @@ type storeFiles struct {
 // ReadDir implements fs.ReadDirFS.
 func (f storeFiles) ReadDir(name string) ([]fs.DirEntry, error) {
 	entries, err := fs.ReadDir(f.FS, name)
+	for index, entry := range entries {
+		if entry.Type() == fs.ModeSymlink && name == "." {
+			target, err := fs.Stat(f.FS, entry.Name())
+			if err != nil {
+				return nil, err
+			}
+			entries[index] = fs.FileInfoToDirEntry(target)
+		}
+	}
 	ownNames := append([]string{f.backend.LogDirectory, partialCopyName}, f.backend.BlobNames...)
 	return slices.DeleteFunc(entries, func(entry fs.DirEntry) bool {
 		return name == "." && entry.IsDir() && !slices.Contains(ownNames, entry.Name())
