@@ -14,8 +14,12 @@ func (f *siteFacts) describeMissedWatermark(cluster *clusterFacts, status *repli
 	if !f.lacksWatermark(status) {
 		return ""
 	}
+	end, hasForked := f.watermark.findFork(status)
+	if !hasForked {
+		end = status.GetCopy().History.Position
+	}
 	return fmt.Sprintf("cluster %s is back at revision %d, and lacks changes that were acknowledged up to revision %d",
-		cluster.Name, status.GetCopy().History.Position.Revision, f.watermark.Position.Revision)
+		cluster.Name, end.Revision, f.watermark.Position.Revision)
 }
 
 // describePrimaryLoss says why an async or standalone primary must not continue, or returns "". No takeover by

@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/replication"
@@ -87,15 +88,32 @@ func (t *tick) advanceWatermark() {
 // lacksWatermark reports whether status proves that its cluster has lost changes that a primary has released.
 func (f *siteFacts) lacksWatermark(status *replication.Status) bool {
 	control, expected := &status.Control, f.watermark.Position
-	switch epoch := control.Configuration.Epoch; {
-	case !control.HoldsCopy() || control.Link.Keyspace != f.watermark.Keyspace || epoch > f.record.Transition.To.Epoch:
+	if !control.HoldsCopy() || control.Link.Keyspace != f.watermark.Keyspace ||
+		control.Configuration.Epoch > f.record.Transition.To.Epoch {
 		return false
-	case control.IsUsable():
-		// The status may be older than the watermark, unless the cluster has resumed unaided and jumped past it.
-		branch := control.Lineage.GetCurrent()
-		return epoch == f.watermark.Epoch && branch.ID != f.watermark.Branch &&
-			status.Position.Revision > expected.Revision && branch.Base.Sequence < expected.Sequence
+	}
+	// A usable cluster's status may be older than the watermark, unless it has resumed unaided and jumped past it.
+	if _, hasForked := f.watermark.findFork(status); hasForked || control.IsUsable() {
+		return hasForked
 	}
 	end := status.GetCopy().History.Position
 	return end.Sequence < expected.Sequence || end.Revision < expected.Revision
+}
+
+// findFork returns the position before w from which the cluster with status has jumped past w, if it has.
+// Later restarts may have added branches since.
+func (w Watermark) findFork(status *replication.Status) (replication.Position, bool) {
+	history := status.GetCopy().History
+	lineage := history.Lineage
+	if status.Control.Configuration.Epoch != w.Epoch || history.Position.Revision <= w.Position.Revision {
+		return replication.Position{}, false
+	}
+	for index, branch := range slices.Backward(lineage) {
+		if branch.Base.Revision <= w.Position.Revision {
+			// If the lineage has dropped the next branch, that one may span w instead.
+			spansWatermark := index == len(lineage)-1 || lineage[index+1].Parent == branch.ID
+			return branch.Base, spansWatermark && branch.ID != w.Branch && branch.Base.Sequence < w.Position.Sequence
+		}
+	}
+	return replication.Position{}, false
 }
