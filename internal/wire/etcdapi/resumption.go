@@ -9,7 +9,7 @@ import (
 const (
 	// minLargeResumptionCount is the number of watches from which a resumption is worth shortening.
 	minLargeResumptionCount = 32
-	// maxResumptionGap is the longest time between two creates of one resumption.
+	// maxResumptionGap is the longest time from the answer to a create until the next create of one resumption.
 	maxResumptionGap = time.Second
 	// maxResumptionDelay is how long after a stream's first create a resumption may begin. Compacted history is kept as long.
 	maxResumptionDelay = 10 * time.Second
@@ -24,7 +24,7 @@ type resumption struct {
 	watchCount  int
 	// isDelayed is true if new watches came first. Only a large resumption then differs from an application's own watches.
 	isDelayed bool
-	// startedAt and continuedAt are the times of the first and the last create.
+	// startedAt is the time of the first create, and continuedAt that of the last create or of its answer.
 	startedAt, continuedAt time.Time
 }
 
@@ -52,6 +52,13 @@ func (r *resumption) recordCreate(start, head kv.Revision, now time.Time) (isCov
 	}
 	r.watchCount, r.continuedAt = r.watchCount+1, now
 	return isCovered && (!r.isDelayed || r.isLarge())
+}
+
+// recordAnswer excludes the server's own delay from the gap, because the client waits for each answer.
+func (r *resumption) recordAnswer(answeredAt time.Time) {
+	if answeredAt.After(r.continuedAt) {
+		r.continuedAt = answeredAt
+	}
 }
 
 func (r *resumption) isLarge() bool { return r.watchCount >= minLargeResumptionCount }

@@ -86,6 +86,8 @@ func TestManyWatchesResumeDespiteACompaction(t *testing.T) {
 		case compactionIndex:
 			requestCompaction()
 			<-compacted
+			// A stall of the server is no gap in the client's resumption.
+			time.Sleep(1500 * time.Millisecond)
 		case watchCount:
 			reportResumption()
 		}

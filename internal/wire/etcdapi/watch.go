@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -33,6 +34,8 @@ type resolvedRequest struct {
 	head    kv.Revision
 	// isResumed is the result of resumption.recordCreate.
 	isResumed bool
+	// isInResumption is true for every create that the resumption has counted.
+	isInResumption bool
 }
 
 // watchStream drives a watchTable. Only the handler's goroutine sends, to either side.
@@ -42,6 +45,8 @@ type watchStream struct {
 	session kv.Session
 	table   *watchTable
 	call    *etcdconn.Call
+	// resumeAnsweredAt is when the loop last answered a create of a resumption, or nil.
+	resumeAnsweredAt atomic.Pointer[time.Time]
 
 	serving                bool
 	notServing, leaderless conditionTimer
@@ -119,6 +124,9 @@ func (w *watchStream) receiveRequests(ctx context.Context, fail context.CancelCa
 		resolved.request = request
 		create, now := request.GetCreateRequest(), time.Now()
 		start := kv.Revision(create.GetStartRevision())
+		if answeredAt := w.resumeAnsweredAt.Load(); answeredAt != nil {
+			resumed.recordAnswer(*answeredAt)
+		}
 		// The client waits for each answer, so a quorum read for each of thousands of watches would outlast their history.
 		reusesHead := resumed.isLarge() && resumed.continues(start, now)
 		if create != nil && !reusesHead {
@@ -127,7 +135,9 @@ func (w *watchStream) receiveRequests(ctx context.Context, fail context.CancelCa
 				return convertError(err)
 			}
 		}
+		countBefore := resumed.watchCount
 		resolved.isResumed = create != nil && resumed.recordCreate(start, resolved.head, now)
+		resolved.isInResumption = resumed.watchCount > countBefore
 		if !requests.pushRequest(ctx, resolved) {
 			return nil
 		}
@@ -175,6 +185,9 @@ func (w *watchStream) runLoop(ctx context.Context, requests *requestQueue, updat
 		case <-requests.ready:
 			resolved := requests.popRequest(len(w.table.byEtcdID))
 			w.table.handleRequest(resolved.request, resolved.head, resolved.isResumed)
+			if resolved.isInResumption {
+				w.resumeAnsweredAt.Store(new(time.Now()))
+			}
 		case update := <-updates:
 			if update == nil {
 				continue
