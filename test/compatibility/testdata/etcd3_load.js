@@ -7,11 +7,13 @@ const { on, once } = require('node:events');
 const { setTimeout: sleep } = require('node:timers/promises');
 const [directory, ...hosts] = process.argv.slice(2);
 const { Etcd3, isRecoverableError } = require(`${directory}/etcd3`);
-const { handleWhen, retry } = require(`${directory}/cockatiel`);
+const { ConstantBackoff, handleWhen, retry } = require(`${directory}/cockatiel`);
 
 async function runLoad() {
   // etcd3 tries hosts in random order, and by default gives up after 4: too few once 5 of 7 are off.
-  const client = new Etcd3({ hosts, faultHandling: { global: retry(handleWhen(isRecoverableError), { maxAttempts: hosts.length }) } });
+  // It reopens a watch on one random host at a time, by default with a backoff that grows to 30 s.
+  const global = retry(handleWhen(isRecoverableError), { maxAttempts: hosts.length });
+  const client = new Etcd3({ hosts, faultHandling: { global, watchBackoff: new ConstantBackoff(200) } });
   const lease = client.lease(10);
   lease.on('lost', error => { throw error; });
   const idleWatcher = await client.watch().key('idle').create();
