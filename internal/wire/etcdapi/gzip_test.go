@@ -44,11 +44,15 @@ func TestGzipRequestIsChargedAtItsDecompressedSize(t *testing.T) {
 	ctx, cancel := context.WithCancel(f.ctx)
 	defer cancel()
 	results := make(chan error, poolBytes/len(largeValue))
-	for range cap(results) {
+	// One at a time: the server evicts a client that holds half its pool, and takes seconds to compress its open calls.
+	for sentCount := int64(1); sentCount <= int64(cap(results)) && len(results) == 0; sentCount++ {
 		go func() {
 			_, err := client.Put(ctx, &pb.PutRequest{Key: []byte("k"), Value: []byte(largeValue)})
 			results <- err
 		}()
+		testsupport.WaitUntil(t, testTimeout, "the call is held or refused", func() bool {
+			return service.heldCount.Load() == sentCount || len(results) > 0
+		})
 	}
 	requireError(t, <-results, rpctypes.ErrGRPCRequestTooManyRequests)
 	cancel()
