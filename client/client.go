@@ -80,6 +80,8 @@ type Status struct {
 	ClusterIndex int
 	// Address is the endpoint of the active session.
 	Address string
+	// Gateway is the address of the gateway that carries the active session, or empty if that is direct.
+	Gateway string
 	// Serving is false while that node cannot keep watches current, or has missed a heartbeat.
 	Serving bool
 	// Assignment names the cluster that the client's group should use.

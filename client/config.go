@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -21,10 +22,15 @@ type Cluster struct {
 	Name kv.ClusterName
 }
 
-// Config is a client's static configuration. It stays valid through a whole migration.
+// Config says how a client first reaches its site. It learns of later gateways and clusters from the site's servers.
 type Config struct {
+	// Gateways lists any of the site's dedicated gateways, as host:port.
+	Gateways []string
 	// Clusters lists one cluster, or the source and the target of a migration, in any order.
+	// With Gateways it is optional, and lets the client start while none of those answers.
 	Clusters []Cluster
+	// Direct makes the client connect only to nodes, even if the site has gateways. It excludes Gateways.
+	Direct bool
 	// Keyspace is the id that "cutover init" and "cutover status" print. The client uses no cluster that holds another.
 	// With 0 it adopts the first that it sees, which may be that of a cluster that was erased and initialized again.
 	Keyspace kv.KeyspaceID
@@ -46,18 +52,32 @@ type Config struct {
 }
 
 func (c *Config) validate() error {
-	if len(c.Clusters) < 1 || len(c.Clusters) > maxClusterCount {
-		return fmt.Errorf("client configuration has %d clusters; 1 or 2 are required", len(c.Clusters))
+	if len(c.Clusters)+len(c.Gateways) == 0 || len(c.Clusters) > maxClusterCount {
+		return fmt.Errorf("client configuration has %d clusters; 1 or 2 are required, or none with Gateways",
+			len(c.Clusters))
+	}
+	if c.Direct && len(c.Gateways) > 0 {
+		return errors.New("client configuration sets both Direct and Gateways, which exclude each other")
+	}
+	if err := validateAddresses("gateway", c.Gateways); err != nil {
+		return err
 	}
 	for i, cluster := range c.Clusters {
 		if len(cluster.Endpoints) == 0 {
 			return fmt.Errorf("cluster %d of the client configuration has no endpoints", i)
 		}
-		for _, endpoint := range cluster.Endpoints {
-			if _, _, err := net.SplitHostPort(endpoint); err != nil {
-				return fmt.Errorf("endpoint %q is not host:port: %w", endpoint, err)
-			}
+		if err := validateAddresses("endpoint", cluster.Endpoints); err != nil {
+			return err
 		}
 	}
 	return kv.ValidateGroupName(c.Group)
+}
+
+func validateAddresses(role string, addresses []string) error {
+	for _, address := range addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("%s %q is not host:port: %w", role, address, err)
+		}
+	}
+	return nil
 }
