@@ -34,7 +34,8 @@ func (c *Credentials) WrapDialer(dial func(context.Context, string) (net.Conn, e
 		return dial
 	}
 	site := c.loaded.GetIdentity().Site
-	return c.loaded.WrapDialer(dial, security.Identity{Role: security.RoleNode, Site: site}, security.Identity{Role: security.RoleBridge, Site: site})
+	return c.loaded.WrapDialer(dial, security.Identity{Role: security.RoleNode, Site: site},
+		security.Identity{Role: security.RoleGateway, Site: site}, security.Identity{Role: security.RoleBridge, Site: site})
 }
 
 // newDialer returns the dialer of cluster. With credentials it accepts only nodes of their site,

@@ -45,7 +45,7 @@ again only if it lacks a host or expires within 90 days.`,
 		}
 		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
 		for _, request := range requests {
-			if role := request.Identity.Role; role == security.RoleNode || role == security.RoleBridge {
+			if role := request.Identity.Role; role == security.RoleNode || role == security.RoleBridge || role == security.RoleGateway {
 				request.Hosts = append(request.Hosts, *hosts...)
 			}
 			isSigned, err := authority.Issue(request)

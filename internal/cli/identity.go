@@ -52,7 +52,8 @@ func listenForDebug(command *cobra.Command, address string) (net.Listener, error
 	var policy security.Policy
 	var err error
 	if !security.IsLoopback(address) {
-		policy, err = loadPolicy(command, "", security.Identity{Role: security.RoleNode}, security.Identity{Role: security.RoleBridge}, certs.Orchestrator)
+		policy, err = loadPolicy(command, "", security.Identity{Role: security.RoleNode}, security.Identity{Role: security.RoleBridge},
+			security.Identity{Role: security.RoleGateway}, certs.Orchestrator)
 	}
 	if err = cmp.Or(err, policy.CheckAddress(address)); err != nil {
 		return nil, fmt.Errorf("--debug-listen: %w", err)

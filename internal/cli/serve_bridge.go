@@ -124,6 +124,9 @@ func serveGateway(ctx context.Context, site plan.Site, addresses plan.Bridge, po
 	}
 	defer listener.Close()
 	dial := certs.NewSiteDialer(policy.Credentials, network.NewDialer(network.ClassClient), site)
-	return gateway.Serve(ctx, site, addresses, listener, dial, source, target, queue, etcdClients, progressInterval,
-		newServerLogger().With("site", site.Name, "gateway", addresses.Name))
+	return gateway.Serve(ctx, listener, gateway.Config{
+		Site: site, Own: plan.Gateway{Name: addresses.Name, Address: addresses.Gateway}, Dial: dial,
+		Source: source, Target: target, Queue: queue, EtcdClients: etcdClients, ProgressInterval: progressInterval,
+		Logger: newServerLogger().With("site", site.Name, "gateway", addresses.Name),
+	})
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,10 +36,10 @@ func newServeGatewayCommand() *cobra.Command {
 	var options gatewayOptions
 	command := &cobra.Command{
 		Use:   "gateway",
-		Short: "Run one gateway without a bridge, for example at the address of a retired node",
-		Long: `Serve etcd's API and the v1 protocol in front of a site's clusters. A gateway stores
-nothing, so any machine can run one. Give it a plan, or the one cluster that remains after a retire.`,
-		Example: "  cutover serve gateway --plan plan.yaml --name bridge-1\n" +
+		Short: "Run one gateway, which takes the connections of clients off the nodes",
+		Long: `Serve library sessions, etcd's API and the v1 protocol in front of a site's clusters. A gateway
+stores nothing, so any machine can run one. Give it a plan, or the one cluster that remains after a retire.`,
+		Example: "  cutover serve gateway --plan plan.yaml --name gateway-1\n" +
 			"  cutover serve gateway --name old-1 --listen 127.0.0.1:2379 --cluster target --version v2 \\\n" +
 			"    --endpoints 127.0.0.1:3379,127.0.0.1:3381,127.0.0.1:3383",
 		Args: cobra.NoArgs,
@@ -48,7 +49,7 @@ nothing, so any machine can run one. Give it a plan, or the one cluster that rem
 	flags.StringVar(&options.planPath, "plan", "", "plan file")
 	flags.StringVar(&options.siteName, "site", "", "site in the plan (default: the only one)")
 	flags.StringVar(&options.name, "name", "", "name of this gateway")
-	flags.StringVar(&options.listen, "listen", "", "host:port for clients (default: the gateway of the plan's bridge called --name)")
+	flags.StringVar(&options.listen, "listen", "", "host:port to listen on (default: the address of the plan's gateway called --name)")
 	flags.StringVar((*string)(&options.cluster.Name), "cluster", "", "without a plan, the name of the cluster")
 	flags.Var(&options.cluster.Version, "version", "without a plan, the cluster's store version: v1 or v2")
 	flags.StringSliceVar(&options.cluster.Endpoints, "endpoints", nil, "without a plan, host:port of every node")
@@ -83,19 +84,33 @@ func (o *gatewayOptions) loadSite() (site plan.Site, certsRoot string, err error
 	return site, loaded.Certs, err
 }
 
+// findInSite returns the gateway's entry in site, or else its flags, and its default identity.
+func (o *gatewayOptions) findInSite(site plan.Site) (plan.Gateway, security.Identity, error) {
+	own, identity := plan.Gateway{Name: o.name, Address: o.listen}, certs.GetGateway(site.Name, o.name)
+	for _, planned := range site.ListAllGateways() {
+		if planned.Name == o.name {
+			own = planned
+		}
+	}
+	if _, err := site.GetBridge(o.name); err == nil {
+		identity = certs.GetBridge(site.Name, o.name)
+	}
+	if own.Address == "" {
+		return own, identity, fmt.Errorf("--listen is required, because no plan has a gateway called %q", o.name)
+	}
+	return own, identity, nil
+}
+
 func serveStandaloneGateway(command *cobra.Command, options gatewayOptions) error {
 	site, certsRoot, err := options.loadSite()
 	if err != nil {
 		return err
 	}
-	addresses := plan.Bridge{Name: options.name, Gateway: options.listen}
-	if planned, err := site.GetBridge(options.name); err == nil && options.listen == "" {
-		addresses = planned
+	own, identity, err := options.findInSite(site)
+	if err != nil {
+		return err
 	}
-	if addresses.Gateway == "" {
-		return fmt.Errorf("--listen is required, because no plan gives a bridge called %q a gateway", options.name)
-	}
-	policy, err := loadPolicy(command, certsRoot, certs.GetBridge(site.Name, options.name), certs.GetBridge(site.Name, ""))
+	policy, err := loadPolicy(command, certsRoot, append([]security.Identity{identity}, certs.ListGatewayPatterns(site.Name)...)...)
 	if err != nil {
 		return err
 	}
@@ -112,8 +127,8 @@ func serveStandaloneGateway(command *cobra.Command, options gatewayOptions) erro
 			return fmt.Errorf("--inherited-identity: %w", err)
 		}
 	}
-	// The site's bridges poll the address of a retired node.
-	listener, err := listenForGateway(listenPolicy, site.Name, addresses.Gateway, certs.GetBridge(site.Name, ""))
+	// The site's bridges and gateways poll the address of a retired node.
+	listener, err := listenForGateway(listenPolicy, site.Name, cmp.Or(options.listen, own.Address), certs.ListGatewayPatterns(site.Name)...)
 	if err != nil {
 		return err
 	}
@@ -135,8 +150,10 @@ func serveStandaloneGateway(command *cobra.Command, options gatewayOptions) erro
 	return runTogether(command.Context(),
 		func(ctx context.Context) error { return bridge.WatchFeatureVersion(ctx, source, target) },
 		func(ctx context.Context) error {
-			return gateway.Serve(ctx, site, addresses, listener, dial, source, target, queue, &etcdconn.Table{IsGateway: true},
-				options.progressInterval, logger)
+			return gateway.Serve(ctx, listener, gateway.Config{
+				Site: site, Own: own, IsDedicated: true, Dial: dial, Source: source, Target: target, Queue: queue,
+				EtcdClients: &etcdconn.Table{IsGateway: true}, ProgressInterval: options.progressInterval, Logger: logger,
+			})
 		},
 	)
 }

@@ -45,7 +45,7 @@ func newV1Frontend(options nodeOptions, listener net.Listener, node *store.Node,
 	credentials := options.policy.Credentials
 	service := forwarding.New(forwarding.Config{
 		Cluster: kv.ClusterName(options.cluster), Node: node, Stored: stored, Logger: logger,
-		Dial: credentials.WrapDialer(network.NewDialer(network.ClassLink), certs.GetBridge(credentials.GetIdentity().Site, "")),
+		Dial: credentials.WrapDialer(network.NewDialer(network.ClassLink), certs.ListGatewayPatterns(credentials.GetIdentity().Site)...),
 		Save: func(contents []byte) error { return diskStore.SaveFile(forwarding.FileName, contents) },
 	})
 	return &v1Frontend{options: options, listener: listener, node: node, service: service}, nil

@@ -79,7 +79,10 @@ func TestShutdownFailsNoCall(t *testing.T) {
 	defer stop()
 	stopped := make(chan error, 1)
 	go func() {
-		stopped <- gateway.Serve(ctx, s.Site, s.Bridges[0], listener, network.DialTCP, s.monitor.Source, s.monitor.Target, admission.NewQueue(), &etcdconn.Table{IsGateway: true}, 0, slog.New(slog.DiscardHandler))
+		stopped <- gateway.Serve(ctx, listener, gateway.Config{
+			Site: s.Site, Own: s.ListAllGateways()[0], Dial: network.DialTCP, Source: s.monitor.Source, Target: s.monitor.Target,
+			Queue: admission.NewQueue(), EtcdClients: &etcdconn.Table{IsGateway: true}, Logger: slog.New(slog.DiscardHandler),
+		})
 	}()
 	etcd := s.connectEtcd([]string{listener.Addr().String()})
 	watch := etcd.Watch(s.ctx, "key")

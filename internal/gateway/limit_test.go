@@ -52,7 +52,10 @@ func TestRefusalsAtTheSessionLimitAreLogged(t *testing.T) {
 	defer stop()
 	stopped := make(chan error, 1)
 	go func() {
-		stopped <- gateway.Serve(ctx, s.Site, s.Bridges[0], listener, network.DialTCP, s.monitor.Source, s.monitor.Target, admission.NewQueue(), &etcdconn.Table{IsGateway: true}, 0, slog.New(slog.NewTextHandler(&output, nil)))
+		stopped <- gateway.Serve(ctx, listener, gateway.Config{
+			Site: s.Site, Own: s.ListAllGateways()[0], Dial: network.DialTCP, Source: s.monitor.Source, Target: s.monitor.Target,
+			Queue: admission.NewQueue(), EtcdClients: &etcdconn.Table{IsGateway: true}, Logger: slog.New(slog.NewTextHandler(&output, nil)),
+		})
 	}()
 	var connections []net.Conn
 	startTime := time.Now()

@@ -45,7 +45,10 @@ func TestClientLeavesAnIsolatedGateway(t *testing.T) {
 	}
 	table, stopped := &etcdconn.Table{IsGateway: true}, make(chan error, 1)
 	go func() {
-		stopped <- gateway.Serve(t.Context(), s.Site, s.Bridges[0], listener, dial, s.monitor.Source, s.monitor.Target, admission.NewQueue(), table, 0, slog.New(slog.DiscardHandler))
+		stopped <- gateway.Serve(t.Context(), listener, gateway.Config{
+			Site: s.Site, Own: s.ListAllGateways()[0], Dial: dial, Source: s.monitor.Source, Target: s.monitor.Target,
+			Queue: admission.NewQueue(), EtcdClients: table, Logger: slog.New(slog.DiscardHandler),
+		})
 	}()
 	t.Cleanup(func() { testsupport.RequireNoError(t, <-stopped) })
 	isolated, healthy := listener.Addr().String(), s.ListGateways()[1]

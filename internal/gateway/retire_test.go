@@ -76,7 +76,10 @@ func TestNextMigrationKeepsMembersAndClusterID(t *testing.T) {
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
 	serving.Go(func() {
-		if err := gateway.Serve(t.Context(), next, next.Bridges[0], listener, network.DialTCP, s.monitor.Target, target, admission.NewQueue(), &etcdconn.Table{IsGateway: true}, 0, slog.New(slog.DiscardHandler)); err != nil {
+		if err := gateway.Serve(t.Context(), listener, gateway.Config{
+			Site: next, Own: next.ListAllGateways()[0], Dial: network.DialTCP, Source: s.monitor.Target, Target: target,
+			Queue: admission.NewQueue(), EtcdClients: &etcdconn.Table{IsGateway: true}, Logger: slog.New(slog.DiscardHandler),
+		}); err != nil {
 			t.Error(err)
 		}
 	})

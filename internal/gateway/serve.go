@@ -30,14 +30,30 @@ import (
 // siteStateInterval is that of the polls of the clusters.
 const siteStateInterval = 50 * time.Millisecond
 
-// Serve runs the gateway of bridge on listener. When ctx ends, it lets its clients leave and returns nil.
-// It completes no handshake until it has reached a cluster, so clients use their other endpoints. It closes listener.
-// The caller keeps source and target, the clients of the site's clusters, polling. Serve runs queue, in which requests wait.
-// etcdClients tracks the connections. logger gets the refusals at the limit of client connections.
-// progressInterval is etcdapi.Member.ProgressNotifyInterval.
-func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net.Listener, dial network.DialFunc, source, target *cluster.Client,
-	queue *admission.Queue, etcdClients *etcdconn.Table, progressInterval time.Duration, logger *slog.Logger,
-) error {
+// Config describes one gateway.
+type Config struct {
+	Site plan.Site
+	// Own is this gateway's name and address.
+	Own plan.Gateway
+	// IsDedicated is false for a gateway in a bridge, which takes no library sessions.
+	IsDedicated bool
+	// Dial connects to the nodes.
+	Dial network.DialFunc
+	// Source and Target are the clients of the site's clusters. The caller keeps them polling.
+	Source, Target *cluster.Client
+	// Queue holds the waiting requests. Serve runs it.
+	Queue *admission.Queue
+	// EtcdClients tracks the connections of stock clients.
+	EtcdClients *etcdconn.Table
+	// ProgressInterval is etcdapi.Member.ProgressNotifyInterval.
+	ProgressInterval time.Duration
+	Logger           *slog.Logger
+}
+
+// Serve runs a gateway on listener, which it closes. When ctx ends, it lets its clients leave and returns nil.
+// It completes no handshake until it has reached a cluster, so clients use their other endpoints.
+func Serve(ctx context.Context, listener net.Listener, config Config) error {
+	site, source, target, queue, etcdClients := config.Site, config.Source, config.Target, config.Queue, config.EtcdClients
 	defer listener.Close()
 	startupContext, endStartup := context.WithCancel(ctx)
 	clientListener := newStartupListener(startupContext, listener)
@@ -47,7 +63,7 @@ func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net
 			clusters = append(clusters, client.Cluster{Protocol: planned.Version.String(), Endpoints: planned.Endpoints})
 		}
 	}
-	service, err := Connect(ctx, clusters, site.Keyspace, dial, logger)
+	service, err := Connect(ctx, clusters, site.Keyspace, config.Dial, config.Logger)
 	endStartup()
 	if err != nil {
 		if ctx.Err() != nil {
@@ -67,8 +83,8 @@ func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net
 		sourceURLs = security.ListURLs(listener, site.Source.Endpoints...)
 	}
 	member := etcdapi.Member{
-		ProgressNotifyInterval: progressInterval,
-		Cluster:                string(site.Source.Name), Name: bridge.Name, ClientURLs: []string{security.GetURL(listener, bridge.Gateway)},
+		ProgressNotifyInterval: config.ProgressInterval,
+		Cluster:                string(site.Source.Name), Name: config.Own.Name, ClientURLs: []string{security.GetURL(listener, config.Own.Address)},
 		SiteURLs: append(security.ListURLs(listener, site.ListGateways()...), sourceURLs...),
 		WriteSnapshot: func(ctx context.Context, output io.Writer) error {
 			return cluster.WriteBackup(ctx, output, source, target)
@@ -85,7 +101,7 @@ func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net
 			return ""
 		},
 		GetStatus: func() etcdapi.MemberStatus {
-			return service.GetMemberStatus(bridge.Name, etcdClients.GetOutage(), getDataBytes(source.GetView(), target.GetView()))
+			return service.GetMemberStatus(config.Own.Name, etcdClients.GetOutage(), getDataBytes(source.GetView(), target.GetView()))
 		},
 	}
 	serveContext, stopServing := etcdClients.NewServeContext(ctx)
@@ -99,10 +115,10 @@ func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net
 		Service:      admitted,
 		RegisterGRPC: func(server *grpc.Server) { etcdapi.Register(server, admitted, member) },
 		EtcdClients:  etcdClients,
-		Logger:       logger,
+		Logger:       config.Logger,
 		Status: func(*replication.StatusRequest) *replication.Status {
 			load := queue.GetLoad(kv.GatewayGroup)
-			status := &replication.Status{Node: bridge.Name, Groups: []replication.GroupClients{{Group: kv.GatewayGroup, ShedCount: load.ShedCount, QueueDelay: load.QueueDelay}}}
+			status := &replication.Status{Node: config.Own.Name, Groups: []replication.GroupClients{{Group: kv.GatewayGroup, ShedCount: load.ShedCount, QueueDelay: load.QueueDelay}}}
 			status.ReachesOnlyTarget = len(source.GetView().GetFresh()) == 0 && len(target.GetView().GetFresh()) > 0
 			status.Site, status.LibraryHosts = siteState.Load(), service.ListLibraryHosts()
 			if site.Source.Version != codec.V1 {
@@ -117,10 +133,8 @@ func Serve(ctx context.Context, site plan.Site, bridge plan.Bridge, listener net
 
 // ListMembers returns the gateways of site, and the nodes of source that have ever answered.
 func ListMembers(site plan.Site, source cluster.View) (members []replication.EtcdMember) {
-	for _, bridge := range site.Bridges {
-		if bridge.Gateway != "" {
-			members = append(members, replication.EtcdMember{Address: bridge.Gateway, Name: bridge.Name})
-		}
+	for _, gateway := range site.ListAllGateways() {
+		members = append(members, replication.EtcdMember{Address: gateway.Address, Name: gateway.Name})
 	}
 	for _, node := range source.Nodes {
 		if node.Status != nil {

@@ -32,8 +32,10 @@ func TestGatewayThatStartsIsolatedClosesConnections(t *testing.T) {
 	}
 	stopped := make(chan error, 1)
 	go func() {
-		stopped <- gateway.Serve(t.Context(), s.Site, s.Bridges[0], listener, dial, s.monitor.Source, s.monitor.Target,
-			admission.NewQueue(), &etcdconn.Table{IsGateway: true}, 0, slog.New(slog.DiscardHandler))
+		stopped <- gateway.Serve(t.Context(), listener, gateway.Config{
+			Site: s.Site, Own: s.ListAllGateways()[0], Dial: dial, Source: s.monitor.Source, Target: s.monitor.Target,
+			Queue: admission.NewQueue(), EtcdClients: &etcdconn.Table{IsGateway: true}, Logger: slog.New(slog.DiscardHandler),
+		})
 	}()
 	t.Cleanup(func() { testsupport.RequireNoError(t, <-stopped) })
 
@@ -55,8 +57,10 @@ func TestGatewayServesOnlyThePinnedKeyspace(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 	pinned := s.Site
 	pinned.Keyspace, pinned.Target.Endpoints = 7, nil
-	err = gateway.Serve(s.ctx, pinned, s.Bridges[0], listener, network.DialTCP, s.monitor.Source, s.monitor.Target,
-		admission.NewQueue(), &etcdconn.Table{IsGateway: true}, 0, slog.New(slog.DiscardHandler))
+	err = gateway.Serve(s.ctx, listener, gateway.Config{
+		Site: pinned, Own: s.ListAllGateways()[0], Dial: network.DialTCP, Source: s.monitor.Source, Target: s.monitor.Target,
+		Queue: admission.NewQueue(), EtcdClients: &etcdconn.Table{IsGateway: true}, Logger: slog.New(slog.DiscardHandler),
+	})
 	if !errors.Is(err, client.ErrKeyspaceMismatch) {
 		t.Errorf("Serve returned %v, expected ErrKeyspaceMismatch", err)
 	}

@@ -38,6 +38,10 @@ type Site struct {
 	Source   Cluster       `yaml:"source" json:"source"`
 	Target   Cluster       `yaml:"target" json:"target"`
 	Bridges  []Bridge      `yaml:"bridges" json:"bridges"`
+	// Gateways lists the dedicated gateways.
+	Gateways []Gateway `yaml:"gateways,omitempty" json:"gateways,omitempty"`
+	// EtcdGroups assigns stock clients to groups. The others are in kv.GatewayGroup.
+	EtcdGroups []EtcdGroup `yaml:"etcd_groups,omitempty" json:"etcd_groups,omitempty"`
 	// Groups is in move order.
 	Groups []string `yaml:"groups,flow" json:"groups"`
 }
@@ -85,24 +89,19 @@ func (s Site) GetBridge(name string) (Bridge, error) {
 	return s.Bridges[index], nil
 }
 
-// ListGateways returns the addresses of the bridges that have a gateway.
-func (s Site) ListGateways() []string {
-	gateways := []string{}
-	for _, bridge := range s.Bridges {
-		if bridge.Gateway != "" {
-			gateways = append(gateways, bridge.Gateway)
+// ListGroups returns the groups in move order: Groups, then the others of EtcdGroups, and then,
+// if the site has a gateway and Groups does not list it, kv.GatewayGroup.
+func (s Site) ListGroups() []string {
+	groups := slices.Clip(s.Groups)
+	for _, rule := range s.EtcdGroups {
+		if !slices.Contains(groups, rule.Group) && rule.Group != kv.GatewayGroup {
+			groups = append(groups, rule.Group)
 		}
 	}
-	return gateways
-}
-
-// ListGroups returns the groups in move order. If the site has a gateway, that
-// includes kv.GatewayGroup, which is last unless Groups lists it.
-func (s Site) ListGroups() []string {
-	if len(s.ListGateways()) == 0 || slices.Contains(s.Groups, kv.GatewayGroup) {
-		return s.Groups
+	if len(s.ListGateways()) == 0 || slices.Contains(groups, kv.GatewayGroup) {
+		return groups
 	}
-	return append(slices.Clip(s.Groups), kv.GatewayGroup)
+	return append(groups, kv.GatewayGroup)
 }
 
 // Equal reports whether c and other have the same name, version and endpoints.

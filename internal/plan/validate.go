@@ -69,6 +69,12 @@ func (v *validator) checkName(path fieldPath, name string, used map[string]bool)
 	used[name] = true
 }
 
+func (v *validator) checkGroupName(path fieldPath, name string, used map[string]bool) {
+	v.checkName(path, name, used)
+	err := kv.ValidateGroupName(name)
+	v.require(err == nil, path, "%v", err)
+}
+
 func (v *validator) checkAddress(path fieldPath, address string) {
 	host, portText, _ := net.SplitHostPort(address)
 	port, err := strconv.ParseUint(portText, 10, 16)
@@ -108,13 +114,13 @@ func (v *validator) checkSite(path fieldPath, site Site) {
 		}
 	}
 
+	v.checkGateways(path.appendKey("gateways"), site.Gateways, bridgeNames)
+	v.checkEtcdGroups(path.appendKey("etcd_groups"), site)
 	groupNames := map[string]bool{}
 	for index, group := range site.Groups {
 		groupPath := path.appendKey("groups").appendIndex(index)
-		v.checkName(groupPath, group, groupNames)
-		err := kv.ValidateGroupName(group)
-		v.require(err == nil, groupPath, "%v", err)
-		v.require(group != kv.GatewayGroup || len(site.ListGateways()) > 0, groupPath, "the name %q is reserved for gateways, and no bridge has one", group)
+		v.checkGroupName(groupPath, group, groupNames)
+		v.require(group != kv.GatewayGroup || len(site.ListGateways()) > 0, groupPath, "the name %q is reserved for gateways, and the site has none", group)
 	}
 }
 

@@ -83,7 +83,7 @@ func (s *site) listClusters() [2]siteCluster {
 func (s *site) followStatus(ctx context.Context, retention time.Duration) {
 	var terms [2]uint64
 	for wakeup.Sleep(ctx, statusInterval) {
-		s.shedCounter.recordView(s.Gateways.GetView())
+		s.shedCounter.recordView(s.SiteMonitor.Gateways.GetView())
 		for i, member := range s.listClusters() {
 			view := member.client.GetView()
 			s.shedCounter.recordView(view)

@@ -39,6 +39,16 @@ func GetBridge(site, name string) security.Identity {
 	return security.Identity{Role: security.RoleBridge, Site: site, Name: name}
 }
 
+// GetGateway returns the identity of a dedicated gateway.
+func GetGateway(site, name string) security.Identity {
+	return security.Identity{Role: security.RoleGateway, Site: site, Name: name}
+}
+
+// ListGatewayPatterns returns the patterns that match every gateway of site, dedicated or in a bridge.
+func ListGatewayPatterns(site string) []security.Identity {
+	return []security.Identity{GetGateway(site, ""), GetBridge(site, "")}
+}
+
 // ListRequests returns every certificate that migration needs.
 func ListRequests(migration *plan.Plan) []Request {
 	requests := []Request{{Orchestrator, listHosts(migration.Orchestrators...)}, {Identity: DefaultOperator}, {Identity: defaultMonitor}}
@@ -48,6 +58,9 @@ func ListRequests(migration *plan.Plan) []Request {
 		}
 		for _, bridge := range site.Bridges {
 			requests = append(requests, Request{GetBridge(site.Name, bridge.Name), listHosts(bridge.SourceRelay, bridge.TargetRelay, bridge.Gateway)})
+		}
+		for _, gateway := range site.Gateways {
+			requests = append(requests, Request{GetGateway(site.Name, gateway.Name), listHosts(gateway.Address)})
 		}
 		requests = append(requests, Request{Identity: GetDefaultClient(site.Name)})
 	}
@@ -90,16 +103,16 @@ func NewDialer(credentials *security.Credentials, dial network.DialFunc, migrati
 		return dial
 	}
 	dialers := map[string]network.DialFunc{}
-	addServers := func(identity security.Identity, addresses []string) {
+	addServers := func(addresses []string, accepted ...security.Identity) {
 		for _, address := range addresses {
-			dialers[address] = credentials.WrapDialer(dial, identity)
+			dialers[address] = credentials.WrapDialer(dial, accepted...)
 		}
 	}
-	addServers(Orchestrator, migration.Orchestrators)
+	addServers(migration.Orchestrators, Orchestrator)
 	for _, site := range migration.Sites {
-		addServers(GetNode(site.Name, site.Source), site.Source.Endpoints)
-		addServers(GetNode(site.Name, site.Target), site.Target.Endpoints)
-		addServers(security.Identity{Role: security.RoleBridge, Site: site.Name}, site.ListGateways())
+		addServers(site.Source.Endpoints, GetNode(site.Name, site.Source))
+		addServers(site.Target.Endpoints, GetNode(site.Name, site.Target))
+		addServers(site.ListGateways(), ListGatewayPatterns(site.Name)...)
 	}
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		if dialer := dialers[address]; dialer != nil {

@@ -15,7 +15,7 @@ import (
 // a node reaches only relays, and the gateways to which it forwards its clients.
 var permittedMethods = map[security.Role][]mux.Method{
 	security.RoleClient:       {mux.MethodDo, mux.MethodRenew},
-	security.RoleGateway:      {mux.MethodDo, mux.MethodRenew},
+	security.RoleGateway:      {mux.MethodDo, mux.MethodRenew, mux.MethodGetStatus, mux.MethodReadBackup},
 	security.RoleNode:         {mux.MethodForward, mux.MethodForwardRenew, mux.MethodConfirm, mux.MethodDo, mux.MethodRenew, mux.MethodGetStatus},
 	security.RoleOrchestrator: {mux.MethodGetStatus, mux.MethodExecute, mux.MethodScan},
 	security.RoleOperator:     {mux.MethodGetStatus, mux.MethodInit, mux.MethodDeclare, mux.MethodReadBackup, mux.MethodRestore},
@@ -39,9 +39,9 @@ func (p Peer) checkPermission(method mux.Method) error {
 	return kv.NewError(kv.CodePermissionDenied, "%s is not permitted to call %s", p.Identity, method.GetName())
 }
 
-// checkReplicationPermission keeps clients and gateways from the connections without a session, which AdmitClient does not count.
+// checkReplicationPermission keeps clients from the connections without a session, which AdmitClient does not count.
 func (p Peer) checkReplicationPermission() error {
-	if role := p.Identity.Role; role == security.RoleClient || role == security.RoleGateway {
+	if p.Identity.Role == security.RoleClient {
 		return kv.NewError(kv.CodePermissionDenied, "%s is not permitted to call the methods of a connection without a session", p.Identity)
 	}
 	return nil
