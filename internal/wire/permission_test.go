@@ -55,7 +55,7 @@ func TestEachRoleReachesOnlyItsMethods(t *testing.T) {
 	}
 	permitted := map[string]string{
 		"client/east/app": "session",
-		"gateway/east/g1": "session",
+		"gateway/east/g1": "GetStatus ReadBackup session",
 		"node/east/old":   "Confirm Forward GetStatus session",
 		"orchestrator":    "Execute GetStatus Scan",
 		"operator/alice":  "GetStatus Init ReadBackup Restore",
