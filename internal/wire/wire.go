@@ -65,9 +65,9 @@ func (c *Connection) GetLastPong() time.Time { return c.client.GetLastPong() }
 // LimitUploadDelay is that of mux.Client.
 func (c *Connection) LimitUploadDelay(maxDelay time.Duration) { c.client.LimitUploadDelay(maxDelay) }
 
-// GetArrivals is that method of mux.Client.
+// GetArrivals is mux.Client.GetSessionArrivals.
 func (c *Connection) GetArrivals() (dataAt, replyFragmentAt time.Time, transferDuration time.Duration) {
-	return c.client.GetArrivals()
+	return c.client.GetSessionArrivals()
 }
 
 // Close ends the session and fails its calls.
@@ -96,9 +96,16 @@ func dialClient(ctx context.Context, format codec.Format, address string, hello 
 	return mux.Open(ctx, format, transport, address, hello)
 }
 
-func dialTransport(ctx context.Context, format codec.Format, address string, isSingleSession bool, dial socket.DialFunc) (mux.Transport, error) {
+func checkFormat(format codec.Format) error {
 	if format != codec.V1 && format != codec.V2 {
-		return nil, kv.NewError(kv.CodeIncompatible, "unknown protocol version %d", uint8(format))
+		return kv.NewError(kv.CodeIncompatible, "unknown protocol version %d", uint8(format))
+	}
+	return nil
+}
+
+func dialTransport(ctx context.Context, format codec.Format, address string, isClient bool, dial socket.DialFunc) (mux.Transport, error) {
+	if err := checkFormat(format); err != nil {
+		return nil, err
 	}
 	if dial == nil {
 		dial = socket.DialTCP
@@ -107,7 +114,7 @@ func dialTransport(ctx context.Context, format codec.Format, address string, isS
 	if err != nil {
 		return nil, cmp.Or(ctx.Err(), error(kv.NewError(kv.ConvertError(err).Code, "cannot connect to %s: %v", address, err)))
 	}
-	if isSingleSession {
+	if isClient {
 		socket.MarkClient(conn)
 		socket.DisableKeepAlive(conn)
 	} else {

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -15,9 +16,12 @@ import (
 type Client struct {
 	*connection
 	// id is 0 if the Client has the connection to itself.
-	id    SessionID
-	done  chan struct{}
-	slots [MethodCount]*semaphore.Weighted
+	id SessionID
+	// format is that of the connection, except in a session of a Gateway. carried is nil in any other Client.
+	format  codec.Format
+	carried *carriedState
+	done    chan struct{}
+	slots   [MethodCount]*semaphore.Weighted
 
 	window        SendWindow
 	updates       Inbox
@@ -31,10 +35,13 @@ type Client struct {
 	err *kv.Error
 }
 
-func (c *Client) initialize(owner *connection, id SessionID, isSession bool) {
-	c.connection, c.id, c.done = owner, id, make(chan struct{})
+func (c *Client) initialize(owner *connection, format codec.Format, id SessionID, isSession bool) {
+	c.connection, c.format, c.id, c.done = owner, format, id, make(chan struct{})
+	if owner.gateway != nil && isSession {
+		c.carried = new(carriedState)
+	}
 	for method := MethodDo; method < MethodCount; method++ {
-		if method.NeedsSession() == isSession {
+		if method.NeedsSession() == isSession && (isSession || owner.multiplexer == nil) {
 			c.slots[method] = semaphore.NewWeighted(method.GetMaxSlots())
 		}
 	}
@@ -42,6 +49,9 @@ func (c *Client) initialize(owner *connection, id SessionID, isSession bool) {
 	c.window.Initialize(MessageWindowBytes)
 	c.updates.Initialize(c.format, &c.outbox, id, UpdateWindowBytes)
 }
+
+// isShared reports whether the connection also carries the sessions of other clients.
+func (c *Client) isShared() bool { return c.id != 0 && c.carried == nil }
 
 // Done returns a channel that is closed when c has ended.
 func (c *Client) Done() <-chan struct{} { return c.done }

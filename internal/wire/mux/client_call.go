@@ -39,7 +39,7 @@ func (c *Client) Call(ctx context.Context, cancelled <-chan struct{}, method Met
 	if err != nil {
 		return err
 	}
-	if (hasOtherCalls || c.id != 0) && !method.IsUrgent() {
+	if (hasOtherCalls || c.isShared()) && !method.IsUrgent() {
 		c.outbox.SendMessageInBatch(next)
 	} else {
 		c.outbox.SendMessage(next)
@@ -107,7 +107,11 @@ func (c *Client) Send(next *kv.SessionMessage) error {
 		return c.err
 	}
 	c.window.RecordQueued(encoded.GetSize())
-	if c.id != 0 {
+	if c.carried != nil && next.RequestProgress {
+		dataAt, _, _ := c.GetArrivals()
+		c.carried.recordProbe(dataAt)
+	}
+	if c.isShared() {
 		c.outbox.SendMessageInBatch(encoded)
 	} else {
 		c.outbox.SendMessage(encoded)
@@ -133,8 +137,11 @@ func (c *Client) pollUpdate() (*kv.Update, error) {
 		return nil, err
 	}
 	body, found := c.updates.PopPayload()
-	if !found {
+	if !found && err != nil {
 		return nil, err
+	}
+	if !found {
+		return c.mergeFlow(nil), nil
 	}
 	update := new(kv.Update)
 	if err := c.decodePayload(body, update); err != nil {
@@ -142,5 +149,12 @@ func (c *Client) pollUpdate() (*kv.Update, error) {
 		c.Close()
 		return nil, err
 	}
-	return update, nil
+	return c.mergeFlow(update), nil
+}
+
+func (c *Client) mergeFlow(update *kv.Update) *kv.Update {
+	if c.carried == nil {
+		return update
+	}
+	return c.carried.mergeFlow(update, c.gateway.state.Load())
 }

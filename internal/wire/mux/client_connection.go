@@ -1,6 +1,7 @@
 package mux
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,8 @@ type connection struct {
 	root Client
 	// multiplexer is nil unless the connection is multiplexed.
 	multiplexer *Multiplexer
+	// gateway is nil unless the server is one. It then holds multiplexer.
+	gateway *Gateway
 
 	// resumeReading is nil unless the reader may park.
 	resumeReading func()
@@ -52,9 +55,9 @@ func Open(ctx context.Context, format codec.Format, transport Transport, address
 func (c *connection) performHandshake(ctx context.Context, hello *kv.Hello) error {
 	c.accepted, c.liveness = make(chan struct{}), endpointLiveness
 	c.outbox.Initialize(c.transport)
-	c.root.initialize(c, 0, hello != nil)
-	if hello != nil {
-		c.liveness, c.outbox.scheduler.fragmentBytes = getSessionLiveness(hello), sessionFragmentBytes
+	c.root.initialize(c, c.format, 0, hello != nil)
+	if hello != nil || c.gateway != nil {
+		c.liveness, c.outbox.scheduler.fragmentBytes = getSessionLiveness(cmp.Or(hello, &gatewayHello)), sessionFragmentBytes
 		c.resumeReading = func() {
 			// The receiver then shares the reader's worker. Clients that never park share nothing with each other.
 			c.root.updateArrived.SetPool(&socket.Readers)
@@ -64,7 +67,7 @@ func (c *connection) performHandshake(ctx context.Context, hello *kv.Hello) erro
 	if source, isSource := c.transport.(PartialReadSource); isSource {
 		source.ObservePartialReads(c.recordPartialRead)
 	}
-	opening := &Opening{Hello: hello, Version: version.Current, IsMultiplexed: c.multiplexer != nil}
+	opening := &Opening{Hello: hello, Version: version.Current, IsMultiplexed: c.multiplexer != nil, IsToGateway: c.gateway != nil}
 	c.outbox.SendMessage(EncodeMessage(c.format, Header{Type: FrameOpen}, opening))
 	c.scheduleLivenessCheck()
 	c.incoming.GetLimit = c.getMessageLimit
@@ -87,6 +90,9 @@ func (c *connection) closeTransport(reason *kv.Error) {
 	c.transport.Close()
 	if c.multiplexer != nil {
 		c.multiplexer.endSessions(reason)
+	}
+	if c.gateway != nil {
+		c.gateway.reportChange()
 	}
 }
 
@@ -120,6 +126,8 @@ func (c *connection) readMessages() error {
 func (c *connection) getMessageLimit(header Header) (uint64, error) {
 	switch {
 	case header.Session != 0 && (c.multiplexer == nil || !c.opened):
+	case c.gateway != nil && header.Session == 0 && (!c.opened && header.Type == FrameAccept || c.opened && header.Type == FrameState):
+		return maxStateBytes, nil
 	case header.Type == FrameClose, !c.opened && header.Type == FrameAccept, c.opened && header.Type == FrameCredit:
 		return MaxControlBytes, nil
 	case c.opened && (header.Type == FramePong || header.Type == FrameMarker):
@@ -138,6 +146,8 @@ func (c *connection) dispatchMessage(header Header, body Payload) error {
 		return nil
 	case header.Type == FrameAccept:
 		return c.handleAcceptance(body)
+	case header.Type == FrameState:
+		return c.gateway.handleState(body)
 	case header.Type == FrameMarker:
 		return c.outbox.handleEcho()
 	}
@@ -151,6 +161,11 @@ func (c *connection) handleAcceptance(body Payload) error {
 	}
 	if err := CheckVersion("the server at "+c.address, accepted.Version, version.Oldest); err != nil {
 		return err
+	}
+	if c.gateway != nil {
+		if err := c.gateway.acceptState(accepted.Gateway); err != nil {
+			return err
+		}
 	}
 	if c.multiplexer != nil && !accepted.IsMultiplexed {
 		return kv.NewError(kv.CodeIncompatible,

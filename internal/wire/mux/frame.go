@@ -45,12 +45,14 @@ const (
 	FramePong
 	// FrameMarker is echoed by the server as soon as it arrives; see uploadWindow: none.
 	FrameMarker
+	// FrameState is a gateway's heartbeat: none, or a GatewayState that has changed.
+	FrameState
 )
 
 // CallID identifies a call on a connection. It is 0 in messages that belong to no call.
 type CallID uint64
 
-// SessionID identifies a session of a multiplexed connection. The client never reuses one.
+// SessionID identifies a session of a multiplexed connection. The client reuses none before the server's FrameClose.
 // It is 0 in the connection's own messages, and in all messages of any other connection.
 type SessionID uint32
 
@@ -116,6 +118,9 @@ type Opening struct {
 	Version version.Number `field:"2"`
 	// IsMultiplexed asks for a connection that carries many sessions.
 	IsMultiplexed bool `field:"44"`
+	// IsToGateway, with IsMultiplexed, asks for one whose sessions each have a Target.
+	IsToGateway bool    `field:"45"`
+	Target      *Target `field:"46"`
 }
 
 // Acceptance is the payload of FrameAccept.
@@ -126,6 +131,8 @@ type Acceptance struct {
 	EchoesMarkers bool `field:"2"`
 	// IsMultiplexed confirms Opening.IsMultiplexed, which a server of release v0.2.0 ignores.
 	IsMultiplexed bool `field:"44"`
+	// Gateway confirms Opening.IsToGateway.
+	Gateway *GatewayState `field:"45"`
 }
 
 // credit is the payload of FrameCredit.

@@ -2,7 +2,8 @@ package mux
 
 import (
 	"context"
-	"math"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
@@ -11,63 +12,95 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
+// SessionHandler receives the messages of one session of a Multiplexer. Its methods must not block.
+type SessionHandler interface {
+	// HandleSessionMessage runs in the read loop.
+	HandleSessionMessage(header Header, body Payload)
+	// HandleSessionEnd follows the server's FrameClose or the connection's end. It may overlap the last message.
+	HandleSessionEnd(reason *kv.Error)
+}
+
 // Multiplexer is the dialing side of a connection that carries many sessions. Each has its own Hello, slots, windows
-// and end. They get no heartbeats: the connection's pings detect silence for all. It is safe for concurrent use.
+// and end. They get no heartbeats: the connection detects silence for all. It is safe for concurrent use.
 type Multiplexer struct {
-	connection connection
+	connection      connection
+	maxSessionCount int
 
 	mutex sync.Mutex
 	// sessions holds each one until the server's FrameClose. It is nil once the connection has ended.
-	sessions      map[SessionID]*Client
+	sessions      map[SessionID]SessionHandler
 	lastSessionID SessionID
 }
 
 // OpenMultiplexer is Open for a multiplexed connection. A server that has none gives kv.CodeIncompatible.
 func OpenMultiplexer(ctx context.Context, format codec.Format, transport Transport, address string) (*Multiplexer, error) {
-	m := &Multiplexer{sessions: map[SessionID]*Client{}}
-	c := &m.connection
-	c.format, c.transport, c.address, c.multiplexer = format, transport, address, m
-	if err := c.performHandshake(ctx, nil); err != nil {
+	m := new(Multiplexer)
+	if err := m.open(ctx, format, transport, address, MaxSessionCount); err != nil {
 		return nil, err
 	}
 	return m, nil
 }
 
+func (m *Multiplexer) open(ctx context.Context, format codec.Format, transport Transport, address string, maxSessionCount int) error {
+	m.sessions, m.maxSessionCount = map[SessionID]SessionHandler{}, maxSessionCount
+	c := &m.connection
+	c.format, c.transport, c.address, c.multiplexer = format, transport, address, m
+	return c.performHandshake(ctx, nil)
+}
+
 // OpenSession starts a session for a client whose build has clientVersion. It does not wait for the server, so
 // requests can follow in the same packet. If the server refuses the session, Receive returns the cause.
 func (m *Multiplexer) OpenSession(hello kv.Hello, clientVersion version.Number) (*Client, error) {
-	c := &m.connection
-	opening := EncodeMessage(c.format, Header{Type: FrameOpen}, &Opening{Hello: &hello, Version: clientVersion})
-	if size := uint64(opening.GetSize()); size > MaxControlBytes {
-		return nil, newTooLargeError("Hello", size, MaxControlBytes)
-	}
-	session, err := m.addSession()
+	return m.openClient(m.connection.format, &Opening{Hello: &hello, Version: clientVersion})
+}
+
+func (m *Multiplexer) openClient(format codec.Format, opening *Opening) (*Client, error) {
+	session := new(Client)
+	err := m.openSession(opening, session, func(id SessionID) {
+		session.initialize(&m.connection, format, id, true)
+		session.updateArrived.SetPool(&socket.Readers)
+	})
 	if err != nil {
 		return nil, err
 	}
-	// Without priority, a renewal of the session could overtake it.
-	opening.Session, opening.Priority = session.id, true
-	c.outbox.SendMessageInBatch(opening)
+	m.connection.outbox.Flush()
 	return session, nil
 }
 
-func (m *Multiplexer) addSession() (*Client, error) {
+// openSession queues the FrameOpen of a session. setID precedes the first call of handler.
+func (m *Multiplexer) openSession(opening *Opening, handler SessionHandler, setID func(SessionID)) error {
+	c := &m.connection
+	message := EncodeMessage(c.format, Header{Type: FrameOpen}, opening)
+	if size := uint64(message.GetSize()); size > MaxControlBytes {
+		return newTooLargeError("Hello", size, MaxControlBytes)
+	}
+	id, err := m.addSession(handler, setID)
+	if err != nil {
+		return err
+	}
+	// Without priority, a renewal of the session could overtake it.
+	message.Session, message.Priority = id, true
+	c.outbox.QueueMessage(message)
+	return nil
+}
+
+func (m *Multiplexer) addSession(handler SessionHandler, setID func(SessionID)) (SessionID, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.sessions == nil {
-		return nil, m.connection.root.getCallError()
+		return 0, m.connection.root.getCallError()
 	}
-	if len(m.sessions) == MaxSessionCount || m.lastSessionID == math.MaxUint32 {
-		return nil, kv.NewError(kv.CodeLimitExceeded,
-			"the connection to %s has %d of at most %d sessions, and has used %d session ids; open another connection",
-			m.connection.address, len(m.sessions), MaxSessionCount, m.lastSessionID)
+	if len(m.sessions) == m.maxSessionCount {
+		return 0, kv.NewError(kv.CodeLimitExceeded, "the connection to %s has reached its limit of %d sessions",
+			m.connection.address, m.maxSessionCount)
 	}
 	m.lastSessionID++
-	session := new(Client)
-	session.initialize(&m.connection, m.lastSessionID, true)
-	session.updateArrived.SetPool(&socket.Readers)
-	m.sessions[session.id] = session
-	return session, nil
+	for m.lastSessionID == 0 || m.sessions[m.lastSessionID] != nil {
+		m.lastSessionID++
+	}
+	setID(m.lastSessionID)
+	m.sessions[m.lastSessionID] = handler
+	return m.lastSessionID, nil
 }
 
 // dispatchMessage drops the messages of a session that has ended.
@@ -78,15 +111,35 @@ func (m *Multiplexer) dispatchMessage(header Header, body Payload) {
 		delete(m.sessions, header.Session)
 	}
 	m.mutex.Unlock()
-	if session == nil || session.Err() != nil {
+	switch {
+	case session == nil:
+	case header.Type == FrameClose:
+		session.HandleSessionEnd(kv.ConvertError(m.connection.root.decodeError(body)))
+	default:
+		session.HandleSessionMessage(header, body)
+	}
+}
+
+// HandleSessionMessage implements SessionHandler.
+func (c *Client) HandleSessionMessage(header Header, body Payload) {
+	if c.Err() != nil {
 		return
 	}
-	switch err := session.handleMessage(header, body); {
-	case header.Type == FrameClose:
-		session.endLocally(kv.ConvertError(err))
-	case err != nil:
-		session.fail(err)
+	if c.carried != nil {
+		c.carried.recordMessage(header.Type)
 	}
+	if err := c.handleMessage(header, body); err != nil {
+		c.fail(err)
+	}
+}
+
+// HandleSessionEnd implements SessionHandler.
+func (c *Client) HandleSessionEnd(reason *kv.Error) { c.endLocally(reason) }
+
+func (m *Multiplexer) listSessions() []SessionHandler {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.Collect(maps.Values(m.sessions))
 }
 
 func (m *Multiplexer) endSessions(reason *kv.Error) {
@@ -95,7 +148,7 @@ func (m *Multiplexer) endSessions(reason *kv.Error) {
 	m.sessions = nil
 	m.mutex.Unlock()
 	for _, session := range sessions {
-		session.endLocally(reason)
+		session.HandleSessionEnd(reason)
 	}
 }
 

@@ -67,6 +67,9 @@ func (o *Outbox) SendMessage(next Message) {
 	o.writeBatch(batch)
 }
 
+// Flush starts the write that follows QueueMessage. It never blocks.
+func (o *Outbox) Flush() { o.flushQueue() }
+
 // flushQueue starts to write the queued messages, unless that is in progress. A closed outbox has none.
 func (o *Outbox) flushQueue() {
 	o.mutex.Lock()
