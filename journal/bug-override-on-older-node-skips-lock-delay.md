@@ -7,6 +7,14 @@ An older one drops the unknown `LongestTTL`, and logs a plain takeover. Two upgr
 
 **Fix.** Both forms of the override are refused while a node of the chosen cluster answers with a build below feature version 4. Restarting it with the new binary needs no primary.
 
-**Remaining.** An older node that is silent at the gate, and answers before the takeover is sent, can still receive it.
+That gate was a guess about who would receive the command, and left three paths. Each now ends at a party that knows.
 
-**Test.** `core` TestOverrideIsRefusedWhileANodeCannotDelayLocks.
+| Path | Fix | Not chosen |
+|---|---|---|
+| An older node is silent at the gate, and then receives the takeover | The override has its own wire method, which v0.2.0 refuses. | A new `TransitionKind`: an older orchestrator replica would have to decode it from the shared log. Checking the delay afterwards: a lock can be granted in between. |
+| The orchestrator's leader runs v0.2.0 | The command always states the TTL, a field that this leader refuses. | Asking for its version first, which races with an election. |
+| An older replica is elected after the decision, or gets an older command | A cluster at version 4 takes every uncompared takeover from a caller below version 4 as lossy. | Refusing it, which is an outage. Raising a cluster below version 4 for it, which stops its older nodes unasked. |
+
+A cluster below version 4 under a leader of v0.2.0 keeps that release's rules.
+
+**Tests.** `core` TestOverrideIsRefusedWhileANodeCannotDelayLocks, TestTakeoverByAnOlderOrchestratorDelaysLocks, and TestRollingUpgradeWithoutALinkWaitsForTheBridges with the released binary.

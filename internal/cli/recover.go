@@ -63,7 +63,8 @@ migration. With TLS it needs the orchestrator's certificate.`,
 		if *longestTTL < time.Second {
 			return fmt.Errorf("--longest-ttl is %s, expected at least 1s", *longestTTL)
 		}
-		if command.Flags().Changed("longest-ttl") {
+		if *primary != "" {
+			// An orchestrator of v0.2.0 would delay no lock, and refuses this field.
 			step.LongestTTL = *longestTTL
 		}
 		if err := step.ValidateStatements(); err != nil {

@@ -286,5 +286,5 @@ func (c *Client) callReplica(ctx context.Context, address, path string, request,
 	if httpResponse.StatusCode >= http.StatusInternalServerError {
 		return fmt.Errorf("%s: %s", address, failure.Error)
 	}
-	return &rejectedError{message: failure.Error}
+	return &rejectedError{message: failure.Error + describeOlderReplica(address, httpResponse)}
 }

@@ -1,6 +1,7 @@
 package orchestrator
 
 import (
+	"fmt"
 	"net/http"
 	"strconv"
 
@@ -19,9 +20,23 @@ func addVersionHeader(handler http.Handler) http.Handler {
 
 // checkReplicaVersion refuses the successful response of a replica that could not read the clusters' status.
 func checkReplicaVersion(address string, response *http.Response) error {
-	supported, _ := strconv.ParseUint(response.Header.Get(versionHeader), 10, 32) // It is 0 without the header.
-	if err := version.CheckPeer("the orchestrator at "+address, version.Number(supported), version.Oldest); err != nil {
+	if err := version.CheckPeer("the orchestrator at "+address, getReplicaVersion(response), version.Oldest); err != nil {
 		return &rejectedError{message: err.Error()}
 	}
 	return nil
+}
+
+// describeOlderReplica returns the suffix for a refusal by a replica that may not know a field of the request, or "".
+func describeOlderReplica(address string, response *http.Response) string {
+	supported := getReplicaVersion(response)
+	if response.StatusCode != http.StatusBadRequest || supported >= version.Current {
+		return ""
+	}
+	return fmt.Sprintf("; the orchestrator at %s supports only feature version %d; next: upgrade its replicas", address, supported)
+}
+
+// getReplicaVersion returns 0 for a response without the header.
+func getReplicaVersion(response *http.Response) version.Number {
+	supported, _ := strconv.ParseUint(response.Header.Get(versionHeader), 10, 32)
+	return version.Number(supported)
 }

@@ -88,6 +88,9 @@ func (c *EndpointClient) Execute(ctx context.Context, request *replication.Comma
 	if request != nil && request.Declaration != nil {
 		return callEndpoint[replication.Status](ctx, c, mux.MethodDeclare, request.Declaration)
 	}
+	if request != nil && request.Transition != nil && request.Transition.LongestTTL > 0 {
+		return callEndpoint[replication.Status](ctx, c, mux.MethodOverride, request)
+	}
 	return callEndpoint[replication.Status](ctx, c, mux.MethodExecute, request)
 }
 

@@ -81,6 +81,7 @@ func TestRollingUpgradeFromThePreviousReleaseInSyncMode(t *testing.T) {
 
 func TestRollingUpgradeWithoutALinkWaitsForTheBridges(t *testing.T) {
 	s := startLoadedSite(t, buildPreviousRelease(t))
+	requireOverrideIsRefused(t, s)
 	migration, err := plan.Load(s.steps.planPath)
 	testsupport.RequireNoError(t, err)
 	testsupport.WaitUntil(t, waitTimeout, "the last bridge's gateway has its sessions", func() bool {
@@ -97,4 +98,22 @@ func TestRollingUpgradeWithoutALinkWaitsForTheBridges(t *testing.T) {
 	s.replaceProcesses(getOwnBinary(t), s.bridges[1])
 	waitForVersion(t, version.Current, s.clusters...)
 	s.writes.checkReplicas(t, noAddedField, s.clusters...)
+}
+
+// requireOverrideIsRefused expects processes of the previous release, which would delay no lock.
+func requireOverrideIsRefused(t *testing.T, s *loadedSite) {
+	source := s.clusters[0]
+	command := exec.CommandContext(t.Context(), getOwnBinary(t), "recover", "--primary", string(source.Name), "--plan", s.steps.planPath)
+	output, err := command.CombinedOutput()
+	if err == nil || !strings.Contains(string(output), "upgrade its replicas") {
+		t.Errorf("recover returned %v and %q; expected a refusal that names the upgrade", err, output)
+	}
+	client := wire.NewEndpointClient(source.Version, source.Endpoints[0], nil)
+	defer client.Close()
+	_, err = client.Execute(t.Context(), &replication.Command{Transition: &replication.Transition{
+		Kind: replication.Takeover, To: replication.Configuration{Epoch: 100, Primary: source.Name}, LongestTTL: time.Minute,
+	}})
+	if err == nil {
+		t.Error("a node of the previous release executed an override")
+	}
 }

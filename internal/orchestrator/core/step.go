@@ -54,7 +54,7 @@ type Step struct {
 // String returns the step as it is written on the command line.
 func (s Step) String() string {
 	switch {
-	case s.LongestTTL != 0:
+	case s.getLongestTTL() != replication.DefaultLongestTTL:
 		suffix := " --longest-ttl " + s.LongestTTL.String()
 		s.LongestTTL = 0
 		return s.String() + suffix

@@ -26,6 +26,8 @@ const (
 	MethodRestore
 	// MethodDeclare is MethodExecute for Command.Declaration, which an operator may send.
 	MethodDeclare
+	// MethodOverride is MethodExecute for a Transition with a LongestTTL. v0.2.0 would drop that field, and refuses this method.
+	MethodOverride
 	// MethodCount exceeds every method.
 	MethodCount
 )
@@ -71,6 +73,7 @@ var methods = [MethodCount]methodSpecification{
 	MethodScan:         {"Scan", controlLimits, false},
 	MethodInit:         {"Init", controlLimits, true},
 	MethodDeclare:      {"Declare", controlLimits, true},
+	MethodOverride:     {"Override", controlLimits, true},
 	MethodReadBackup:   {"ReadBackup", controlLimits, false},
 	MethodRestore:      {"Restore", bulkLimits, false},
 }
