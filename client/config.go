@@ -31,6 +31,8 @@ type Config struct {
 	Clusters []Cluster
 	// Direct makes the client connect only to nodes, even if the site has gateways. It excludes Gateways.
 	Direct bool
+	// DisableDiscovery makes the client dial no addresses but those of Clusters. It excludes Gateways.
+	DisableDiscovery bool
 	// Keyspace is the id that "cutover init" and "cutover status" print. The client uses no cluster that holds another.
 	// With 0 it adopts the first that it sees, which may be that of a cluster that was erased and initialized again.
 	Keyspace kv.KeyspaceID
@@ -56,8 +58,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("client configuration has %d clusters; 1 or 2 are required, or none with Gateways",
 			len(c.Clusters))
 	}
-	if c.Direct && len(c.Gateways) > 0 {
-		return errors.New("client configuration sets both Direct and Gateways, which exclude each other")
+	if (c.Direct || c.DisableDiscovery) && len(c.Gateways) > 0 {
+		return errors.New("client configuration has Gateways, which Direct and DisableDiscovery exclude")
 	}
 	if err := validateAddresses("gateway", c.Gateways); err != nil {
 		return err

@@ -61,6 +61,8 @@ type Hello struct {
 	Identity string `field:"44"`
 	// IsMultiplexed is true if the session shares a gateway's connection, and so needs no heartbeats. The server sets it.
 	IsMultiplexed bool `field:"46"`
+	// Topology asks for each Update.Topology that the client lacks.
+	Topology TopologyCursor `field:"6"`
 }
 
 // GetIdleInterval returns the heartbeat interval while the session is not active.
@@ -182,6 +184,8 @@ type Update struct {
 	Flow *Flow `field:"22"`
 	// SessionAge, unless 0, is the time from the session's start until the node sent this Update. The transport sets it after each 8 KiB of events.
 	SessionAge time.Duration `field:"23"`
+	// Topology comes once for each version from Hello.Topology on, with the first Update or within a progress interval.
+	Topology *Topology `field:"6"`
 }
 
 // Flow tells a client what a node can take, and how long to wait before it counts the node as failed.

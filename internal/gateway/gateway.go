@@ -52,7 +52,7 @@ func connectPool(ctx context.Context, newConfig func() client.Config) (*Service,
 	for index := range s.pool {
 		group.Go(func() (err error) {
 			config := newConfig()
-			config.Group = kv.GatewayGroup
+			config.Group, config.Direct = kv.GatewayGroup, true
 			s.pool[index], err = client.New(ctx, config)
 			return err
 		})

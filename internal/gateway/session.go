@@ -153,6 +153,9 @@ func (s *session) pollUpdate(heartbeatDue bool) (*kv.Update, error) {
 	if notice := s.service.getNotice(&s.hello, status.Serving, status.Keyspace); s.notice == nil || notice != *s.notice {
 		s.notice, update.Notice = &notice, &notice
 	}
+	if site := s.service.getSite(); site != nil {
+		update.Topology = s.hello.Topology.Advance(&site.Topology)
+	}
 	// The floor bounds the cursor of a watch that starts at a future revision.
 	update.Progress = s.library.GetFloor()
 	for _, w := range s.watches {

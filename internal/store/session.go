@@ -25,8 +25,9 @@ type session struct {
 	closeOnce               sync.Once
 	// progressTimer is reset by each update. It is nil in a multiplexed session, whose connection calls HandleTick.
 	progressTimer *time.Timer
-	// updatedAt is the time of the last update. It belongs to the receiver.
-	updatedAt time.Time
+	// updatedAt is the time of the last update. It and topologyCursor belong to the receiver.
+	updatedAt      time.Time
+	topologyCursor kv.TopologyCursor
 	// hasRequest is true if a request has arrived since the last updateTally.
 	hasRequest atomic.Bool
 	// isWakeQueued belongs to the health checks.
@@ -52,7 +53,7 @@ func (n *Node) Open(hello kv.Hello) (kv.Session, error) {
 	if hello.Group == "" && !hello.Unmanaged {
 		hello.Group = kv.DefaultGroup
 	}
-	s := &session{node: n, hello: hello, heardAt: time.Now()}
+	s := &session{node: n, hello: hello, topologyCursor: hello.Topology, heardAt: time.Now()}
 	s.ready.Initialize()
 	s.isUpdateDue.Store(true)
 	if !hello.IsMultiplexed {
@@ -167,6 +168,9 @@ func (s *session) poll() (*kv.Update, error) {
 	s.mutex.Unlock()
 
 	update := s.stream.Poll()
+	// A new version wakes no session, so the progress timers spread it out.
+	update.Topology = s.topologyCursor.Advance(&s.node.current.Load().Control.Topology)
+	isRequested = isRequested || update.Topology != nil
 	if !isRequested && !noticeChanged && len(update.Watches)+len(update.CaughtUp)+len(update.Ended) == 0 {
 		if !isTimerDue {
 			return nil, nil

@@ -75,7 +75,7 @@ func TestBothClustersFollowThePlansTopologyAfterRetire(t *testing.T) {
 	s.runFor(time.Second)
 	for _, cluster := range []*fakeCluster{s.source, s.target} {
 		topology := cluster.control.Topology
-		if topology.Version <= first.Version || fmt.Sprint(topology.Gateways) != "[{bridge-1 127.0.0.1:901}]" {
+		if topology.Version <= first.Version || fmt.Sprint(topology.Gateways) != "[{bridge-1 127.0.0.1:901 false}]" {
 			t.Errorf("cluster %s has %+v, expected the new gateway and a version above %d", cluster.Name, topology, first.Version)
 		}
 	}

@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/replication"
@@ -9,13 +10,16 @@ import (
 
 // sendTopology keeps the topology of each cluster that holds the site's keyspace equal to the running plan.
 func (t *tick) sendTopology() {
-	if t.record.Transition.To.Epoch == 0 || t.needsAdoption() {
+	// After a retire, a later epoch belongs to the next migration, whose plan may be another orchestrator's.
+	if t.needsAdoption() || t.getObservedConfiguration().Epoch > t.record.Transition.To.Epoch {
 		return
 	}
 	planned, isStored := t.getPlannedTopology()
-	if !isStored {
-		// The time outranks a version that a restore of both clusters has lost, and that a node still has on its disk.
-		planned.Version = max(planned.Version+1, uint64(max(0, t.now.Unix())))
+	// A version is a Unix time, so it outranks one that a restore has lost and that a client or a node still holds.
+	// Any restart of the primary may be a restore, and begins a branch.
+	branchTime := uint64(time.UnixMicro(int64(t.primary.latest.Control.Lineage.GetCurrent().ID)).Unix())
+	if !isStored || planned.Version < branchTime {
+		planned.Version = max(planned.Version+1, uint64(max(0, t.now.Unix())), branchTime)
 	}
 	for _, cluster := range []*clusterFacts{t.source, t.target} {
 		control := &cluster.latest.Control
@@ -35,14 +39,11 @@ func (f *siteFacts) getPlannedTopology() (planned replication.Topology, isStored
 			newest = stored
 		}
 	}
-	planned.Version = newest.Version
-	for _, bridge := range f.site.Bridges {
-		if bridge.Gateway != "" {
-			planned.Gateways = append(planned.Gateways, replication.Server{Name: bridge.Name, Address: bridge.Gateway})
-		}
-	}
+	planned = replication.Topology{Version: newest.Version, Keyspace: f.getKeyspace(), Gateways: f.site.DescribeGateways()}
 	for _, cluster := range []*clusterFacts{f.source, f.target} {
-		planned.Clusters = append(planned.Clusters, cluster.describeTopology(&newest))
+		if decided := f.record.Transition.To; decided.Mode != replication.ModeStandalone || decided.Primary == cluster.Name {
+			planned.Clusters = append(planned.Clusters, cluster.describeTopology(&newest))
+		}
 	}
 	return planned, newest.Version != 0 && planned.HasSameServers(&newest)
 }

@@ -1,0 +1,81 @@
+package kv
+
+import "slices"
+
+// Topology says where a site's servers are. The orchestrator writes it to each cluster's own log, from feature
+// version 4 on, so a cluster that no longer follows the primary gets it too. Its slices are never modified in place.
+type Topology struct {
+	// Version orders the topologies of a keyspace. It is 0 unless an orchestrator has written the topology.
+	Version  uint64   `field:"1" json:"version"`
+	Gateways []Server `field:"2" json:"gateways"`
+	// Clusters holds the primary, and during a migration the standby.
+	Clusters []ClusterTopology `field:"3" json:"clusters"`
+	// Keyspace is 0 if it is unknown, as in a plan without a pin.
+	Keyspace KeyspaceID `field:"4" json:"keyspace,omitempty"`
+}
+
+// ClusterTopology lists the nodes of one cluster.
+type ClusterTopology struct {
+	Name ClusterName `field:"1" json:"name"`
+	// Protocol is "v1" or "v2".
+	Protocol string   `field:"2" json:"protocol"`
+	Nodes    []Server `field:"3" json:"nodes"`
+}
+
+// Server is a node or a gateway.
+type Server struct {
+	// Name identifies the server, whatever its address. A node's is empty until it has answered the orchestrator.
+	Name string `field:"1" json:"name"`
+	// Address is the host:port for clients.
+	Address string `field:"2" json:"address"`
+	// IsDedicated marks a gateway that carries library sessions. One in a bridge does not.
+	IsDedicated bool `field:"3" json:"is_dedicated,omitempty"`
+}
+
+// HasSameServers reports whether t and other differ at most in Version.
+func (t *Topology) HasSameServers(other *Topology) bool {
+	return t.Keyspace == other.Keyspace && slices.Equal(t.Gateways, other.Gateways) &&
+		slices.EqualFunc(t.Clusters, other.Clusters, func(a, b ClusterTopology) bool {
+			return a.Name == b.Name && a.Protocol == b.Protocol && slices.Equal(a.Nodes, b.Nodes)
+		})
+}
+
+// ListGatewayAddresses returns the Address of each gateway.
+func (t *Topology) ListGatewayAddresses() []string { return listAddresses(t.Gateways) }
+
+// ListAddresses returns the Address of each node.
+func (c *ClusterTopology) ListAddresses() []string { return listAddresses(c.Nodes) }
+
+func listAddresses(servers []Server) (addresses []string) {
+	for _, server := range servers {
+		addresses = append(addresses, server.Address)
+	}
+	return addresses
+}
+
+// FindNodeName returns the name of the node of cluster at address, or "".
+func (t *Topology) FindNodeName(cluster ClusterName, address string) string {
+	for _, known := range t.Clusters {
+		for _, node := range known.Nodes {
+			if known.Name == cluster && node.Address == address {
+				return node.Name
+			}
+		}
+	}
+	return ""
+}
+
+// TopologyCursor is a session's subscription to the topology. The zero value subscribes to nothing.
+type TopologyCursor struct {
+	// NextVersion is the lowest version that the client lacks, or 0 if it follows no topology.
+	NextVersion uint64 `field:"1"`
+}
+
+// Advance returns a copy of current if the client lacks it, and otherwise nil.
+func (c *TopologyCursor) Advance(current *Topology) *Topology {
+	if c.NextVersion == 0 || current.Version < c.NextVersion {
+		return nil
+	}
+	c.NextVersion = current.Version + 1
+	return new(*current)
+}
