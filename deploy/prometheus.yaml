@@ -12,8 +12,8 @@ scrape_configs:
     static_configs:
       # Orchestrators. They label their metrics with the site themselves.
       - targets: ["10.0.0.1:7020", "10.0.0.2:7020", "10.0.0.3:7020"]
-      # Bridges, likewise.
-      - targets: ["10.0.3.1:7120", "10.0.3.2:7120"]
+      # Bridges and gateways, likewise.
+      - targets: ["10.0.3.1:7120", "10.0.3.2:7120", "10.0.4.1:7120", "10.0.4.2:7120"]
       # The nodes of one site. A node does not report its site.
       - labels: {site: eu-west}
         targets: [

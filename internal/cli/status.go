@@ -131,6 +131,7 @@ func writeStatusText(writer io.Writer, report statusReport) error {
 		printLine(table, "\nsite %s", site.Name)
 		writeSiteSummary(table, site)
 		writeClusterTable(table, site)
+		writeGatewayTable(table, site.Gateways)
 		writeGroupTable(table, site)
 		writeEtcdHostTable(table, site.EtcdHosts)
 		if site.Next != "" {
@@ -225,6 +226,21 @@ func writeClusterTable(table io.Writer, site core.SiteStatus) {
 		for _, problem := range cluster.Problems {
 			printLine(table, "  %s: %s", cluster.Name, problem)
 		}
+	}
+}
+
+func writeGatewayTable(table io.Writer, gateways []core.GatewayStatus) {
+	if len(gateways) > 0 {
+		fmt.Fprintln(table, "\n  GATEWAY\tADDRESS\tCONNECTIONS\tCORES\tSTATE")
+	}
+	for _, gateway := range gateways {
+		connections, cores := "-", "-"
+		if capacity := gateway.Capacity; capacity != nil {
+			connections = fmt.Sprintf("%d/%d", capacity.ConnectionCount, capacity.MaxConnectionCount)
+			cores = core.FormatCores(capacity.Millicores) + "/" + core.FormatCores(capacity.MaxMillicores)
+		}
+		printLine(table, "  %s\t%s\t%s\t%s\t%s", gateway.Name, gateway.Address, connections, cores,
+			cmp.Or(gateway.Problem, "serving"))
 	}
 }
 

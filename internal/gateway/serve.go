@@ -119,6 +119,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		Status: func(*replication.StatusRequest) *replication.Status {
 			load := queue.GetLoad(kv.GatewayGroup)
 			status := &replication.Status{Node: config.Own.Name, Groups: []replication.GroupClients{{Group: kv.GatewayGroup, ShedCount: load.ShedCount, QueueDelay: load.QueueDelay}}}
+			status.Serving = service.IsServing()
 			status.ReachesOnlyTarget = len(source.GetView().GetFresh()) == 0 && len(target.GetView().GetFresh()) > 0
 			status.Site, status.LibraryHosts = siteState.Load(), service.ListLibraryHosts()
 			if site.Source.Version != codec.V1 {

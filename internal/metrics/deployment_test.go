@@ -109,7 +109,7 @@ func TestProcessesExportWhatTheRulesAndTheManualName(t *testing.T) {
 }
 
 func TestSystemdUnitsPassKnownFlags(t *testing.T) {
-	for _, server := range []string{"node", "bridge", "orchestrator"} {
+	for _, server := range []string{"node", "bridge", "gateway", "orchestrator"} {
 		unit := strings.ReplaceAll(readFile(t, "../../deploy/systemd/cutover-"+server+".service"), "\\\n", "")
 		arguments := strings.Fields(regexp.MustCompile(`(?m)^ExecStart=.*`).FindString(unit))[1:]
 		// With --help the flags are parsed, and nothing starts.

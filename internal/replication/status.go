@@ -127,6 +127,8 @@ type Status struct {
 	BuildVersion version.Number `field:"54" json:"build_version"`
 	// Instance is 0 until the node has joined its cluster.
 	Instance InstanceID `field:"45" json:"instance,omitempty"`
+	// Capacity is set by the server that answers, and zero from v0.2.0.
+	Capacity Capacity `field:"48" json:"capacity"`
 	// UnixMicroseconds is the node's clock.
 	UnixMicroseconds int64 `field:"35" json:"-"`
 	// LastBackupUnixMicroseconds is the time of the last backup that this process has written, or 0.

@@ -55,9 +55,11 @@ func ReadCounters() (Counters, error) {
 }
 
 // GetThreadCPUTime returns the CPU time of the calling thread, to which the caller must be locked.
-func GetThreadCPUTime() time.Duration {
+func GetThreadCPUTime() time.Duration { return readCPUClock(unix.CLOCK_THREAD_CPUTIME_ID) }
+
+func readCPUClock(clockID int32) time.Duration {
 	var elapsed unix.Timespec
 	// The call fails only for an unknown clock or an invalid address.
-	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &elapsed)
+	_ = unix.ClockGettime(clockID, &elapsed)
 	return time.Duration(elapsed.Nano())
 }

@@ -25,6 +25,7 @@ const (
 	AlertMirrorUnknown      AlertKind = "mirror_unknown"
 	AlertPlanDiffers        AlertKind = "plan_differs"
 	AlertCopyMismatched     AlertKind = "copy_mismatched"
+	AlertGatewayDown        AlertKind = "gateway_down"
 	AlertSeedRefused        AlertKind = "seed_refused"
 )
 
@@ -56,6 +57,7 @@ var alertChecks = []struct {
 	{AlertCopyMismatched, (*statusFacts).checkCopyMatches},
 	{AlertSeedRefused, (*statusFacts).checkReseed},
 	{AlertMirrorUnknown, (*statusFacts).checkMirrorReported},
+	{AlertGatewayDown, (*statusFacts).checkGateways},
 	{AlertDatabaseNearlyFull, (*statusFacts).checkDatabaseHeadroom},
 	{AlertPlanDiffers, (*statusFacts).checkPlan},
 }

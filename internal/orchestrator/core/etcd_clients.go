@@ -22,10 +22,10 @@ type EtcdHost struct {
 func (f *siteFacts) listFreshGateways() []NodeView { return listAnswering(f.gateways) }
 
 func listAnswering(views []NodeView) []NodeView {
-	return slices.DeleteFunc(slices.Clone(views), func(view NodeView) bool {
-		return view.Status == nil || view.Age > maxStatusAge
-	})
+	return slices.DeleteFunc(slices.Clone(views), func(view NodeView) bool { return !view.isAnswering() })
 }
+
+func (v NodeView) isAnswering() bool { return v.Status != nil && v.Age <= maxStatusAge }
 
 // listEtcdHosts returns the hosts with an etcd client on the source or on a gateway, sorted.
 func (f *siteFacts) listEtcdHosts() []EtcdHost {

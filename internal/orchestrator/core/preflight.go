@@ -112,6 +112,12 @@ func (f *siteFacts) listChecks() (checks []Check, firstFailure *refusal) {
 	if f.hasCurrentCopy() {
 		addGate("mirror", f.checkMirror(), "lag is %s, and each cluster reaches the other", roundDuration(f.getLag()))
 	}
+	if failed := f.checkGateways(); failed != nil {
+		addWarning("gateways", "%s", failed.reason)
+	}
+	for _, shortage := range f.listCapacityShortages() {
+		addWarning("capacity", "%s", shortage)
+	}
 	if groups := f.listUnplannedGroups(); len(groups) > 0 {
 		addWarning("groups", "groups missing from the plan, which only cutover move GROUP moves: %s", formatList(quoteAll(groups)))
 	}

@@ -55,6 +55,8 @@ type SiteStatus struct {
 	Source ClusterStatus `json:"source"`
 	Target ClusterStatus `json:"target"`
 	Groups []GroupStatus `json:"groups"`
+	// Gateways lists the dedicated gateways.
+	Gateways []GatewayStatus `json:"gateways,omitempty"`
 	// EtcdHosts counts the stock etcd clients on the source and on the gateways.
 	EtcdHosts []EtcdHost `json:"etcd_hosts"`
 	// Orchestration is nil if the orchestrator did not answer or does not know the site.
@@ -245,6 +247,7 @@ func DescribeSite(site plan.Site, settings plan.Settings, observation Observatio
 		Link: Unknown, Seed: f.primary.getLink().SeedID, RetainedBytes: f.primary.latest.RetainedBytes,
 		Verified: f.isVerified(), WritesBlocked: f.applied.describeWriteBlock(), Alerts: f.listAlerts(),
 		Source: f.source.describeCluster(), Target: f.target.describeCluster(), EtcdHosts: f.listEtcdHosts(),
+		Gateways:      f.describeGateways(),
 		Orchestration: orchestrator.Orchestration, Next: f.suggestCommand(orchestrator.Orchestration),
 	}
 	if f.primary.getLink().IsRetaining() {

@@ -96,9 +96,13 @@ func doRequest(service kv.Service, call *serverCall, request *kv.Request) (*kv.R
 // getStatus shows a node only what it needs in order to forward.
 func getStatus(source statusSource, call *serverCall, request *replication.StatusRequest) (*replication.Status, error) {
 	status, err := source.GetStatus(call.ctx, request)
-	if status != nil && call.channel.peer.Identity.Role == security.RoleNode {
-		status = &replication.Status{Site: status.Site}
+	if status == nil {
+		return nil, err
 	}
+	if call.channel.peer.Identity.Role == security.RoleNode {
+		return &replication.Status{Site: status.Site}, err
+	}
+	status.Capacity = call.channel.connection.server.getCapacity()
 	return status, err
 }
 

@@ -10,9 +10,11 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/base/hoststat"
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/flow/budget"
 	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 )
 
@@ -40,6 +42,7 @@ type Server struct {
 	// multiplexedCount counts the sessions of all multiplexed connections.
 	multiplexedCount atomic.Int64
 
+	cpuMeter    hoststat.CPUMeter
 	budgets     *budget.Set
 	evictionLog rate.Sometimes
 }
@@ -52,6 +55,13 @@ func NewServer(format codec.Format, backend Backend) *Server {
 	s.budgets = cmp.Or(backend.Budgets, budget.ProcessSet)
 	s.workers.MaxIdleCount, s.workers.MaxBurstCount = maxIdleWorkerCount, tasksPerProcessor*runtime.GOMAXPROCS(0)
 	return s
+}
+
+func (s *Server) getCapacity() replication.Capacity {
+	return replication.Capacity{
+		ConnectionCount: s.clientCount.Load(), MaxConnectionCount: s.maxClientCount,
+		Millicores: s.cpuMeter.GetMillicores(), MaxMillicores: 1000 * int64(runtime.GOMAXPROCS(0)),
+	}
 }
 
 // Close waits for the backend calls to end. Every connection must have ended.

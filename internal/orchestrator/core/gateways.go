@@ -1,0 +1,65 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/zorvanne/cutover/internal/replication"
+)
+
+// GatewayStatus describes one dedicated gateway.
+type GatewayStatus struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	// Problem says why it serves no client, and is empty if it does.
+	Problem string `json:"problem,omitempty"`
+	// Capacity is nil if it does not answer.
+	Capacity *replication.Capacity `json:"capacity,omitempty"`
+}
+
+func (f *siteFacts) listDedicatedGateways() []NodeView {
+	addresses := f.site.ListDedicatedGateways()
+	return slices.DeleteFunc(slices.Clone(f.gateways), func(view NodeView) bool {
+		return !slices.Contains(addresses, view.Address)
+	})
+}
+
+func (f *siteFacts) describeGateways() (gateways []GatewayStatus) {
+	for _, planned := range f.site.Gateways {
+		var view NodeView
+		if index := slices.IndexFunc(f.gateways, func(view NodeView) bool { return view.Address == planned.Address }); index >= 0 {
+			view = f.gateways[index]
+		}
+		gateway := GatewayStatus{Name: planned.Name, Address: planned.Address}
+		switch {
+		case view.isAnswering():
+			gateway.Capacity = &view.Status.Capacity
+			if view.Status.Node != planned.Name {
+				gateway.Problem = fmt.Sprintf("answers as %q", view.Status.Node)
+			} else if !view.Status.Serving {
+				gateway.Problem = "reaches no serving node"
+			}
+		case view.Err != nil:
+			gateway.Problem = fmt.Sprintf("does not answer: %v", view.Err)
+		default:
+			gateway.Problem = "does not answer"
+		}
+		gateways = append(gateways, gateway)
+	}
+	return gateways
+}
+
+// checkGateways fails if a dedicated gateway serves no client.
+func (f *siteFacts) checkGateways() *refusal {
+	var problems []string
+	for _, gateway := range f.describeGateways() {
+		if gateway.Problem != "" {
+			problems = append(problems, gateway.Name+" "+gateway.Problem)
+		}
+	}
+	if len(problems) == 0 {
+		return nil
+	}
+	return refuseTemporarily("check their logs and /readyz, or remove them from the plan",
+		"%d of %d gateways serve no client: %s", len(problems), len(f.site.Gateways), formatList(problems))
+}
