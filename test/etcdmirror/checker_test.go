@@ -40,6 +40,8 @@ type observations struct {
 	operations []operation
 	holds      []*hold
 	watched    []protocol.Revision
+	// endedLeaseIDs holds the leases that a client has seen end, apart from those whose id is reused.
+	endedLeaseIDs []int64
 	// seenTimes holds for each revision the time at which a client first saw it or a later one.
 	seenTimes []time.Duration
 	// longestCall is measured only without faults.
@@ -64,6 +66,24 @@ func (s *simulation) recordCall(name string, start time.Duration, err error) {
 	}
 }
 
+func (s *simulation) recordLeaseEnd(leaseID int64, promisedUntil time.Duration, isReused bool) {
+	if s.now < promisedUntil {
+		s.reportViolation("lost lease: %x was promised until %v", leaseID, promisedUntil)
+	}
+	if !isReused {
+		s.endedLeaseIDs = append(s.endedLeaseIDs, leaseID)
+	}
+}
+
+// checkRetire follows the primary's change to protocol.ModeTransparent, in which every lease of etcd can be renewed.
+func (s *simulation) checkRetire(primary *model) {
+	for _, leaseID := range s.endedLeaseIDs {
+		if _, found := primary.leases[leaseID]; found {
+			s.reportViolation("two holders: lease %x has ended, and exists after the retire", leaseID)
+		}
+	}
+}
+
 func (s *simulation) reportViolation(format string, arguments ...any) {
 	if s.violation == "" {
 		s.violation = fmt.Sprintf("at %v: ", s.now) + fmt.Sprintf(format, arguments...)
@@ -81,6 +101,9 @@ func (s *simulation) executeTxn(side protocol.Side, request *pb.TxnRequest) (*pb
 	response, err := cluster.executeTxn(request)
 	after := cluster.getState(side)
 	revision := after.Revision
+	if after.Epoch != before.Epoch && after.Epoch.Mode == protocol.ModeTransparent {
+		s.checkRetire(cluster.model)
+	}
 	switch {
 	case after.Cursor == before.Cursor || after.Cursor.Revision == 0:
 	case before.Cursor.Revision != 0 && before.Cursor.Revision != before.CursorModRevision:
@@ -162,9 +185,13 @@ func (s *simulation) checkOperation(final *model, record operation, writeRevisio
 	reference := &model{history: make([]modelRevision, revision+1, revision+2), leases: map[int64]modelLease{}}
 	reference.history[revision].pairs = listClientPairs(final.history[revision].pairs)
 	for _, pair := range final.history[revision].pairs {
-		if protocol.IsReserved(pair.Key) {
+		if protocol.IsReserved(pair.Key) && slices.Max(pair.Value) != 0 {
 			reference.leases[pair.Lease] = modelLease{}
 		}
+	}
+	if past := (&model{history: final.history[:revision+1]}); !past.getState(protocol.Source).Epoch.RequiresAnchors() {
+		// etcd itself has checked the lease.
+		reference.leases[record.request.Success[0].GetRequestPut().GetLease()] = modelLease{}
 	}
 	if expected, err := reference.executeTxn(record.request); !proto.Equal(record.response, expected) {
 		s.reportViolation("wrong answer: %v returned %v, expected %v with error %v", record.request, record.response,

@@ -13,7 +13,11 @@ import (
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 )
 
-const requestTimeout = 3 * time.Second
+const (
+	requestTimeout = 3 * time.Second
+	// longTTL is more than a retire waits for.
+	longTTL = 100
+)
 
 // gatewayInstance is one life of a gateway process. ctx ends with it.
 type gatewayInstance struct {
@@ -96,7 +100,11 @@ func (s *simulation) runHolder(key string, leaseID int64) {
 	s.sleep(s.drawDuration(300 * time.Millisecond))
 	ctx, gateway := s.chooseGateway()
 	start := s.now
-	lease, err := gateway.Grant(ctx, protocol.Lease{ID: leaseID, TTL: minTTL + 3*s.random.Int64N(2)})
+	requested := protocol.Lease{ID: leaseID, TTL: minTTL + 3*s.random.Int64N(2)}
+	if leaseID == 0 && s.drawChance(0.05) {
+		requested.TTL = longTTL
+	}
+	lease, err := gateway.Grant(ctx, requested)
 	s.recordCall("grant", start, err)
 	if err != nil {
 		return
@@ -112,19 +120,26 @@ func (s *simulation) runHolder(key string, leaseID int64) {
 			held.deadline = min(held.deadline, s.now)
 			ctx, gateway = s.chooseGateway()
 			start = s.now
-			s.recordCall("revocation", start, gateway.Revoke(ctx, lease.ID))
+			err := gateway.Revoke(ctx, lease.ID)
+			s.recordCall("revocation", start, err)
+			if err == nil {
+				s.endedLeaseIDs = append(s.endedLeaseIDs, lease.ID)
+			}
 			break
 		}
 		s.sleep(s.drawDuration(700 * time.Millisecond))
-		if s.drawChance(0.3) {
+		if ttl < longTTL && s.drawChance(0.3) {
 			s.sleep(time.Duration(ttl)*time.Second + s.drawDuration(time.Second)) // The holder pauses.
 		}
 		ctx, gateway = s.chooseGateway()
 		start = s.now
-		renewedTTL, err := gateway.Renew(ctx, lease.ID)
+		renewedTTLs, err := gateway.Renew(ctx, []int64{lease.ID})
 		s.recordCall("renewal", start, err)
 		if err == nil {
-			ttl = renewedTTL
+			ttl = renewedTTLs[0]
+		}
+		if err == nil && ttl == 0 {
+			s.recordLeaseEnd(lease.ID, held.deadline, leaseID != 0)
 		}
 		if err == nil && ttl > 0 {
 			held.deadline = max(held.deadline, start+time.Duration(ttl)*time.Second)

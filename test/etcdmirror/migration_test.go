@@ -51,7 +51,7 @@ func (s *realSite) recordHistory(side protocol.Side, after int64) *history {
 	recorded := &history{events: map[int64][]*mvccpb.Event{}, last: after}
 	s.startTasks(1, func(ctx context.Context, _ int) {
 		for response := range s.clusters[side].direct.Watch(ctx, allKeys, clientv3.WithFromKey(),
-			clientv3.WithRev(after+1)) {
+			clientv3.WithRev(after+1), clientv3.WithPrevKV()) {
 			for _, event := range response.Events {
 				if !protocol.IsReserved(event.Kv.Key) {
 					recorded.addEvents(event.Kv.ModRevision, event)

@@ -2,6 +2,7 @@ package etcdmirror
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -100,8 +101,20 @@ func (c connection) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRes
 	return call(ctx, c, nil, func(*model) (*pb.TxnResponse, error) { return c.executeTxn(c.side, request) })
 }
 
+// isUnguarded reports whether side is a primary that uses no anchors, or is about to stop using them. A late grant
+// would bring an ended lease back there, as it does on plain etcd. The protocol assumes that none arrives.
+func (s *simulation) isUnguarded(side protocol.Side) bool {
+	return side == s.decision.Epoch.Primary &&
+		(!s.decision.Epoch.RequiresAnchors() || s.decision.Transition == protocol.TransitionUnlink)
+}
+
 func (c connection) Grant(ctx context.Context, lease protocol.Lease) (protocol.Lease, error) {
+	sendTime := c.now
 	return call(ctx, c, nil, func(cluster *model) (protocol.Lease, error) {
+		isBridge := slices.Contains(c.bridges, c.process)
+		if lease.ID != 0 && (isBridge || c.now > sendTime+callTimeout) && c.isUnguarded(c.side) {
+			return lease, rpctypes.ErrGRPCTimeout
+		}
 		if lease.ID == 0 {
 			lease.ID = c.random.Int64()
 		}
@@ -127,6 +140,19 @@ func (c connection) Renew(ctx context.Context, leaseIDs []int64) ([]int64, error
 	})
 }
 
+func (c connection) ListLeaseIDs(ctx context.Context) ([]int64, error) {
+	return call(ctx, c, nil, func(cluster *model) ([]int64, error) {
+		return slices.Sorted(maps.Keys(cluster.leases)), nil
+	})
+}
+
+func (c connection) InspectLease(ctx context.Context, leaseID int64, _ bool) (*pb.LeaseTimeToLiveResponse, error) {
+	return call(ctx, c, nil, func(cluster *model) (*pb.LeaseTimeToLiveResponse, error) {
+		lease := cluster.leases[leaseID]
+		return &pb.LeaseTimeToLiveResponse{GrantedTTL: lease.ttl, TTL: int64((lease.deadline - c.now) / time.Second)}, nil
+	})
+}
+
 func (c connection) Compact(ctx context.Context, revision int64) error {
 	_, err := call(ctx, c, nil, func(cluster *model) (any, error) { return nil, cluster.compactHistory(revision) })
 	return err
@@ -143,7 +169,9 @@ func (c connection) Send(ctx context.Context, batch []protocol.Replay) error {
 			c.serve(func(cluster *model) bool {
 				for _, replay := range kept {
 					for _, lease := range replay.Grants {
-						_, _ = cluster.grantLease(lease, c.now)
+						if !c.isUnguarded(c.side) {
+							_, _ = cluster.grantLease(lease, c.now)
+						}
 					}
 					_, _ = c.executeTxn(c.side, replay.Transaction)
 				}
@@ -166,6 +194,10 @@ type modelReader struct {
 
 func (c connection) OpenReader(ctx context.Context, after int64) etcd.Reader {
 	return &modelReader{c, ctx, after}
+}
+
+func (c connection) OpenWatch(ctx context.Context, after int64) etcd.Reader {
+	return c.OpenReader(ctx, after)
 }
 
 func (r *modelReader) Read(_ context.Context, timeout time.Duration) ([]protocol.Revision, error) {

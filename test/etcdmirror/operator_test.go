@@ -49,6 +49,11 @@ func (s *simulation) takeRandomStep(ctx context.Context, director *etcd.Director
 	side := sides[s.random.IntN(2)]
 	choice := s.random.IntN(12)
 	switch isGuided := choice >= 6; {
+	case !s.decision.Epoch.RequiresAnchors() && choice > 2:
+		s.runStep(ctx, "adopt", director.Adopt)
+	case choice == 4 && s.drawChance(0.5):
+		s.runStep(ctx, "detach", director.Detach)
+		s.runStep(ctx, "retire", director.Retire)
 	case choice == 0 || isGuided && s.decision.IsStandbyReady && s.drawChance(0.2):
 		s.runStep(ctx, "takeover", func(ctx context.Context) error { return director.TakeOver(ctx, side) })
 	case choice == 1:
@@ -165,6 +170,8 @@ func (s *simulation) finishMigration() {
 		case !s.clusters[primary].getState(primary).IsPrimary():
 			s.runStep(s.ctx, "takeover",
 				func(ctx context.Context) error { return director.TakeOver(ctx, primary.GetOther()) })
+		case !s.decision.Epoch.RequiresAnchors():
+			s.runStep(s.ctx, "adopt", director.Adopt)
 		case s.needsSeed() && !s.hasFaults && s.stepCounts["seed"] > 0:
 			s.reportViolation("disruption without a fault: the standby of %+v needs a seed", s.decision)
 		case s.needsSeed():
@@ -179,15 +186,20 @@ func (s *simulation) finishMigration() {
 		}
 		s.sleep(s.drawDuration(400 * time.Millisecond))
 	}
+	for s.ctx.Err() == nil && s.decision.Epoch.Mode != protocol.ModeTransparent {
+		if s.now > deadline+time.Minute {
+			s.reportViolation("no progress: the retire fails after %+v", s.decision)
+		}
+		s.runStep(s.ctx, "detach", director.Detach)
+		s.runStep(s.ctx, "retire", director.Retire)
+	}
+	s.sleep(time.Second)
 	for value := s.newValue(); s.ctx.Err() == nil; value = s.newValue() {
 		if _, err := s.sendTxn(value, newTxn(newPut("last", value, 0))); err == nil {
 			return
 		}
 		if s.now > deadline {
 			s.reportViolation("no progress: writes fail after %+v", s.decision)
-		}
-		if s.needsSeed() {
-			s.runStep(s.ctx, "detach", director.Detach)
 		}
 	}
 }

@@ -167,7 +167,7 @@ func startRealSite(tb testing.TB, memberCount int) *realSite {
 		newRealCluster(tb, *targetBinary, memberCount)}
 	s.clusters[protocol.Source].start()
 	s.director, s.gateway = &etcd.Director{Site: s.newSite(), Log: s}, &etcd.Gateway{Site: s.newSite()}
-	s.runStep("initialize", s.director.Resume)
+	s.runStep("adopt", s.director.Adopt)
 	s.startTasks(len(sides), func(ctx context.Context, index int) { s.gateway.PollEpoch(ctx, sides[index]) })
 	return s
 }

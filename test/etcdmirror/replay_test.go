@@ -26,7 +26,8 @@ func newLink(t *testing.T, keyCount int) (primary, standby *model, mirror *proto
 	execute(protocol.Source, puts)
 	decision := protocol.NewDecision(1)
 	execute(decision.NewRequest())
-	for _, transition := range []protocol.Transition{protocol.TransitionSeed, protocol.TransitionFollow} {
+	for _, transition := range []protocol.Transition{protocol.TransitionUnlink, protocol.TransitionSeed,
+		protocol.TransitionFollow} {
 		standby = primary.takeSnapshot()
 		var err error
 		decision, err = decision.Advance(transition, primary.getState(protocol.Source), standby.getRevision())

@@ -150,6 +150,7 @@ func runSeed(seed uint64, logf func(string, ...any)) *simulation {
 	s.startClients()
 	s.startTask(func() {
 		defer s.stop()
+		s.sleep(s.drawDuration(2 * time.Second)) // Clients get leases before the first epoch.
 		if s.hasFaults {
 			s.runFaults()
 		}

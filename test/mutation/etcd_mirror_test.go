@@ -9,7 +9,7 @@ const (
 	etcdProtocol = "cluster/etcd/protocol/"
 	wrongHistory = "lost write|repeated write|stale read|wrong answer|wrong event|silent divergence|" +
 		"did not stop the mirror"
-	twoHolders = "two holders"
+	twoHolders = "two holders|lost lease"
 	disruption = "disruption without a fault"
 )
 
@@ -27,7 +27,7 @@ var etcdMirrorMutations = []mutation{
 		"s.Epoch.Primary == s.Side", wrongHistory},
 	{"revision of the snapshot", etcdProtocol + "state.go", "max(epoch.Base, s.CursorModRevision)",
 		"s.CursorModRevision", disruption + "|no progress"},
-	{"fence", etcdProtocol + "fence.go", "[]*pb.Compare{compareValue(epochKey, pb.Compare_EQUAL, epoch)}", "nil",
+	{"fence", etcdProtocol + "fence.go", "[]*pb.Compare{fence}", "[]*pb.Compare{fence}[:0]",
 		wrongHistory + "|" + disruption},
 	{"clipping", etcdProtocol + "fence.go", "*end = []byte(ReservedStart)", "",
 		wrongHistory + "|no progress|" + disruption},
@@ -38,8 +38,8 @@ var etcdMirrorMutations = []mutation{
 		wrongHistory},
 	{"held compaction", etcdProtocol + "release.go", "found && revision <= position", "found && position > 0",
 		disruption},
-	{"takeover removes the cursor", etcdProtocol + "decision.go", "case TransitionFollow, TransitionTakeover:",
-		"case TransitionFollow:", wrongHistory + "|no progress"},
+	{"takeover removes the cursor", etcdProtocol + "decision.go", "TransitionFollow, TransitionTakeover:",
+		"TransitionFollow:", wrongHistory + "|no progress"},
 	{"takeover needs a ready standby", etcdProtocol + "decision.go", "if !d.IsStandbyReady {",
 		"if d.Epoch.Mode < ModeAsync {", wrongHistory + "|" + twoHolders},
 	{"guard of a decision", etcdProtocol + "decision.go",
@@ -53,7 +53,7 @@ var etcdMirrorMutations = []mutation{
 	{"confirmation of events", etcdDrivers + "gateway.go", "err := g.confirmResult(ctx, epoch, err); err != nil",
 		"err != nil", wrongHistory},
 	{"renewal on the standby", etcdDrivers + "gateway_lease.go", "err == nil && epoch.IsSync()", "false", twoHolders},
-	{"anchor of a renewal", etcdDrivers + "gateway_lease.go", "min(state.AnchorTTL, ttls[0]", "min(ttls[0]",
+	{"anchor of a renewal", etcdDrivers + "gateway_lease.go", "min(anchorTTL, ttls[index]", "min(ttls[index]",
 		twoHolders},
 	{"held revocations", etcdDrivers + "gateway_lease.go", "epoch.Mode == protocol.ModeDraining", "false", disruption},
 	{"renewal before readiness", etcdDrivers + "director.go", "d.renewAllLeases(ctx, standby)",
@@ -62,6 +62,13 @@ var etcdMirrorMutations = []mutation{
 		"d.Clock.Sleep(ctx, 0*uncoveredTTL)", twoHolders},
 	{"renewal before the seal", etcdDrivers + "director.go", "d.renewAllLeases(ctx, decision.Epoch.Primary)",
 		"0, error(nil)", disruption},
+	{"adoption of existing leases", etcdDrivers + "adoption.go", "if ttl != 0 {", "if ttl < 0 {", "lost lease"},
+	{"anchors during an adoption", etcdDrivers + "gateway_lease.go", "epoch.Mode == protocol.ModeTransparent",
+		"!epoch.RequiresAnchors()", "lost lease"},
+	{"end of unanchored leases", etcdDrivers + "adoption.go", "err != nil || lease.GrantedTTL == 0",
+		"err != nil || lease.GrantedTTL <= maxAwaitedSeconds", "two holders"},
+	{"revocation of unanchored leases", etcdDrivers + "adoption.go", "return primary.Revoke(ctx, leaseID)", "return nil",
+		"two holders"},
 	{"renewal by the bridges", etcdDrivers + "bridge.go", "err != nil || state.IsPrimary()",
 		"err != nil || state.Revision > 0", disruption + "|no progress"},
 }

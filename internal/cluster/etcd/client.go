@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"math"
-	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -17,8 +16,12 @@ import (
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 )
 
-// callTimeout exceeds an election with etcd's default settings.
-const callTimeout = 3 * time.Second
+const (
+	// callTimeout exceeds an election with etcd's default settings.
+	callTimeout = 3 * time.Second
+	// windowBytes is static, because a dynamic window costs a ping and its answer for each message.
+	windowBytes = 4 << 20
+)
 
 // SystemClock is the Clock of a real process.
 type SystemClock struct{}
@@ -34,62 +37,65 @@ func (SystemClock) Sleep(ctx context.Context, duration time.Duration) error {
 	return ctx.Err()
 }
 
-// Client is a Cluster of real etcd members. It calls one member until that fails, and repeats no call.
+// Client is a Cluster of real etcd members. It calls the leader, or else a member that has a quorum, and repeats no
+// call. A call without a deadline gets callTimeout.
 type Client struct {
-	members []*grpc.ClientConn
-	// failureCount selects the current member.
-	failureCount atomic.Uint64
+	*memberSet
+	stateReads *Batcher[struct{}, *pb.TxnResponse]
 }
 
-// NewClient returns a client of the members at addresses, which are host:port pairs.
-func NewClient(addresses []string, transportCredentials credentials.TransportCredentials) (*Client, error) {
-	if len(addresses) == 0 {
-		return nil, errors.New("an etcd cluster needs at least one address")
-	}
+// NewClient returns a client of the members at addresses, which are host:port pairs. It probes them until Close.
+func NewClient(addresses []string, transportCredentials credentials.TransportCredentials,
+	options ...grpc.DialOption,
+) (*Client, error) {
 	// A restored standby must be reached before its shortest lease expires.
 	reconnection := backoff.Config{BaseDelay: idleInterval, Multiplier: 1, MaxDelay: idleInterval}
-	client := &Client{}
-	for _, address := range addresses {
-		member, err := grpc.NewClient(address, grpc.WithTransportCredentials(transportCredentials),
-			grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnection, MinConnectTimeout: callTimeout}),
-			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
-		if err != nil {
-			client.Close()
-			return nil, err
-		}
-		client.members = append(client.members, member)
+	members, err := newMemberSet(addresses, append([]grpc.DialOption{
+		grpc.WithTransportCredentials(transportCredentials),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnection, MinConnectTimeout: callTimeout}),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
+		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes),
+	}, options...))
+	if err != nil {
+		return nil, err
 	}
+	client := &Client{memberSet: members}
+	client.stateReads = NewBatcher(1, func([]struct{}) (*pb.TxnResponse, error) {
+		return client.sendTxn(context.Background(), protocol.NewStateRequest(0))
+	})
 	return client, nil
 }
 
-// Close ends all connections.
-func (c *Client) Close() {
-	for _, member := range c.members {
-		member.Close()
-	}
-}
-
-// selectMember returns the current member, and a function that leaves it unless err is nil or etcd's refusal.
-func (c *Client) selectMember() (*grpc.ClientConn, func(err error)) {
-	failureCount := c.failureCount.Load()
-	return c.members[failureCount%uint64(len(c.members))], func(err error) {
-		if err != nil && !isRefusal(err) {
-			c.failureCount.CompareAndSwap(failureCount, failureCount+1)
-		}
-	}
-}
-
 func (c *Client) invoke(ctx context.Context, method string, request, response any) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	member, recordResult := c.selectMember()
-	err := member.Invoke(ctx, method, request, response)
-	recordResult(err)
-	return err
+	return c.callMember(ctx, func(ctx context.Context, selected *member) error {
+		return selected.Invoke(ctx, method, request, response)
+	})
 }
 
-// Txn implements Cluster.
+func (c *Client) callMember(ctx context.Context, call func(context.Context, *member) error) error {
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+	}
+	ctx, selected, endCall, err := c.beginCall(ctx)
+	if err != nil {
+		return err
+	}
+	defer endCall()
+	return call(ctx, selected)
+}
+
+// Txn implements Cluster. Concurrent reads of the state share one call, which starts after all of them.
 func (c *Client) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	if request == protocol.NewStateRequest(0) {
+		response, _, err := c.stateReads.Submit(ctx)
+		return response, err
+	}
+	return c.sendTxn(ctx, request)
+}
+
+func (c *Client) sendTxn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	var response pb.TxnResponse
 	return &response, c.invoke(ctx, pb.KV_Txn_FullMethodName, request, &response)
 }
@@ -108,6 +114,50 @@ func (c *Client) Revoke(ctx context.Context, leaseID int64) error {
 	return c.invoke(ctx, pb.Lease_LeaseRevoke_FullMethodName, request, &pb.LeaseRevokeResponse{})
 }
 
+// ListLeaseIDs implements Cluster. A member lists the leases that it has applied, so a linearizable read comes first.
+func (c *Client) ListLeaseIDs(ctx context.Context) (leaseIDs []int64, err error) {
+	err = c.callMember(ctx, func(ctx context.Context, selected *member) error {
+		if _, err := selected.readHeader(ctx); err != nil {
+			return err
+		}
+		response, err := pb.NewLeaseClient(selected).LeaseLeases(ctx, &pb.LeaseLeasesRequest{})
+		for _, lease := range response.GetLeases() {
+			leaseIDs = append(leaseIDs, lease.ID)
+		}
+		return err
+	})
+	return leaseIDs, err
+}
+
+// InspectLease implements Cluster.
+func (c *Client) InspectLease(ctx context.Context, leaseID int64, withKeys bool) (*pb.LeaseTimeToLiveResponse, error) {
+	var response pb.LeaseTimeToLiveResponse
+	request := &pb.LeaseTimeToLiveRequest{ID: leaseID, Keys: withKeys}
+	return &response, c.invoke(ctx, pb.Lease_LeaseTimeToLive_FullMethodName, request, &response)
+}
+
+// WriteSnapshot copies to output a snapshot that holds every write from before the call.
+func (c *Client) WriteSnapshot(ctx context.Context, output io.Writer) error {
+	ctx, selected, endCall, err := c.beginCall(ctx)
+	if err != nil {
+		return err
+	}
+	defer endCall()
+	if _, err := selected.readHeader(ctx); err != nil {
+		return err
+	}
+	stream, err := pb.NewMaintenanceClient(selected).Snapshot(ctx, &pb.SnapshotRequest{})
+	for err == nil {
+		var response *pb.SnapshotResponse
+		if response, err = stream.Recv(); err == nil {
+			_, err = output.Write(response.Blob)
+		} else if errors.Is(err, io.EOF) {
+			return nil
+		}
+	}
+	return err
+}
+
 // Compact implements Cluster.
 func (c *Client) Compact(ctx context.Context, revision int64) error {
 	request := &pb.CompactionRequest{Revision: revision}
@@ -116,13 +166,14 @@ func (c *Client) Compact(ctx context.Context, revision int64) error {
 
 // Renew pipelines the renewals on one stream. The timeout applies to each answer.
 func (c *Client) Renew(ctx context.Context, leaseIDs []int64) (ttls []int64, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	timer := time.AfterFunc(callTimeout, cancel)
+	ctx, selected, endCall, err := c.beginCall(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer endCall()
+	timer := time.AfterFunc(callTimeout, endCall)
 	defer timer.Stop()
-	member, recordResult := c.selectMember()
-	defer func() { recordResult(err) }()
-	stream, err := pb.NewLeaseClient(member).LeaseKeepAlive(ctx)
+	stream, err := pb.NewLeaseClient(selected).LeaseKeepAlive(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -20,9 +20,15 @@ type Cluster interface {
 	Revoke(ctx context.Context, leaseID int64) error
 	// Renew returns the TTL of each lease, or 0 if it does not exist.
 	Renew(ctx context.Context, leaseIDs []int64) ([]int64, error)
+	// ListLeaseIDs returns every lease that was granted before the call and has not ended, with or without an anchor.
+	ListLeaseIDs(ctx context.Context) ([]int64, error)
+	// InspectLease answers with GrantedTTL 0 if the lease does not exist.
+	InspectLease(ctx context.Context, leaseID int64, withKeys bool) (*pb.LeaseTimeToLiveResponse, error)
 	Compact(ctx context.Context, revision int64) error
 	// OpenReader starts to read the whole keyspace's revisions after the given one.
 	OpenReader(ctx context.Context, after int64) Reader
+	// OpenWatch is OpenReader for clients' watches. Its events have PrevKv, and it continues at a compaction's revision.
+	OpenWatch(ctx context.Context, after int64) Reader
 }
 
 // Reader reads a cluster's history.

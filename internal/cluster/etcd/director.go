@@ -55,6 +55,44 @@ func (d *Director) advanceEpoch(ctx context.Context, previous protocol.Decision,
 	return next, d.commitDecision(ctx, previous, next)
 }
 
+// Adopt anchors the leases that exist. Every client that grants leases must use the gateways by then.
+func (d *Director) Adopt(ctx context.Context) (err error) {
+	decision := d.Log.GetDecision()
+	if decision.Epoch.RequiresAnchors() {
+		return nil
+	}
+	if decision.Epoch.Mode == protocol.ModeTransparent {
+		decision, err = d.advanceEpoch(ctx, decision, protocol.TransitionAdopt, 0)
+	} else {
+		err = d.Resume(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if err := d.AnchorLeases(ctx, decision.Epoch); err != nil {
+		return err
+	}
+	_, err = d.advanceEpoch(ctx, decision, protocol.TransitionUnlink, 0)
+	return err
+}
+
+// Retire ends an async link, and removes the anchors. Clients may then bypass the gateways.
+func (d *Director) Retire(ctx context.Context) (err error) {
+	decision := d.Log.GetDecision()
+	if decision.Epoch.RequiresAnchors() {
+		if decision, err = d.advanceEpoch(ctx, decision, protocol.TransitionUnlink, 0); err != nil {
+			return err
+		}
+		if err := d.EndUnanchoredLeases(ctx, decision.Epoch); err != nil {
+			return err
+		}
+		if decision, err = d.advanceEpoch(ctx, decision, protocol.TransitionRetire, 0); err != nil {
+			return err
+		}
+	}
+	return d.DeleteAnchors(ctx, decision.Epoch)
+}
+
 // Seed starts a link. restoreSnapshot must replace the standby with one snapshot of the primary that it takes after a
 // linearizable read on the same member, and return that snapshot's revision.
 func (d *Director) Seed(ctx context.Context, restoreSnapshot func(standby protocol.Side) (int64, error)) error {

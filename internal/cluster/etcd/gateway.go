@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -17,6 +18,9 @@ import (
 // ErrUnknownOutcome means that a write may or may not have been applied.
 var ErrUnknownOutcome = errors.New("the outcome of the write is unknown")
 
+// ErrNotSent is the error of a call that a Cluster has not sent, because no member can answer.
+var ErrNotSent = status.Error(codes.Unavailable, "no member of the etcd cluster answers linearizable reads")
+
 // errRetry means that an attempt had no effect that forbids another.
 var errRetry = errors.New("the epoch has changed")
 
@@ -25,8 +29,14 @@ type Gateway struct {
 	Site
 
 	mutex sync.Mutex
-	// epoch is the latest in which a cluster was seen to be the primary. Its Number is 0 before the first.
+	// epoch is the latest in which a cluster was seen to be the primary. It is zero before the first.
 	epoch protocol.Epoch
+	// isPolled is indexed by side. It is true once a read has ended, even with an error.
+	isPolled [2]bool
+	// hasSeenEpochKey is true once either cluster has shown an epoch, even as the standby.
+	hasSeenEpochKey bool
+	// releasedRevision is the highest that clients may see.
+	releasedRevision atomic.Int64
 }
 
 // PollEpoch looks for a new epoch on side until ctx ends. A gateway needs one such task for each side.
@@ -39,16 +49,33 @@ func (g *Gateway) PollEpoch(ctx context.Context, side protocol.Side) {
 	}
 }
 
-func (g *Gateway) getEpoch() protocol.Epoch {
+// GetEpoch returns the epoch that the gateway follows.
+func (g *Gateway) GetEpoch() protocol.Epoch {
+	epoch, _ := g.findEpoch()
+	return epoch
+}
+
+// findEpoch finds the zero epoch, in which the source serves, only if neither cluster shows a migration.
+func (g *Gateway) findEpoch() (_ protocol.Epoch, found bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.epoch
+	return g.epoch, g.epoch.Number != 0 || g.isPolled == [2]bool{true, true} && !g.hasSeenEpochKey
+}
+
+// GetReleasedRevision returns a revision that clients may see. It is no lower than that of any finished call.
+func (g *Gateway) GetReleasedRevision() int64 { return g.releasedRevision.Load() }
+
+func (g *Gateway) recordRelease(revision int64) {
+	for known := g.releasedRevision.Load(); known < revision; known = g.releasedRevision.Load() {
+		g.releasedRevision.CompareAndSwap(known, revision)
+	}
 }
 
 func (g *Gateway) observeState(ctx context.Context, side protocol.Side, leaseID int64) (protocol.State, error) {
 	state, err := g.ReadState(ctx, side, leaseID)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	g.isPolled[side], g.hasSeenEpochKey = true, g.hasSeenEpochKey || state.Epoch.Number != 0
 	if err == nil && state.IsPrimary() && state.Epoch.Number > g.epoch.Number {
 		g.epoch = state.Epoch
 	}
@@ -58,7 +85,7 @@ func (g *Gateway) observeState(ctx context.Context, side protocol.Side, leaseID 
 // repeatAttempt calls attempt with the latest epoch and its primary until it returns something other than errRetry.
 func (g *Gateway) repeatAttempt(ctx context.Context, attempt func(protocol.Epoch, Cluster) error) error {
 	for delay := pollInterval; ; delay = min(2*delay, idleInterval) {
-		if epoch := g.getEpoch(); epoch.Number != 0 {
+		if epoch, found := g.findEpoch(); found {
 			if err := attempt(epoch, g.Clusters[epoch.Primary]); !errors.Is(err, errRetry) {
 				return err
 			}
@@ -76,7 +103,7 @@ func (g *Gateway) waitForRelease(ctx context.Context, epoch protocol.Epoch, revi
 	}
 	for {
 		for _, side := range []protocol.Side{epoch.Primary.GetOther(), epoch.Primary} {
-			if side == epoch.Primary && g.getEpoch() == epoch {
+			if side == epoch.Primary && g.GetEpoch() == epoch {
 				continue // The primary can decide only in a later epoch.
 			}
 			state, err := g.observeState(ctx, side, 0)
@@ -97,7 +124,18 @@ func (g *Gateway) confirmEpoch(ctx context.Context, epoch protocol.Epoch, leaseI
 	if err != nil || state.Epoch != epoch || !g.waitForRelease(ctx, epoch, state.Revision) {
 		return state, errRetry
 	}
+	g.recordRelease(state.Revision)
 	return state, nil
+}
+
+// ReadRevision returns the current revision.
+func (g *Gateway) ReadRevision(ctx context.Context) (int64, error) {
+	var state protocol.State
+	err := g.repeatAttempt(ctx, func(epoch protocol.Epoch, _ Cluster) (err error) {
+		state, err = g.confirmEpoch(ctx, epoch, 0)
+		return err
+	})
+	return state.Revision, err
 }
 
 // confirmResult returns err, the result of a call that is safe to repeat, once it may be released.
@@ -111,11 +149,12 @@ func (g *Gateway) confirmResult(ctx context.Context, epoch protocol.Epoch, err e
 	return err
 }
 
-// isRefusal reports whether etcd answered err without applying the request.
+// isRefusal reports whether err is etcd's final answer. The request was not applied, unless it was the one that
+// exceeded the space quota.
 func isRefusal(err error) bool {
 	code := status.Code(err)
 	return code == codes.InvalidArgument || code == codes.NotFound || code == codes.OutOfRange ||
-		errors.Is(err, rpctypes.ErrGRPCLeaseExist)
+		code == codes.PermissionDenied || code == codes.ResourceExhausted || errors.Is(err, rpctypes.ErrGRPCLeaseExist)
 }
 
 // executeFenced sends a transaction that is fenced on epoch, and returns its response once that may be released.
@@ -124,6 +163,10 @@ func (g *Gateway) executeFenced(ctx context.Context, epoch protocol.Epoch,
 ) (*pb.TxnResponse, error) {
 	response, err := g.Clusters[epoch.Primary].Txn(ctx, fenced)
 	switch {
+	case errors.Is(err, ErrNotSent):
+		return nil, errRetry
+	case errors.Is(err, rpctypes.ErrGRPCNoSpace):
+		return nil, err // etcd may have applied the write, so it is not repeated in another epoch.
 	case isRefusal(err):
 		return nil, g.confirmResult(ctx, epoch, err)
 	case err != nil:
@@ -134,6 +177,7 @@ func (g *Gateway) executeFenced(ctx context.Context, epoch protocol.Epoch,
 	case !g.waitForRelease(ctx, epoch, response.Header.Revision):
 		return nil, ErrUnknownOutcome
 	}
+	g.recordRelease(response.Header.Revision)
 	return response, nil
 }
 
@@ -172,16 +216,19 @@ func (g *Gateway) Compact(ctx context.Context, revision int64) error {
 			return rpctypes.ErrGRPCFutureRev
 		}
 		standby := epoch.Primary.GetOther()
-		if epoch.Mode != protocol.ModeStandalone {
+		if epoch.HasLink() {
 			state, err = g.observeState(ctx, standby, 0)
 		}
 		if err != nil || !protocol.CanCompact(epoch, revision, state) {
 			return errRetry
 		}
-		if epoch.Mode != protocol.ModeStandalone {
+		if epoch.HasLink() {
 			_ = g.Clusters[standby].Compact(ctx, revision) // The next compaction makes up for one that failed.
 		}
-		return primary.Compact(ctx, revision)
+		if err = primary.Compact(ctx, revision); errors.Is(err, ErrNotSent) {
+			return errRetry
+		}
+		return err
 	})
 }
 
@@ -189,9 +236,9 @@ func (g *Gateway) Compact(ctx context.Context, revision int64) error {
 // been compacted. Each batch is confirmed like a read, so a former primary's later revisions are never delivered.
 func (g *Gateway) Watch(ctx context.Context, after int64, deliver func(protocol.Revision)) error {
 	return g.repeatAttempt(ctx, func(epoch protocol.Epoch, primary Cluster) error {
-		reader := primary.OpenReader(ctx, after)
+		reader := primary.OpenWatch(ctx, after)
 		defer reader.Close()
-		for g.getEpoch() == epoch {
+		for g.GetEpoch() == epoch {
 			revisions, err := reader.Read(ctx, idleInterval)
 			if err == nil && len(revisions) == 0 {
 				continue

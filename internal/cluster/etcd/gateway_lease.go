@@ -3,13 +3,15 @@ package etcd
 import (
 	"context"
 	"errors"
+	"slices"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 )
 
-// Grant grants and anchors a lease. It takes a revision, unlike etcd's own grant.
+// Grant grants and anchors a lease. The anchor takes a revision, unlike etcd's own grant.
 func (g *Gateway) Grant(ctx context.Context, requested protocol.Lease) (protocol.Lease, error) {
 	if requested.ID == protocol.AbsentLeaseID {
 		return protocol.Lease{}, rpctypes.ErrGRPCLeaseExist
@@ -17,21 +19,27 @@ func (g *Gateway) Grant(ctx context.Context, requested protocol.Lease) (protocol
 	var lease protocol.Lease
 	// isGranted is indexed by side. After a change of epoch, a second grant of a chosen id would fail.
 	var isGranted [2]bool
+	// mayBeAdopted means that Site.AnchorLeases may anchor the lease first.
+	var mayBeAdopted bool
 	err := g.repeatAttempt(ctx, func(epoch protocol.Epoch, primary Cluster) error {
 		if !isGranted[epoch.Primary] {
 			granted, err := primary.Grant(ctx, requested)
 			if err != nil {
 				return g.confirmResult(ctx, epoch, err)
 			}
-			lease, isGranted = granted, [2]bool{}
+			lease, isGranted, mayBeAdopted = granted, [2]bool{}, !epoch.RequiresAnchors()
 			isGranted[epoch.Primary] = true
 		}
+		if epoch.Mode == protocol.ModeTransparent {
+			return g.confirmResult(ctx, epoch, nil)
+		}
 		response, err := g.executeFenced(ctx, epoch, protocol.NewAnchorRequest(epoch, lease))
-		if errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) {
+		hadAnchor := err == nil && !response.Responses[0].GetResponseTxn().Succeeded && !mayBeAdopted
+		if errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) || hadAnchor && requested.ID == 0 {
 			isGranted[epoch.Primary] = false
 			return errRetry
 		}
-		if err == nil && !response.Responses[0].GetResponseTxn().Succeeded {
+		if hadAnchor {
 			return rpctypes.ErrGRPCLeaseExist
 		}
 		return err
@@ -40,37 +48,68 @@ func (g *Gateway) Grant(ctx context.Context, requested protocol.Lease) (protocol
 		return protocol.Lease{}, err
 	}
 	// Only a renewal proves how long the standby keeps the lease: it may hold an older lease with this id.
-	lease.TTL, err = g.Renew(ctx, lease.ID)
-	if err == nil && lease.TTL == 0 {
-		err = rpctypes.ErrGRPCLeaseNotFound
+	ttls, err := g.Renew(ctx, []int64{lease.ID})
+	if err != nil {
+		return protocol.Lease{}, err
 	}
-	return lease, err
+	if lease.TTL = ttls[0]; lease.TTL == 0 {
+		return protocol.Lease{}, rpctypes.ErrGRPCLeaseNotFound
+	}
+	return lease, nil
 }
 
-// Renew returns the number of seconds from the start of the call for which the lease now lasts, or 0 if it has ended.
-func (g *Gateway) Renew(ctx context.Context, leaseID int64) (int64, error) {
-	var ttl int64
-	err := g.repeatAttempt(ctx, func(epoch protocol.Epoch, primary Cluster) error {
-		ttls, err := primary.Renew(ctx, []int64{leaseID})
+// Renew returns for each lease the seconds from the start of the call for which it now lasts, or 0 if it has ended.
+func (g *Gateway) Renew(ctx context.Context, leaseIDs []int64) ([]int64, error) {
+	var ttls []int64
+	err := g.repeatAttempt(ctx, func(epoch protocol.Epoch, primary Cluster) (err error) {
+		ttls, err = primary.Renew(ctx, leaseIDs)
+		standbyTTLs, anchorTTLs := ttls, ttls
 		if err == nil && epoch.IsSync() {
-			primaryTTL := ttls[0]
-			ttls, err = g.Clusters[epoch.Primary.GetOther()].Renew(ctx, []int64{leaseID})
-			ttls = append(ttls, primaryTTL)
+			standbyTTLs, err = g.Clusters[epoch.Primary.GetOther()].Renew(ctx, leaseIDs)
 		}
-		if err != nil {
+		if err == nil && epoch.RequiresAnchors() {
+			anchorTTLs, err = readAnchors(ctx, primary, leaseIDs)
+		}
+		if err != nil || g.confirmResult(ctx, epoch, nil) != nil {
 			return errRetry
 		}
-		state, err := g.confirmEpoch(ctx, epoch, leaseID)
-		if err != nil {
-			return err
-		}
-		ttl = min(state.AnchorTTL, ttls[0], ttls[len(ttls)-1])
-		if ttl == 0 && state.AnchorTTL != 0 {
-			return errRetry // The standby lacks the lease: the mirror is behind, or a detach will follow.
+		for index, anchorTTL := range anchorTTLs {
+			ttls[index] = min(anchorTTL, ttls[index], standbyTTLs[index])
+			if ttls[index] == 0 && anchorTTL != 0 {
+				return errRetry // The standby lacks the lease: the mirror is behind, or a detach will follow.
+			}
 		}
 		return nil
 	})
-	return ttl, err
+	return ttls, err
+}
+
+func readAnchors(ctx context.Context, cluster Cluster, leaseIDs []int64) (ttls []int64, err error) {
+	for chunk := range slices.Chunk(leaseIDs, protocol.MaxAnchorCount) {
+		response, err := cluster.Txn(ctx, protocol.NewAnchorsRequest(chunk))
+		if err != nil {
+			return nil, err
+		}
+		chunkTTLs, err := protocol.ParseAnchors(response)
+		if err != nil {
+			return nil, err
+		}
+		ttls = append(ttls, chunkTTLs...)
+	}
+	return ttls, nil
+}
+
+// checkLease reports whether the lease exists in epoch, once that may be released. Its only error is errRetry.
+func (g *Gateway) checkLease(ctx context.Context, epoch protocol.Epoch, leaseID int64) (exists bool, err error) {
+	if epoch.RequiresAnchors() {
+		state, err := g.confirmEpoch(ctx, epoch, leaseID)
+		return state.AnchorTTL != 0, err
+	}
+	lease, err := g.Clusters[epoch.Primary].InspectLease(ctx, leaseID, false)
+	if err != nil {
+		return false, errRetry
+	}
+	return lease.GrantedTTL != 0, g.confirmResult(ctx, epoch, nil)
 }
 
 // Revoke ends a lease. etcd cannot fence that, so one that arrives after a handover is a stray revision.
@@ -80,18 +119,58 @@ func (g *Gateway) Revoke(ctx context.Context, leaseID int64) error {
 		if epoch.Mode == protocol.ModeDraining {
 			return errRetry
 		}
-		state, err := g.confirmEpoch(ctx, epoch, leaseID)
+		exists, err := g.checkLease(ctx, epoch, leaseID)
 		switch {
 		case err != nil:
 			return err
-		case state.AnchorTTL == 0 && hasExisted:
+		case !exists && hasExisted:
 			return nil
-		case state.AnchorTTL == 0:
+		case !exists:
 			return rpctypes.ErrGRPCLeaseNotFound
-		case g.getEpoch() == epoch:
-			hasExisted = true
-			_ = primary.Revoke(ctx, leaseID) // The next attempt reads the outcome from the anchor.
+		case g.GetEpoch() != epoch:
+			return errRetry
 		}
-		return errRetry
+		hasExisted = true
+		if primary.Revoke(ctx, leaseID) != nil {
+			return errRetry // The next attempt reads the outcome.
+		}
+		return g.confirmResult(ctx, epoch, nil)
 	})
+}
+
+// InspectLease answers with GrantedTTL 0 if the lease has ended.
+func (g *Gateway) InspectLease(ctx context.Context, leaseID int64, withKeys bool) (*pb.LeaseTimeToLiveResponse, error) {
+	var lease *pb.LeaseTimeToLiveResponse
+	err := g.repeatAttempt(ctx, func(epoch protocol.Epoch, primary Cluster) (err error) {
+		if lease, err = primary.InspectLease(ctx, leaseID, withKeys); err != nil {
+			return g.confirmResult(ctx, epoch, err)
+		}
+		exists, err := g.checkLease(ctx, epoch, leaseID)
+		if !exists {
+			lease = &pb.LeaseTimeToLiveResponse{}
+		}
+		lease.Keys = slices.DeleteFunc(lease.Keys, protocol.IsReserved)
+		return err
+	})
+	return lease, err
+}
+
+// ListLeaseIDs returns the leases that exist.
+func (g *Gateway) ListLeaseIDs(ctx context.Context) ([]int64, error) {
+	var leaseIDs []int64
+	err := g.repeatAttempt(ctx, func(epoch protocol.Epoch, primary Cluster) (err error) {
+		if !epoch.RequiresAnchors() {
+			leaseIDs, err = primary.ListLeaseIDs(ctx)
+			return g.confirmResult(ctx, epoch, err)
+		}
+		leases, err := g.listLeases(ctx, epoch.Primary)
+		leaseIDs = nil
+		for _, lease := range leases {
+			if lease.TTL != 0 {
+				leaseIDs = append(leaseIDs, lease.ID)
+			}
+		}
+		return g.confirmResult(ctx, epoch, err)
+	})
+	return leaseIDs, err
 }

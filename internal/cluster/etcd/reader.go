@@ -2,13 +2,13 @@ package etcd
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/semaphore"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
@@ -23,86 +23,118 @@ const (
 	// maxResponseCount and maxQueuedBytes bound the watch responses that wait for Read. A larger one waits alone.
 	maxResponseCount = 1024
 	maxQueuedBytes   = 16 << 20
-	// probeInterval separates two reads that tell an idle member from one that has stopped.
-	probeInterval = 250 * time.Millisecond
 )
 
 type queuedResponse struct {
 	revisions []protocol.Revision
 	size      int64
+	// isLive means that the response and the one before it had the member's current revision.
+	isLive bool
 }
+
+// CompactedError ends a Reader. It matches rpctypes.ErrGRPCCompacted.
+type CompactedError struct {
+	// FirstRevision is the lowest that may still be readable.
+	FirstRevision int64
+}
+
+func (e CompactedError) Error() string {
+	return fmt.Sprintf("the history before revision %d is not available: %v", e.FirstRevision, e.Unwrap())
+}
+
+func (e CompactedError) Unwrap() error { return rpctypes.ErrGRPCCompacted }
 
 // watchReader reads one member's history with watches.
 type watchReader struct {
-	member *grpc.ClientConn
-	// recordResult is that of Client.selectMember.
-	recordResult func(error)
-	cancel       context.CancelFunc
+	member *member
+	// isForClients is true after OpenWatch.
+	isForClients bool
+	// mayOmitDeletes is true if a lagging watch may silently omit the deletes of the last compaction's revision.
+	mayOmitDeletes bool
+	// ctx ends when the member fails, or with endCall.
+	ctx     context.Context
+	endCall func()
 	// responses is closed once err is set.
-	responses   chan queuedResponse
-	err         error
-	freeBytes   *semaphore.Weighted
-	contactTime time.Time
+	responses chan queuedResponse
+	err       error
+	freeBytes *semaphore.Weighted
 }
 
 // OpenReader implements Cluster.
 func (c *Client) OpenReader(ctx context.Context, after int64) Reader {
-	reader := &watchReader{responses: make(chan queuedResponse, maxResponseCount),
+	return c.openReader(ctx, after, false)
+}
+
+// OpenWatch implements Cluster.
+func (c *Client) OpenWatch(ctx context.Context, after int64) Reader {
+	return c.openReader(ctx, after, true)
+}
+
+func (c *Client) openReader(ctx context.Context, after int64, isForClients bool) Reader {
+	reader := &watchReader{responses: make(chan queuedResponse, maxResponseCount), isForClients: isForClients,
 		freeBytes: semaphore.NewWeighted(maxQueuedBytes)}
-	reader.member, reader.recordResult = c.selectMember()
-	ctx, reader.cancel = context.WithCancel(ctx)
+	reader.ctx, reader.member, reader.endCall, reader.err = c.beginCall(ctx)
+	if reader.err == nil {
+		c.mutex.Lock()
+		reader.mayOmitDeletes = !isForClients || hasCompactionBug(reader.member.status.Version)
+		c.mutex.Unlock()
+	}
 	go func() {
 		defer close(reader.responses)
 		for reader.err == nil {
-			after, reader.err = reader.readRound(ctx, after)
+			after, reader.err = reader.readRound(reader.ctx, after)
 		}
 	}()
 	return reader
 }
 
+// hasCompactionBug reports whether version precedes 3.4.34 or 3.5.16. An unknown one has the bug.
+func hasCompactionBug(version string) bool {
+	var minor, patch int
+	_, err := fmt.Sscanf(version, "3.%d.%d", &minor, &patch)
+	return err != nil || minor < 4 || minor == 4 && patch < 34 || minor == 5 && patch < 16
+}
+
 func (r *watchReader) Close() {
-	r.cancel()
+	if r.endCall != nil {
+		r.endCall()
+	}
 	for range r.responses {
 		// The goroutine closes the channel when it ends.
 	}
 }
 
-func (r *watchReader) Read(ctx context.Context, timeout time.Duration) ([]protocol.Revision, error) {
-	revisions, err := r.takeQueued(timeout)
-	switch {
-	case len(revisions) > 0:
-		// Before 3.4.34 and 3.5.16, a lagging watch silently omits the deletes of the revision of the last compaction.
-		_, err = r.readHead(ctx, revisions[0].Number-1)
-	case err == nil && time.Since(r.contactTime) < probeInterval:
-		return nil, nil
-	case err == nil:
-		_, err = r.readHead(ctx, 0)
+func (r *watchReader) Read(_ context.Context, timeout time.Duration) ([]protocol.Revision, error) {
+	taken, err := r.takeQueued(timeout)
+	if len(taken.revisions) > 0 && r.mayOmitDeletes && (!taken.isLive || !r.isForClients) {
+		first := taken.revisions[0].Number
+		if _, err = r.readHead(r.ctx, first-1); errors.Is(err, rpctypes.ErrGRPCCompacted) {
+			err = CompactedError{FirstRevision: first + 1}
+		}
 	}
-	r.recordResult(err)
-	r.contactTime = time.Now()
 	if err != nil {
 		return nil, err
 	}
-	return revisions, nil
+	return taken.revisions, nil
 }
 
 // takeQueued waits for one response, and adds those that are queued behind it.
-func (r *watchReader) takeQueued(timeout time.Duration) ([]protocol.Revision, error) {
-	var taken queuedResponse
+func (r *watchReader) takeQueued(timeout time.Duration) (taken queuedResponse, err error) {
 	select {
 	case <-time.After(timeout):
-		return nil, nil
+		return taken, nil
 	case taken = <-r.responses:
 	}
 	if taken.revisions == nil {
-		return nil, r.err
+		return taken, r.err
 	}
 	for range len(r.responses) {
 		next := <-r.responses
-		taken = queuedResponse{append(taken.revisions, next.revisions...), taken.size + next.size}
+		taken = queuedResponse{append(taken.revisions, next.revisions...), taken.size + next.size,
+			taken.isLive && next.isLive}
 	}
 	r.freeBytes.Release(taken.size)
-	return taken.revisions, nil
+	return taken, nil
 }
 
 // readHead returns the member's revision. It fails if the revision readable has been compacted.
@@ -133,7 +165,7 @@ func (r *watchReader) readRound(ctx context.Context, after int64) (int64, error)
 	}
 	for index, stream := range streams {
 		isLast, end := index == len(streams)-1, after+catchUpRevisionCount
-		for isLast || after < end {
+		for isSynced := false; isLast || after < end; {
 			response, err := stream.Recv()
 			if err != nil {
 				return after, err
@@ -152,8 +184,9 @@ func (r *watchReader) readRound(ctx context.Context, after int64) (int64, error)
 			if err := r.freeBytes.Acquire(ctx, size); err != nil {
 				return after, err
 			}
-			r.responses <- queuedResponse{revisions, size}
+			r.responses <- queuedResponse{revisions, size, isSynced && revisions[0].Number == response.Header.Revision}
 			after += int64(len(revisions))
+			isSynced = after == response.Header.Revision
 			if isLast && response.Header.Revision-after > catchUpRevisionCount {
 				return after, nil
 			}
@@ -167,14 +200,14 @@ func (r *watchReader) openWatch(ctx context.Context, start int64) (pb.Watch_Watc
 	if err != nil {
 		return nil, err
 	}
-	create := &pb.WatchCreateRequest{Key: []byte{0}, RangeEnd: []byte{0}, StartRevision: start}
+	create := &pb.WatchCreateRequest{Key: []byte{0}, RangeEnd: []byte{0}, StartRevision: start, PrevKv: r.isForClients}
 	return stream, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
 }
 
 // splitRevisions groups the events of response, which must continue without a gap after the given revision.
 func splitRevisions(response *pb.WatchResponse, after int64) ([]protocol.Revision, error) {
 	if response.CompactRevision != 0 {
-		return nil, rpctypes.ErrGRPCCompacted
+		return nil, CompactedError{FirstRevision: response.CompactRevision}
 	}
 	if response.Canceled {
 		return nil, fmt.Errorf("etcd cancelled the watch after revision %d: %q", after, response.CancelReason)
@@ -185,7 +218,8 @@ func splitRevisions(response *pb.WatchResponse, after int64) ([]protocol.Revisio
 		if number := event.Kv.ModRevision; number == last+1 {
 			revisions = append(revisions, protocol.Revision{Number: number})
 		} else if number != last || len(revisions) == 0 {
-			return nil, fmt.Errorf("the watch went from revision %d to %d: %w", last, number, rpctypes.ErrGRPCCompacted)
+			return nil, fmt.Errorf("the watch went from revision %d to %d: %w", last, number,
+				CompactedError{FirstRevision: number})
 		}
 		current := &revisions[len(revisions)-1]
 		current.Events = append(current.Events, event)

@@ -25,6 +25,11 @@ const (
 	TransitionDetach
 	// TransitionTakeover makes either cluster the primary, without the other.
 	TransitionTakeover
+	// TransitionUnlink enters ModeStandalone in the same tenure, after an adoption or before a retire.
+	TransitionUnlink
+	// TransitionRetire enters ModeTransparent, and TransitionAdopt leaves it.
+	TransitionRetire
+	TransitionAdopt
 )
 
 // ErrRefused means that a transition does not fit the logged decision or the observed state.
@@ -42,7 +47,7 @@ type Decision struct {
 
 // NewDecision returns the first decision of a migration. number must exceed the epochs of any earlier one.
 func NewDecision(number uint64) Decision {
-	return Decision{Epoch: Epoch{Number: number, Tenure: number, Link: number}}
+	return Decision{Epoch: Epoch{Number: number, Mode: ModeAdopting, Tenure: number, Link: number}}
 }
 
 // Advance returns the decision after d, given a state of its primary. base is the snapshot's revision for
@@ -59,7 +64,13 @@ func (d Decision) Advance(transition Transition, primary State, base int64) (Dec
 	// A seed and a follow write the cursor, so no later transition of their link may overtake them.
 	hasLink := d.Epoch.Mode >= ModeAsync && (d.Transition != TransitionFollow || primary.Epoch == d.Epoch)
 	switch {
-	case transition == TransitionSeed:
+	case transition == TransitionAdopt && d.Epoch.Mode == ModeTransparent:
+		epoch.Mode = ModeAdopting
+	case transition == TransitionUnlink && d.Epoch.Mode != ModeTransparent && !d.Epoch.IsSync():
+		epoch.Mode, epoch.Link, epoch.Base = ModeStandalone, epoch.Number, 0
+	case transition == TransitionRetire && d.Epoch.Mode == ModeStandalone && primary.Epoch == d.Epoch:
+		epoch.Mode = ModeTransparent
+	case transition == TransitionSeed && d.Epoch.RequiresAnchors():
 		epoch.Mode, epoch.Link, epoch.Base, next.IsStandbyReady = ModeSeeding, epoch.Number, 0, false
 	case transition == TransitionFollow && d.Epoch.Mode == ModeSeeding && primary.Epoch == d.Epoch:
 		epoch.Mode, epoch.Base = ModeAsync, base
@@ -84,7 +95,7 @@ func (d Decision) TakeOver(side Side) (Decision, error) {
 		return d, fmt.Errorf("%w: the standby of epoch %d may lack released writes", ErrRefused, d.Epoch.Number)
 	}
 	next := NewDecision(d.Epoch.Number + 1)
-	next.Transition, next.Epoch.Primary = TransitionTakeover, side
+	next.Transition, next.Epoch.Primary, next.Epoch.Mode = TransitionTakeover, side, ModeStandalone
 	return next, nil
 }
 
@@ -116,7 +127,7 @@ func (d Decision) NewRequest() (Side, *pb.TxnRequest) {
 		request.Success = append(request.Success, startCursor)
 	case TransitionHandover:
 		executor, request.Success = executor.GetOther(), append(request.Success, startCursor)
-	case TransitionFollow, TransitionTakeover:
+	case TransitionUnlink, TransitionFollow, TransitionTakeover:
 		// Without a cursor, a primary accepts no replay and confirms nothing for the other cluster.
 		request.Success = append(request.Success, newDelete(cursorKey, ""))
 	}

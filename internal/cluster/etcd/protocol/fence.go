@@ -58,17 +58,36 @@ func IsReadOnly(request *pb.TxnRequest) bool {
 	return !slices.ContainsFunc(request.Success, isWrite) && !slices.ContainsFunc(request.Failure, isWrite)
 }
 
-// Wrap returns a transaction that executes request only in epoch, and otherwise has not succeeded.
-// It needs two more operations than request under etcd's --max-txn-ops.
+// Wrap returns a transaction that executes request only in epoch. In another epoch it has not succeeded, or fails
+// because a lease is not found. It needs two more operations than request under etcd's --max-txn-ops.
 func Wrap(epoch Epoch, request *pb.TxnRequest) *pb.TxnRequest {
-	return addFence(epoch, requireAnchors(request))
+	if epoch.RequiresAnchors() {
+		request = requireAnchors(request)
+	}
+	fenced := addFence(epoch, request)
+	if hasPut(request) {
+		// etcd's space quota counts only the puts of the outermost transaction. This one can never be applied.
+		fenced.Failure = failingBranch
+	}
+	return fenced
+}
+
+// failingBranch is shared, and never modified.
+var failingBranch = []*pb.RequestOp{newPut(ReservedStart, nil, AbsentLeaseID)}
+
+func hasPut(request *pb.TxnRequest) bool {
+	isPut := func(operation *pb.RequestOp) bool {
+		return operation.GetRequestPut() != nil || operation.GetRequestTxn() != nil && hasPut(operation.GetRequestTxn())
+	}
+	return slices.ContainsFunc(request.Success, isPut) || slices.ContainsFunc(request.Failure, isPut)
 }
 
 func addFence(epoch Epoch, request *pb.TxnRequest) *pb.TxnRequest {
-	return &pb.TxnRequest{
-		Compare: []*pb.Compare{compareValue(epochKey, pb.Compare_EQUAL, epoch)},
-		Success: []*pb.RequestOp{newNested(request)},
+	fence := compareValue(epochKey, pb.Compare_EQUAL, epoch)
+	if epoch.Number == 0 {
+		fence = compareModRevision(epochKey, pb.Compare_EQUAL, 0)
 	}
+	return &pb.TxnRequest{Compare: []*pb.Compare{fence}, Success: []*pb.RequestOp{newNested(request)}}
 }
 
 // requireAnchors makes each put with a lease fail the whole transaction if that lease has no anchor.
@@ -83,7 +102,7 @@ func requireAnchors(request *pb.TxnRequest) *pb.TxnRequest {
 				failing := newPut(string(put.Key), nil, AbsentLeaseID)
 				failing.GetRequestPut().IgnoreValue = put.IgnoreValue
 				operations[index] = newNested(&pb.TxnRequest{
-					Compare: []*pb.Compare{compareModRevision(getAnchorKey(put.Lease), pb.Compare_GREATER, 0)},
+					Compare: []*pb.Compare{compareValue(getAnchorKey(put.Lease), pb.Compare_GREATER, int64(0))},
 					Success: []*pb.RequestOp{operation},
 					Failure: []*pb.RequestOp{failing},
 				})

@@ -12,7 +12,7 @@ import (
 
 // An anchor is a reserved key that is attached to a lease and holds its TTL. A lease exists for clients exactly while
 // its anchor does, so its grant and its end are ordinary revisions. A lease without an anchor has no keys, and expires
-// without a revision.
+// without a revision. An anchor with TTL 0 is a tombstone: its lease has ended, and cannot be anchored.
 const (
 	anchorPrefix = ReservedStart + "lease/"
 	anchorEnd    = ReservedStart + "lease0"
@@ -36,6 +36,49 @@ func NewAnchorRequest(epoch Epoch, lease Lease) *pb.TxnRequest {
 		Compare: []*pb.Compare{compareModRevision(key, pb.Compare_EQUAL, 0)},
 		Success: []*pb.RequestOp{newPut(key, encodeValue(lease.TTL), lease.ID)},
 	})
+}
+
+// MaxAnchorCount is the most leases in one request. etcd's default limit is 128 operations.
+const MaxAnchorCount = 100
+
+// NewAdoptionRequest returns the fenced write that anchors leases. It fails if one of them has ended.
+func NewAdoptionRequest(epoch Epoch, leases []Lease) *pb.TxnRequest {
+	request := &pb.TxnRequest{}
+	for _, lease := range leases {
+		request.Success = append(request.Success, newPut(getAnchorKey(lease.ID), encodeValue(lease.TTL), lease.ID))
+	}
+	return addFence(epoch, request)
+}
+
+// NewAnchorDeletionRequest returns the fenced write that deletes the anchors of leases.
+func NewAnchorDeletionRequest(epoch Epoch, leases []Lease) *pb.TxnRequest {
+	request := &pb.TxnRequest{}
+	for _, lease := range leases {
+		request.Success = append(request.Success, newDelete(getAnchorKey(lease.ID), ""))
+	}
+	return addFence(epoch, request)
+}
+
+// NewAnchorsRequest returns the read that ParseAnchors decodes.
+func NewAnchorsRequest(leaseIDs []int64) *pb.TxnRequest {
+	request := &pb.TxnRequest{}
+	for _, leaseID := range leaseIDs {
+		request.Success = append(request.Success, newRange(getAnchorKey(leaseID), ""))
+	}
+	return request
+}
+
+// ParseAnchors returns the TTL in each anchor that NewAnchorsRequest named, or 0 for one that is absent.
+func ParseAnchors(response *pb.TxnResponse) ([]int64, error) {
+	ttls := make([]int64, len(response.Responses))
+	for index, result := range response.Responses {
+		for _, pair := range result.GetResponseRange().Kvs {
+			if err := decodeValue(pair.Key, pair.Value, &ttls[index]); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return ttls, nil
 }
 
 // NewLeasesRequest returns the read that ParseLeases decodes.

@@ -37,5 +37,5 @@ func CheckRelease(epoch Epoch, revision int64, state State) Verdict {
 // standby is ignored without a link.
 func CanCompact(epoch Epoch, revision int64, standby State) bool {
 	position, found := standby.GetPosition(epoch)
-	return epoch.Mode == ModeStandalone || found && revision <= position
+	return !epoch.HasLink() || found && revision <= position
 }

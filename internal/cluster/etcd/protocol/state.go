@@ -41,8 +41,12 @@ type Mode uint8
 
 // The modes.
 const (
-	// ModeStandalone has no standby.
-	ModeStandalone Mode = iota
+	// ModeTransparent uses no anchor, so clients may bypass the gateways. A source without an epoch key is in it.
+	ModeTransparent Mode = iota
+	// ModeAdopting anchors new leases, and still serves those without an anchor.
+	ModeAdopting
+	// ModeStandalone has no standby. In it and in the following modes, every lease has an anchor.
+	ModeStandalone
 	// ModeSeeding waits for a snapshot to be taken and restored.
 	ModeSeeding
 	ModeAsync
@@ -68,6 +72,12 @@ type Epoch struct {
 
 // IsSync reports whether results wait for the standby.
 func (e Epoch) IsSync() bool { return e.Mode >= ModeSync }
+
+// RequiresAnchors reports whether a lease without an anchor has ended.
+func (e Epoch) RequiresAnchors() bool { return e.Mode >= ModeStandalone }
+
+// HasLink reports whether a standby follows the primary, or is being seeded.
+func (e Epoch) HasLink() bool { return e.Mode >= ModeSeeding }
 
 // Cursor is the value of the cursor key, which the mirror does not copy.
 type Cursor struct {

@@ -1,0 +1,68 @@
+package etcd
+
+import (
+	"context"
+	"sync"
+)
+
+// Batcher merges concurrent calls into executions. A call's execution starts after the call does.
+type Batcher[Item, Result any] struct {
+	execute func([]Item) (Result, error)
+
+	mutex sync.Mutex
+	// next has not started, and is nil if no call waits for one.
+	next            *batch[Item, Result]
+	freeWorkerCount int
+}
+
+type batch[Item, Result any] struct {
+	items []Item
+	// done is closed once result and err are set.
+	done   chan struct{}
+	result Result
+	err    error
+}
+
+// NewBatcher returns a Batcher with at most workerCount concurrent calls of execute, which must have a timeout.
+func NewBatcher[Item, Result any](workerCount int, execute func([]Item) (Result, error)) *Batcher[Item, Result] {
+	return &Batcher[Item, Result]{execute: execute, freeWorkerCount: workerCount}
+}
+
+// Submit returns the shared result of the execution that had items, and the index of the first of them in its input.
+func (b *Batcher[Item, Result]) Submit(ctx context.Context, items ...Item) (result Result, index int, err error) {
+	b.mutex.Lock()
+	if b.next == nil {
+		b.next = &batch[Item, Result]{done: make(chan struct{})}
+		if b.freeWorkerCount > 0 {
+			b.freeWorkerCount--
+			go b.runWorker()
+		}
+	}
+	joined, index := b.next, len(b.next.items)
+	joined.items = append(joined.items, items...)
+	b.mutex.Unlock()
+	select {
+	case <-joined.done:
+		return joined.result, index, joined.err
+	case <-ctx.Done():
+		return result, 0, ctx.Err()
+	}
+}
+
+func (b *Batcher[Item, Result]) runWorker() {
+	for taken := b.takeBatch(); taken != nil; taken = b.takeBatch() {
+		taken.result, taken.err = b.execute(taken.items)
+		close(taken.done)
+	}
+}
+
+// takeBatch frees the worker if it returns nil.
+func (b *Batcher[Item, Result]) takeBatch() *batch[Item, Result] {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	taken := b.next
+	if b.next = nil; taken == nil {
+		b.freeWorkerCount++
+	}
+	return taken
+}

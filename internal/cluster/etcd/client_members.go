@@ -1,0 +1,227 @@
+package etcd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+
+	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+)
+
+// See journal/etcd-gateway-timeouts.md.
+const (
+	// probeInterval separates two linearizable reads on each member.
+	probeInterval = 100 * time.Millisecond
+	// A member whose probe has taken stallTimeout gets no new call.
+	stallTimeout = 300 * time.Millisecond
+	// abandonDelay lets the answers that are already on their way arrive, before a member's calls are cancelled.
+	abandonDelay = 200 * time.Millisecond
+	// statusInterval separates two reads of a member's status in one term.
+	statusInterval = 5 * time.Second
+)
+
+// member is one etcd process. memberSet.mutex guards its fields.
+type member struct {
+	*grpc.ClientConn
+	address string
+	// isProbed is true once a probe has ended, and isHealthy if the last one succeeded.
+	isProbed, isHealthy bool
+	// probeStart is zero between two probes.
+	probeStart time.Time
+	// status is nil before the first successful probe.
+	status *pb.StatusResponse
+	// probeErr is the result of the last probe.
+	probeErr error
+	// callContext is that of the calls since the last abandonCalls.
+	callContext context.Context
+	cancelCalls context.CancelFunc
+}
+
+// readHeader is a linearizable read.
+func (m *member) readHeader(ctx context.Context) (*pb.ResponseHeader, error) {
+	response, err := pb.NewKVClient(m).Range(ctx, &pb.RangeRequest{Key: []byte(protocol.ReservedStart)})
+	return response.GetHeader(), err
+}
+
+func (m *member) isStalled(now time.Time) bool {
+	return !m.probeStart.IsZero() && now.Sub(m.probeStart) >= stallTimeout
+}
+
+func (m *member) isUsable(now time.Time) bool { return m.isHealthy && !m.isStalled(now) }
+
+func (m *member) abandonCalls() {
+	time.AfterFunc(abandonDelay, m.cancelCalls)
+	m.callContext, m.cancelCalls = context.WithCancel(context.Background())
+}
+
+// markFailed keeps calls from the member until a probe succeeds.
+func (m *member) markFailed() {
+	if m.isHealthy {
+		m.isHealthy = false
+		m.abandonCalls()
+	}
+}
+
+// memberSet selects members by their probes. It cancels a call only if another would do better: a cluster that is
+// merely slow keeps its calls, because a cancelled write has an unknown outcome.
+type memberSet struct {
+	members    []*member
+	stopProbes context.CancelFunc
+	probers    sync.WaitGroup
+
+	mutex sync.Mutex
+	// probed is closed and replaced after each probe.
+	probed chan struct{}
+}
+
+func newMemberSet(addresses []string, options []grpc.DialOption) (*memberSet, error) {
+	if len(addresses) == 0 {
+		return nil, errors.New("an etcd cluster needs at least one address")
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &memberSet{stopProbes: cancel, probed: make(chan struct{})}
+	for _, address := range addresses {
+		// The dialer resolves a name for each connection, so a member may move.
+		connection, err := grpc.NewClient("passthrough:///"+address, options...)
+		if err != nil {
+			s.Close()
+			return nil, err
+		}
+		added := &member{ClientConn: connection, address: address}
+		added.callContext, added.cancelCalls = context.WithCancel(context.Background())
+		s.members = append(s.members, added)
+	}
+	for _, probed := range s.members {
+		s.probers.Go(func() { s.runProbes(ctx, probed) })
+	}
+	return s, nil
+}
+
+// Close ends all connections.
+func (s *memberSet) Close() {
+	s.stopProbes()
+	s.probers.Wait()
+	for _, closed := range s.members {
+		closed.Close()
+	}
+}
+
+func (s *memberSet) runProbes(ctx context.Context, probed *member) {
+	var status *pb.StatusResponse
+	var statusTime time.Time
+	for isRunning := true; isRunning; isRunning = wakeup.Sleep(ctx, probeInterval) {
+		start := time.Now()
+		s.mutex.Lock()
+		probed.probeStart = start
+		s.mutex.Unlock()
+		probeContext, cancel := context.WithTimeout(ctx, callTimeout)
+		header, err := probed.readHeader(probeContext)
+		if err == nil && (header.RaftTerm != status.GetHeader().GetRaftTerm() || start.Sub(statusTime) > statusInterval) {
+			status, err = pb.NewMaintenanceClient(probed).Status(probeContext, &pb.StatusRequest{})
+			statusTime = start
+		}
+		cancel()
+		if err != nil {
+			status = nil
+		}
+		s.recordProbe(probed, status, err)
+	}
+}
+
+func (s *memberSet) recordProbe(probed *member, status *pb.StatusResponse, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	start := probed.probeStart
+	probed.probeStart, probed.isProbed, probed.probeErr = time.Time{}, true, err
+	close(s.probed)
+	s.probed = make(chan struct{})
+	if err != nil {
+		probed.markFailed()
+		return
+	}
+	if probed.isHealthy && status.Header.RaftTerm != probed.status.Header.RaftTerm {
+		// etcd answers a proposal that an election has dropped only after 7 s.
+		probed.abandonCalls()
+	}
+	probed.isHealthy, probed.status = true, status
+	for _, other := range s.members {
+		if other.isStalled(start) {
+			other.markFailed()
+		}
+	}
+}
+
+// AbandonStalledCalls cancels the calls on members that do not answer, for a caller that can do without the cluster.
+func (s *memberSet) AbandonStalledCalls() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, candidate := range s.members {
+		if candidate.isStalled(time.Now()) {
+			candidate.markFailed()
+		}
+	}
+}
+
+// GetStatus returns a recent status of the member that would get a call now, or nil if there is none.
+func (s *memberSet) GetStatus() *pb.StatusResponse {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if selected := s.selectMember(); selected != nil {
+		return selected.status
+	}
+	return nil
+}
+
+// GetProbeErrors returns the errors of the members whose last probe failed.
+func (s *memberSet) GetProbeErrors() (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, candidate := range s.members {
+		if candidate.probeErr != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", candidate.address, candidate.probeErr))
+		}
+	}
+	return err
+}
+
+// selectMember prefers the leader, to which a follower would forward each write and renewal. It needs s.mutex.
+func (s *memberSet) selectMember() (selected *member) {
+	now := time.Now()
+	for _, candidate := range s.members {
+		if candidate.isUsable(now) && (selected == nil || candidate.status.Leader == candidate.status.Header.MemberId) {
+			selected = candidate
+		}
+	}
+	return selected
+}
+
+// beginCall returns a member, and the context of a call to it, which endCall cancels. It fails with ErrNotSent if no
+// member becomes usable within stallTimeout.
+func (s *memberSet) beginCall(ctx context.Context) (_ context.Context, _ *member, endCall func(), err error) {
+	for start := time.Now(); ; {
+		s.mutex.Lock()
+		selected, probed := s.selectMember(), s.probed
+		if selected != nil {
+			callContext, cancel := context.WithCancel(ctx)
+			stop := context.AfterFunc(selected.callContext, cancel)
+			s.mutex.Unlock()
+			return callContext, selected, func() { stop(); cancel() }, nil
+		}
+		timeout := stallTimeout
+		for _, candidate := range s.members {
+			if !candidate.isProbed {
+				timeout = callTimeout // The first probe includes the connection's handshakes.
+			}
+		}
+		s.mutex.Unlock()
+		if timeout -= time.Since(start); timeout <= 0 || wakeup.WaitForSignal(ctx, probed, timeout) != nil {
+			return nil, nil, nil, ErrNotSent
+		}
+	}
+}
