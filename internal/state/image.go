@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/zorvanne/cutover/internal/replication"
@@ -117,11 +118,7 @@ func (i *Image) ReadChunk(cursor replication.SeedCursor) (*replication.SeedChunk
 		chunk.Replies = i.replies.GetReplyPage(offset, replication.ReplyPageBytes)
 		recordCount, sectionDone = len(chunk.Replies), len(chunk.Replies) == 0
 	case SectionChanges:
-		// The events are in the history section, so a page of this size usually encodes to less than a chunk.
-		chunk.Changes = i.retained.getPage(i.Local.Acknowledged.Sequence+replication.Sequence(offset), replication.ReplyPageBytes)
-		for index := range chunk.Changes {
-			chunk.Changes[index].Events = nil
-		}
+		chunk.Changes = i.ReadChanges(i.Local.Acknowledged.Sequence+replication.Sequence(offset), i.retained.last)
 		recordCount, sectionDone = len(chunk.Changes), len(chunk.Changes) == 0
 	}
 	if err != nil {
@@ -133,6 +130,21 @@ func (i *Image) ReadChunk(cursor replication.SeedCursor) (*replication.SeedChunk
 	}
 	result.Last = next.Section == sectionEnd
 	return result, nil
+}
+
+// GetRetainedRange returns the first and the last sequence of SectionChanges, or 0 and 0 if that is empty.
+func (i *Image) GetRetainedRange() (first, last replication.Sequence) {
+	return i.retained.first, i.retained.last
+}
+
+// ReadChanges returns the first page of the retained changes in (after, through], as a chunk holds them.
+func (i *Image) ReadChanges(after, through replication.Sequence) []replication.Change {
+	// The events are in the history section, so a page of this size usually encodes to less than a chunk.
+	changes, _ := i.retained.readPage(after, through, replication.ReplyPageBytes)
+	for index := range changes {
+		changes[index].Events = nil
+	}
+	return changes
 }
 
 func getRecordPage[T any](records []T, offset int) []T {
@@ -148,7 +160,8 @@ type Loader struct {
 	keys    *mvcc.Loader
 	digest  replication.Digest
 	nextGap *replication.Gap
-	changes []replication.Change
+	// retainedRevision is that of the last retained change that was added.
+	retainedRevision kv.Revision
 }
 
 // NewLoader starts loading an image whose base chunks are at header.HistoryFloor.
@@ -160,12 +173,15 @@ func NewLoader(name kv.ClusterName, header *replication.Header, local Local) *Lo
 			replies: dedup.NewTable(replication.Position{Sequence: header.WriterHorizonSequence, Revision: header.WriterHorizon}),
 		},
 		keys:   mvcc.NewLoader(header.HistoryFloor, header.Gaps...),
-		digest: header.Digest, nextGap: header.NextGap,
+		digest: header.Digest, nextGap: header.NextGap, retainedRevision: local.Acknowledged.Revision,
 	}
 }
 
 // Add loads the next chunk.
 func (l *Loader) Add(chunk *replication.Chunk) error {
+	if l.machine.keys != nil && len(chunk.Base)+len(chunk.History) > 0 {
+		return errors.New("a chunk of keys or history follows the retained changes")
+	}
 	if len(chunk.Base) > 0 {
 		if err := l.keys.AddBase(chunk.Base); err != nil {
 			return err
@@ -189,32 +205,42 @@ func (l *Loader) Add(chunk *replication.Chunk) error {
 	for index := range chunk.Replies {
 		l.machine.replies.PutReply(&chunk.Replies[index])
 	}
-	l.changes = append(l.changes, chunk.Changes...)
+	return l.addChanges(chunk.Changes)
+}
+
+// addChanges retains changes, which follow all of the history.
+func (l *Loader) addChanges(changes []replication.Change) error {
+	m := l.machine
+	for _, change := range changes {
+		l.finishKeys()
+		if change.Position.Revision > l.retainedRevision && !change.OmitsEvents {
+			var err error
+			if change.Events, _, err = m.keys.ScanHistory(l.retainedRevision, change.Position.Revision, chunkBytes); err != nil {
+				return fmt.Errorf("restore the events of change %d: %w", change.Position.Sequence, err)
+			}
+		}
+		l.retainedRevision = change.Position.Revision
+		m.retained.add(m.condenseChange(&change))
+	}
 	return nil
+}
+
+func (l *Loader) finishKeys() {
+	if l.machine.keys == nil {
+		l.machine.keys = l.keys.Finish()
+	}
 }
 
 // Finish returns the machine, after checking its revision and digest against the header.
 func (l *Loader) Finish() (*Machine, error) {
 	m := l.machine
-	m.keys = l.keys.Finish()
+	l.finishKeys()
 	if m.control.Phase == replication.PhaseReady && (m.keys.GetRevision() != m.position.Revision || m.getDigest() != l.digest) {
 		return nil, fmt.Errorf("image has revision %d and digest %x, but its header says %d and %x",
 			m.keys.GetRevision(), m.getDigest(), m.position.Revision, l.digest)
 	}
 	if l.nextGap != nil {
 		m.keys.AnnounceGap(*l.nextGap)
-	}
-	revision := m.local.Acknowledged.Revision
-	for index := range l.changes {
-		change := &l.changes[index]
-		if change.Position.Revision > revision && !change.OmitsEvents {
-			var err error
-			if change.Events, _, err = m.keys.ScanHistory(revision, change.Position.Revision, chunkBytes); err != nil {
-				return nil, fmt.Errorf("restore the events of change %d: %w", change.Position.Sequence, err)
-			}
-		}
-		revision = change.Position.Revision
-		m.retained.add(m.condenseChange(change))
 	}
 	return m, nil
 }

@@ -95,6 +95,7 @@ type Machine struct {
 	// The rest is not replicated: a restored replica starts without it.
 	pinnedSeed        *Image
 	expiredLeaseCount int64
+	producedBytes     int64
 	// maxLeaseCount, if not 0, lowers MaxLeaseCount in a test.
 	maxLeaseCount int
 }
@@ -163,6 +164,7 @@ func (m *Machine) emit(change *replication.Change) {
 	m.applyEffects(change)
 	m.position = change.Position
 	change.Digest = m.getDigest()
+	m.producedBytes += int64(getChangeSize(change))
 	if !m.control.Link.IsRetaining() {
 		return
 	}

@@ -3,8 +3,6 @@ package state
 import (
 	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/state/dedup"
-	"github.com/zorvanne/cutover/internal/state/mvcc"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -123,82 +121,4 @@ func maxPosition(a, b replication.Position) replication.Position {
 		return a
 	}
 	return b
-}
-
-// changeLog holds consecutive changes. Elements are never overwritten, so a copy
-// of the struct is a snapshot.
-type changeLog struct {
-	changes   []*replication.Change
-	byteCount int64
-}
-
-func (l *changeLog) add(change *replication.Change) {
-	l.changes = append(l.changes, change)
-	l.byteCount += int64(getChangeSize(change))
-}
-
-func (l *changeLog) dropThrough(sequence replication.Sequence) {
-	for len(l.changes) > 0 && l.changes[0].Position.Sequence <= sequence {
-		l.byteCount -= int64(getChangeSize(l.changes[0]))
-		l.changes = l.changes[1:]
-	}
-	if len(l.changes) == 0 {
-		l.changes = nil
-	}
-}
-
-// holdsChange reports whether the log has a change with position and digest.
-func (l *changeLog) holdsChange(position replication.Position, digest replication.Digest) bool {
-	fingerprint, found := l.findFingerprint(position.Sequence)
-	return found && fingerprint == replication.Fingerprint{Position: position, Digest: digest}
-}
-
-func (l *changeLog) findFingerprint(sequence replication.Sequence) (replication.Fingerprint, bool) {
-	if len(l.changes) == 0 || sequence < l.changes[0].Position.Sequence || sequence > l.changes[len(l.changes)-1].Position.Sequence {
-		return replication.Fingerprint{}, false
-	}
-	return l.changes[sequence-l.changes[0].Position.Sequence].GetFingerprint(), true
-}
-
-// getPage returns about maxBytes of the changes that follow after.
-func (l *changeLog) getPage(after replication.Sequence, maxBytes int) []replication.Change {
-	if len(l.changes) == 0 {
-		return nil
-	}
-	first := l.changes[0].Position.Sequence
-	remaining := l.changes[min(max(after, first-1)-(first-1), replication.Sequence(len(l.changes))):]
-	count := 0
-	for ; count < len(remaining) && maxBytes > 0; count++ {
-		change := remaining[count]
-		maxBytes -= getChangeSize(change)
-		// Before feature version 3, OmittedBytes lacks the results.
-		if change.OmittedBytes == 0 && change.Reply != nil && change.Reply.Response != nil {
-			maxBytes -= getResultOverhead(&change.Reply.Response.Result)
-		}
-	}
-	page := make([]replication.Change, count)
-	for i := range page {
-		page[i] = *remaining[i]
-	}
-	return page
-}
-
-func getChangeSize(change *replication.Change) int {
-	const changeOverheadBytes, renewalBytes = 128, 32
-	size := changeOverheadBytes + renewalBytes*len(change.Renewed) + getEventsSize(change.Events) + int(change.OmittedBytes)
-	if change.Operation != nil && change.OmittedBytes == 0 {
-		size += (&kv.Request{Op: *change.Operation}).GetSize()
-	}
-	if change.Reply != nil {
-		size += dedup.GetReplySize(change.Reply)
-	}
-	return size
-}
-
-func getEventsSize(events []kv.Event) int {
-	size := 0
-	for i := range events {
-		size += mvcc.GetEventSize(&events[i])
-	}
-	return size
 }

@@ -20,6 +20,8 @@ type View struct {
 	ExpiredLeaseCount int64
 	LeaseDeferral     lease.Deferral
 	RetainedBytes     int64
+	// ProducedBytes sums what each change that this replica has made would add to RetainedBytes, with or without a link.
+	ProducedBytes int64
 	// DatabaseBytes is the size that Command.MaxDatabaseBytes limits.
 	DatabaseBytes int64
 	// Keys may be ahead of Position: read it only at GetReleased's revision.
@@ -103,7 +105,7 @@ func (m *Machine) GetView(peer PeerState) *View {
 		LeaseClock: m.leases.GetClock(), LeaseCount: m.leases.GetCount(), ExpiredLeaseCount: m.expiredLeaseCount,
 		RetainedBytes: m.retained.byteCount, Keys: m.keys, PinnedSeed: m.pinnedSeed, Peer: peer,
 		LeaseDeferral: m.leases.GetDeferral(), compaction: m.compaction, retained: m.retained,
-		DatabaseBytes: m.keys.GetSize(m.compaction),
+		DatabaseBytes: m.keys.GetSize(m.compaction), ProducedBytes: m.producedBytes,
 	}
 }
 
@@ -253,7 +255,11 @@ func (v *View) ReadChanges(request *replication.ReadChangesRequest, maxBytes int
 		return nil, err
 	}
 	previous, _ := v.retained.findFingerprint(request.After)
-	batch := &replication.ChangeBatch{SeedID: request.SeedID, Changes: v.retained.getPage(request.After, maxBytes), Gated: v.Local.Gated, Previous: previous}
+	changes, err := v.retained.getPage(v.Keys, request.After, maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	batch := &replication.ChangeBatch{SeedID: request.SeedID, Changes: changes, Gated: v.Local.Gated, Previous: previous}
 	if count := len(batch.Changes); count > 0 {
 		if gap := v.Keys.FindUncertainGap(batch.Changes[count-1].Position.Revision); gap.To != 0 {
 			batch.NextGap = new(gap)

@@ -1,8 +1,8 @@
 // Package checkpoint stores images of a cluster's state as chunks on a node's disk.
 //
-// A checkpoint is a base (the keys at one revision), the history since, and the
-// small remaining state. A new checkpoint reuses the base and the history chunks of
-// the previous one, so each value is written once until the base is rewritten.
+// A checkpoint is a base (the keys at one revision), the history since, the leases and replies,
+// and the retained changes. A new checkpoint reuses the previous one's chunks of base, history
+// and changes, so each value is written once until the base is rewritten.
 // That happens in the background, and the first checkpoint after it adopts the new base.
 package checkpoint
 
@@ -38,6 +38,9 @@ type chunkInfo struct {
 	ByteCount int64 `field:"2"`
 	// LastRevision is set for a history chunk.
 	LastRevision kv.Revision `field:"3"`
+	// FirstSequence and LastSequence are set for a chunk of changes, unless release v0.2.0 or an earlier one wrote it.
+	FirstSequence replication.Sequence `field:"4"`
+	LastSequence  replication.Sequence `field:"5"`
 }
 
 func decodeManifest(store *disk.Store, root disk.Root) (*manifest, error) {
@@ -84,6 +87,9 @@ func (w *Writer) Write(ctx context.Context, section uint8, chunk replication.Chu
 	info := chunkInfo{Section: section, ByteCount: int64(len(w.buffer))}
 	if len(chunk.History) > 0 {
 		info.LastRevision = chunk.History[len(chunk.History)-1].KV.ModRevision
+	}
+	if len(chunk.Changes) > 0 {
+		info.FirstSequence, info.LastSequence = chunk.Changes[0].Position.Sequence, chunk.Changes[len(chunk.Changes)-1].Position.Sequence
 	}
 	w.manifest.Chunks, w.chunkIDs = append(w.manifest.Chunks, info), append(w.chunkIDs, id)
 	return info.ByteCount, nil
@@ -157,7 +163,10 @@ func Save(ctx context.Context, store *disk.Store, image *state.Image, candidates
 		floor := writer.manifest.Header.HistoryFloor
 		writer.reuse(previous, previousRoot, func(info chunkInfo) bool { return info.LastRevision > floor })
 		history := replication.SeedCursor{Section: state.SectionHistory, Offset: int64(previous.Header.Position.Revision)}
-		err = writer.writeSections(ctx, image, history, state.SectionChanges)
+		err = writer.writeSections(ctx, image, history, state.SectionReplies)
+	}
+	if err == nil {
+		err = writer.saveChanges(ctx, image, previous, previousRoot)
 	}
 	if err != nil {
 		writer.Release()

@@ -229,15 +229,58 @@ func TestRebaseBudgetFollowsTimeSizeAndGrowth(t *testing.T) {
 func TestCheckpointKeepsChangesThatTheStandbyLacks(t *testing.T) {
 	runOnBothFormats(t, func(f *fixture) {
 		f.writeRandomKeys(50, 100)
-		configuration := replication.Configuration{Epoch: 2, Primary: "source", Mode: replication.ModeAsync}
-		f.apply(state.Command{Control: &replication.Command{Transition: &replication.Transition{Kind: replication.Attach, From: 1, To: configuration}}})
-		f.apply(state.Command{Control: &replication.Command{OpenLink: &replication.SeedCommand{Configuration: configuration, Link: replication.Link{
-			SeedID: 1, Keyspace: 1, RetentionBytes: 1 << 30, Members: []replication.Member{{Name: "source"}, {Name: "target"}},
-		}}}})
+		f.openLink()
 		f.writeRandomKeys(200, 64<<10)
 		f.saveAndCompare()
 		if f.machine.GetView(state.PeerState{}).RetainedBytes < 8<<20 {
 			f.t.Fatal("the retained changes fit in one page, so paging was not tested")
+		}
+	})
+}
+
+func (f *fixture) openLink() {
+	configuration := replication.Configuration{Epoch: 2, Primary: "source", Mode: replication.ModeAsync}
+	f.apply(state.Command{Control: &replication.Command{Transition: &replication.Transition{Kind: replication.Attach, From: 1, To: configuration}}})
+	f.apply(state.Command{Control: &replication.Command{OpenLink: &replication.SeedCommand{Configuration: configuration, Link: replication.Link{
+		SeedID: 1, Keyspace: 1, RetentionBytes: 1 << 30, Members: []replication.Member{{Name: "source"}, {Name: "target"}},
+	}}}})
+}
+
+func TestCheckpointWritesEachRetainedChangeOnceUntilItsChunkIsPartlyAcknowledged(t *testing.T) {
+	runOnBothFormats(t, func(f *fixture) {
+		// saveChanges returns how many changes a new checkpoint has written.
+		saveChanges := func() (writtenCount replication.Sequence) {
+			previous := f.root
+			f.saveAndCompare()
+			saved, err := decodeManifest(f.store, f.root)
+			f.check(err)
+			for index, info := range saved.Chunks {
+				if info.Section == state.SectionChanges && !slices.Contains(previous.Chunks, f.root.Chunks[index]) {
+					writtenCount += info.LastSequence - info.FirstSequence + 1
+				}
+			}
+			return writtenCount
+		}
+		f.openLink()
+		start := f.getView().Position
+		var positions []replication.Position
+		for range 3 {
+			for range 100 {
+				f.writeRandomKeys(1, 16<<10)
+				positions = append(positions, f.getView().Position)
+			}
+			if count := saveChanges(); count != 100 {
+				f.t.Fatalf("a checkpoint after 100 changes wrote %d", count)
+			}
+		}
+		for _, test := range []struct {
+			acknowledged  replication.Position
+			expectedCount replication.Sequence
+		}{{start, 0}, {positions[129], 70}, {positions[199], 0}, {positions[298], 1}, {positions[299], 0}} {
+			f.apply(state.Command{Acknowledge: &replication.Acknowledgement{SeedID: 1, Position: test.acknowledged}})
+			if count := saveChanges(); count != test.expectedCount {
+				f.t.Fatalf("after the acknowledgement of %+v a checkpoint wrote %d changes, expected %d", test.acknowledged, count, test.expectedCount)
+			}
 		}
 	})
 }
