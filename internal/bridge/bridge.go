@@ -13,14 +13,11 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/cluster"
-	"github.com/zorvanne/cutover/internal/flow/headroom"
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
 // idleInterval is how often a task with nothing to do looks at the clusters' status.
 const idleInterval = 25 * time.Millisecond
-
-const pageInterval = headroom.PageInterval
 
 // The fault points of a bridge; see package fault.
 const (
@@ -127,7 +124,7 @@ func isClusterSilent(view cluster.View) bool {
 }
 
 // getExtraPageCount sizes a call so that a link of any latency carries one page per pageInterval.
-func (d *direction) getExtraPageCount() uint8 {
+func (d *direction) getExtraPageCount(pageInterval time.Duration) uint8 {
 	roundTrip := max(d.from.GetRoundTrip(), d.to.GetRoundTrip())
 	return uint8(min(roundTrip/pageInterval, replication.MaxExtraPageCount))
 }

@@ -42,7 +42,7 @@ func (d *direction) mirrorChanges(ctx context.Context, from, to *replication.Sta
 	group.Go(func() error {
 		seedID, after := request.SeedID, request.After
 		for resumedAt := time.Now(); ; {
-			reply, err := d.from.ReadChanges(ctx, &replication.ReadChangesRequest{SeedID: seedID, After: after, ExtraPageCount: d.getExtraPageCount(), Bridge: d.name})
+			reply, err := d.from.ReadChanges(ctx, &replication.ReadChangesRequest{SeedID: seedID, After: after, ExtraPageCount: d.getExtraPageCount(headroom.PageInterval), Bridge: d.name})
 			if err != nil {
 				return err
 			}
@@ -93,7 +93,7 @@ func (d *direction) getBatchInterval(batch *replication.ChangeBatch) time.Durati
 		return 0
 	}
 	backlog := headroom.Backlog{ChangeCount: uint64(from.Position.Sequence - from.Acknowledged.Sequence), Age: from.Lag}
-	return min(replication.GetHeadroom(view.GetFresh()).GetCopyShare(from.DataBytes).StretchInterval(pageInterval), backlog.GetMaxInterval(len(batch.Changes)))
+	return backlog.GetInterval(len(batch.Changes), replication.GetHeadroom(view.GetFresh()).WithSeedLimit().GetCopyShare(from.DataBytes))
 }
 
 type acknowledgement struct {

@@ -141,22 +141,24 @@ func (d *direction) copySeed(ctx context.Context, reader *seedReader, index int)
 func (d *direction) newSeedReader(seedID replication.SeedID) *seedReader {
 	return &seedReader{
 		seedID: seedID, durations: pageDurations{}, getExtraPageCount: d.getExtraPageCount,
-		listSources: func(rotation int) []seedSource { return d.getSeedSources(seedID, rotation) },
+		listSources: func(rotation int, chunkCount uint64) []seedSource {
+			return d.getSeedSources(seedID, rotation, chunkCount)
+		},
 		readSeed: func(ctx context.Context, index int, request *replication.ReadSeedRequest) (*replication.SeedChunk, error) {
 			return d.from.GetNode(index).ReadSeed(ctx, request)
 		},
 	}
 }
 
-// getSeedSources returns the primary's nodes that hold the image, from index rotation on.
-func (d *direction) getSeedSources(seedID replication.SeedID, rotation int) (sources []seedSource) {
+// getSeedSources returns the primary's nodes that hold the image, from index rotation on, for the read after chunkCount chunks.
+func (d *direction) getSeedSources(seedID replication.SeedID, rotation int, chunkCount uint64) (sources []seedSource) {
 	view := d.from.GetView()
 	median := replication.GetHeadroom(view.GetFresh())
 	for offset := range view.Nodes {
 		index := (rotation + offset) % len(view.Nodes)
 		if node := view.Nodes[index]; node.IsFresh() && node.Status.PinnedSeed == seedID {
-			own, dataBytes := replication.GetHeadroom([]*replication.Status{node.Status}), node.Status.DataBytes
-			sources = append(sources, seedSource{index, node.Status.IsLeader, min(own.GetCopyShare(dataBytes), median.GetCopyShare(dataBytes))})
+			own, seed := replication.GetHeadroom([]*replication.Status{node.Status}), node.Status.GetSeed(chunkCount)
+			sources = append(sources, seedSource{index, node.Status.IsLeader, max(own.GetSeedInterval(seed), median.GetSeedInterval(seed))})
 		}
 	}
 	return sources

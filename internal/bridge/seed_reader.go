@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/flow/headroom"
 	"github.com/zorvanne/cutover/internal/flow/hedge"
 	"github.com/zorvanne/cutover/internal/replication"
 )
@@ -23,16 +24,17 @@ const (
 // The copy that is ahead pays for each read at the pace that the primary allows, and the others catch up with it.
 type seedReader struct {
 	seedID replication.SeedID
-	// listSources returns the nodes to read from, rotated by its argument.
-	listSources       func(rotation int) []seedSource
+	// listSources returns the nodes to read from, rotated by rotation.
+	listSources       func(rotation int, chunkCount uint64) []seedSource
 	readSeed          func(ctx context.Context, index int, request *replication.ReadSeedRequest) (*replication.SeedChunk, error)
-	getExtraPageCount func() uint8
+	getExtraPageCount func(pageInterval time.Duration) uint8
 
 	mutex sync.Mutex
 	// reads holds the latest reads, the oldest first.
 	reads     []*seedRead
 	readCount int
 	durations pageDurations
+	ramp      headroom.Ramp
 }
 
 // seedRead is one call of ReadSeed. Its chunk is shared, and must not be modified.
@@ -85,7 +87,7 @@ func (r *seedReader) joinRead(cursor replication.SeedCursor) (read *seedRead, ro
 			return read, 0, false
 		}
 	}
-	read = &seedRead{request: replication.ReadSeedRequest{SeedID: r.seedID, Cursor: cursor, ExtraPageCount: r.getExtraPageCount()}, done: make(chan struct{})}
+	read = &seedRead{request: replication.ReadSeedRequest{SeedID: r.seedID, Cursor: cursor, ExtraPageCount: r.getExtraPageCount(r.ramp.GetInterval())}, done: make(chan struct{})}
 	excessCount := max(len(r.reads)+1-maxSharedPageCount/(1+int(read.request.ExtraPageCount)), 0)
 	r.reads = append(slices.Delete(r.reads, 0, excessCount), read)
 	r.readCount++
@@ -94,7 +96,7 @@ func (r *seedReader) joinRead(cursor replication.SeedCursor) (read *seedRead, ro
 
 func (r *seedReader) executeRead(ctx context.Context, read *seedRead, rotation int) {
 	defer close(read.done)
-	sources, startedAt := r.listSources(rotation), time.Now()
+	sources, startedAt := r.listSources(rotation, read.request.Cursor.ChunkIndex), time.Now()
 	r.mutex.Lock()
 	r.durations.sortSources(sources)
 	r.mutex.Unlock()
@@ -110,5 +112,5 @@ func (r *seedReader) executeRead(ctx context.Context, read *seedRead, rotation i
 	pageCount := 1 + len(read.chunk.Following)
 	// If a hedge won, the first node was at least this slow.
 	r.durations.recordRead(sources[0].index, pageCount, time.Since(startedAt))
-	read.nextAt = startedAt.Add(time.Duration(pageCount) * sources[0].share.StretchInterval(pageInterval))
+	read.nextAt = startedAt.Add(time.Duration(pageCount) * r.ramp.LimitInterval(sources[0].pageInterval, pageCount))
 }

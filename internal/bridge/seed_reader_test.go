@@ -13,7 +13,7 @@ import (
 )
 
 func TestCopiesShareReadsAndDoNotWaitForEachOther(t *testing.T) {
-	const chunkCount = 300
+	const chunkCount, pageInterval = 300, 14 * time.Millisecond
 	const imageDuration = chunkCount * pageInterval
 	for name, test := range map[string]struct {
 		// The first of five copies takes stageDuration for each chunk, and is cancelled after lifetime.
@@ -29,8 +29,8 @@ func TestCopiesShareReadsAndDoNotWaitForEachOther(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var readCount atomic.Int64
 				reader := &seedReader{
-					durations: pageDurations{}, listSources: func(int) []seedSource { return []seedSource{{share: 1}} },
-					getExtraPageCount: func() uint8 { return 0 },
+					durations: pageDurations{}, listSources: func(int, uint64) []seedSource { return []seedSource{{pageInterval: pageInterval}} },
+					getExtraPageCount: func(time.Duration) uint8 { return 0 },
 					readSeed: func(ctx context.Context, _ int, request *replication.ReadSeedRequest) (*replication.SeedChunk, error) {
 						readCount.Add(1)
 						wakeup.Sleep(ctx, time.Millisecond)

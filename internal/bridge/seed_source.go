@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"github.com/zorvanne/cutover/internal/flow/headroom"
 )
 
 const (
@@ -21,8 +19,8 @@ const (
 type seedSource struct {
 	index    int
 	isLeader bool
-	// share is what the headroom of both the node and its cluster allows.
-	share headroom.Share
+	// pageInterval is what the headroom of both the node and its cluster allows.
+	pageInterval time.Duration
 }
 
 // pageDurations holds, by node index, how long a bridge has recently waited for a page.

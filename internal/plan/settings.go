@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// DefaultRetentionBytes is the default of Settings.RetentionBytes. The orchestrator raises this value, and no other, with the write rate.
+const DefaultRetentionBytes = 2 << 30
+
 // Settings holds the optional fields of a plan. A nil field means its default, and 0 means 0.
 // The values are never modified in place. No field is nil after ApplyDefaults, but ClientsPerSecond if Unpaced.
 type Settings struct {
@@ -60,7 +63,7 @@ func (s Settings) ApplyDefaults() Settings {
 	}
 	s.Pace.FenceTimeout = cmp.Or(s.Pace.FenceTimeout, new(10*time.Second))
 	s.BakeTime = cmp.Or(s.BakeTime, new(5*time.Second))
-	s.RetentionBytes = cmp.Or(s.RetentionBytes, new(int64(2<<30)))
+	s.RetentionBytes = cmp.Or(s.RetentionBytes, new(int64(DefaultRetentionBytes)))
 	return s
 }
 

@@ -95,7 +95,8 @@ type Status struct {
 	DatabaseBytes    int64 `field:"50" json:"database_bytes"`
 	MaxDatabaseBytes int64 `field:"51" json:"max_database_bytes"`
 	// MaxRetainedBytes is the lower of the link's limit on RetainedBytes and this node's, or 0 without a link.
-	MaxRetainedBytes int64 `field:"52" json:"max_retained_bytes"`
+	MaxRetainedBytes int64     `field:"52" json:"max_retained_bytes"`
+	Retention        Retention `field:"49" json:"retention"`
 	// ExpiredLeaseCount and FailedRequestCount are counters since this process
 	// started. The second counts requests that ended with kv.CodeUnavailable.
 	ExpiredLeaseCount  int64 `field:"23" json:"expired_lease_count"`

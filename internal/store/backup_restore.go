@@ -25,7 +25,6 @@ func (n *Node) Restore(ctx context.Context, request *replication.RestoreRequest)
 		if !n.current.Load().Control.IsRestoring() {
 			return nil, kv.NewError(kv.CodeRefused, "node %s awaits no restore", n.config.Name)
 		}
-		defer n.config.Disk.SuspendPacing()()
 		if _, err := n.StageSeed(ctx, request.Stage); err != nil {
 			return nil, err
 		}

@@ -92,8 +92,9 @@ type Node struct {
 	replayed      replayedRevisions
 
 	// checkpointRevision holds back trimming, so that the next checkpoint can be incremental.
-	checkpointRevision atomic.Int64
-	failedRequestCount atomic.Int64
+	checkpointRevision   atomic.Int64
+	failedRequestCount   atomic.Int64
+	changeBytesPerSecond atomic.Int64
 	// OlderGatewayCount is that of wireserver.Backend.
 	OlderGatewayCount atomic.Int64
 	// versionHeldAt is when this node last applied an Upgrade that raised nothing.
@@ -159,6 +160,7 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	err := group.Wait()
 	n.relays.setAddresses(nil)
+	n.seed.close()
 	return err
 }
 

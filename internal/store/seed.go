@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/consensus"
 	"github.com/zorvanne/cutover/internal/consensus/disk"
@@ -31,13 +33,16 @@ type seedStage struct {
 	progress atomic.Pointer[replication.SeedProgress]
 	machine  atomic.Pointer[stagedMachine]
 
-	// mutex guards the rest, and is held while a chunk is written.
+	// mutex guards the rest, and is held while a chunk waits for the previous one.
 	mutex     sync.Mutex
 	bridge    string
 	claimedAt time.Time
 	section   uint8
 	writer    *checkpoint.Writer
 	loader    *state.Loader
+	// pending loads and writes the latest chunk while the next one arrives. It owns writer, loader and writtenBytes until Wait returns.
+	pending      *errgroup.Group
+	writtenBytes int64
 }
 
 type seedStart struct {
@@ -60,11 +65,19 @@ func (s *seedStage) getProgress() replication.SeedProgress {
 // discard drops a partly received seed. The caller holds s.mutex.
 func (s *seedStage) discard() {
 	if s.writer != nil {
+		_ = s.pending.Wait() // Its chunk is dropped in any case.
 		s.writer.Release()
 	}
-	s.writer, s.loader, s.section = nil, nil, state.SectionBase
+	s.writer, s.loader, s.section, s.writtenBytes = nil, nil, state.SectionBase, 0
 	s.progress.Store(nil)
 	s.machine.Store(nil)
+}
+
+// close waits for the chunk that is being written.
+func (s *seedStage) close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.discard()
 }
 
 // discardUnlessSeeding frees a seed that the cluster completed without this node.
@@ -141,7 +154,7 @@ func (n *Node) stageIfNext(ctx context.Context, chunk *replication.SeedChunk) er
 	stage.claimedAt = time.Now()
 	if err != nil {
 		stage.discard()
-		return fmt.Errorf("stage chunk %d of seed %d: %w", progress.Next.ChunkIndex, progress.SeedID, err)
+		return fmt.Errorf("stage seed %d through chunk %d: %w", progress.SeedID, chunk.Next.ChunkIndex-1, err)
 	}
 	stage.progress.Store(&progress)
 	if progress.Complete {
@@ -188,31 +201,45 @@ func (n *Node) stageChunk(ctx context.Context, chunk *replication.SeedChunk, pro
 		if err := version.CheckSupported("the seed", header.Control.FeatureVersion); err != nil {
 			return kv.NewError(kv.CodeIncompatible, "node %s: %v", n.config.Name, err)
 		}
-		stage.writer = checkpoint.NewWriter(n.config.Disk, *header, state.NewSeedLocal(header))
+		stage.writer, stage.pending = checkpoint.NewWriter(n.config.Disk, *header, state.NewSeedLocal(header)), &errgroup.Group{}
 		stage.loader = state.NewLoader(n.config.Cluster, header, state.NewSeedLocal(header))
 	}
-	if err := stage.loader.Add(&chunk.Chunk); err != nil {
+	if err := stage.pending.Wait(); err != nil {
 		return err
 	}
-	byteCount, err := stage.writer.Write(ctx, stage.section, chunk.Chunk)
+	section := stage.section
+	stage.section, progress.Next, progress.StagedBytes = chunk.Next.Section, chunk.Next, stage.writtenBytes
+	stage.pending.Go(func() error { return stage.loader.Add(&chunk.Chunk) })
+	stage.pending.Go(func() error {
+		// This node has no writes to protect. If it shares a device with the primary, the bridge sees that in the primary's latency.
+		defer n.config.Disk.SuspendPacing()()
+		byteCount, err := stage.writer.Write(ctx, section, chunk.Chunk)
+		stage.writtenBytes += byteCount
+		return err
+	})
+	if !chunk.Last {
+		return nil
+	}
+	return n.finishStaging(progress)
+}
+
+// finishStaging follows the last chunk. The caller holds n.seed.mutex.
+func (n *Node) finishStaging(progress *replication.SeedProgress) error {
+	stage := &n.seed
+	if err := stage.pending.Wait(); err != nil {
+		return err
+	}
+	machine, err := stage.loader.Finish()
 	if err != nil {
 		return err
 	}
-	if chunk.Last {
-		machine, err := stage.loader.Finish()
-		if err != nil {
-			return err
-		}
-		if err := n.config.Disk.SaveRoot(stagedRootName, stage.writer.GetRoot()); err != nil {
-			return err
-		}
-		stage.writer.Release()
-		stage.writer, stage.loader = nil, nil
-		stage.machine.Store(&stagedMachine{progress.SeedID, machine})
+	if err := n.config.Disk.SaveRoot(stagedRootName, stage.writer.GetRoot()); err != nil {
+		return err
 	}
-	stage.section = chunk.Next.Section
-	progress.Next, progress.Complete = chunk.Next, chunk.Last
-	progress.StagedBytes += byteCount
+	stage.writer.Release()
+	stage.writer, stage.loader = nil, nil
+	stage.machine.Store(&stagedMachine{progress.SeedID, machine})
+	progress.Complete, progress.StagedBytes = true, stage.writtenBytes
 	return nil
 }
 

@@ -21,6 +21,7 @@ func (n *Node) GetStatus(_ context.Context, request *replication.StatusRequest) 
 		ExpiredLeaseCount: v.ExpiredLeaseCount, FailedRequestCount: n.failedRequestCount.Load(),
 		Staged: n.seed.getProgress(), MirroringBridge: n.readers.getActiveBridge(time.Now()),
 		ConnectedPeers: n.raft.ListConnectedPeers(), LogWriteAge: n.raft.GetLogWriteAge(), Headroom: *n.headroom.Load(),
+		Retention:        replication.Retention{ChangeBytesPerSecond: n.changeBytesPerSecond.Load(), NodeLimitBytes: n.config.Space.getRetentionLimit()},
 		UnixMicroseconds: time.Now().UnixMicro(), LastBackupUnixMicroseconds: n.backups.completedAt.Load(),
 	}
 	n.health.fillStatus(v, status)

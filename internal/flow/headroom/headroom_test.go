@@ -113,7 +113,7 @@ func TestBacklogEndsWithinItsAgeAtAnyWriteRate(t *testing.T) {
 		var elapsed time.Duration
 		for remaining := changesPerSecond * initialAge.Seconds(); remaining > float64(batchSize); {
 			backlog := Backlog{uint64(remaining), time.Duration(remaining / changesPerSecond * float64(time.Second))}
-			interval := backlog.GetMaxInterval(batchSize)
+			interval := backlog.GetInterval(batchSize, 0.001)
 			remaining += changesPerSecond*interval.Seconds() - float64(batchSize)
 			if elapsed += interval; elapsed > initialAge*101/100 {
 				t.Fatalf("%.0f changes remain after %v, expected none after %v", remaining, elapsed, initialAge)

@@ -26,12 +26,12 @@ const (
 	siteMoveDuration = 10 * time.Second
 )
 
-// PageInterval is the time that a page of 1 MiB gets at the full rate of a seed, a backlog or a backup. That is about
+// PageInterval is the time that a page of 1 MiB gets at the full rate of a backlog or a backup. That is about
 // 88,000 changes of the planned sizes a second, which a standby's node can apply; see journal/mirror-throughput.md.
 const PageInterval = 14 * time.Millisecond
 
-// catchUpFactor is how much faster than the primary writes a backlog is copied, at least.
-const catchUpFactor = 2
+// A backlog is copied at least minCatchUpFactor times as fast as the primary writes, and at its full share fullCatchUpFactor times.
+const minCatchUpFactor, fullCatchUpFactor = 2, 4
 
 // getShare returns 1 up to r.Limit. Beyond it, the share falls with the square of the latency.
 func (r Reading) getShare() Share {
@@ -42,10 +42,16 @@ func (r Reading) getShare() Share {
 	return ratio * ratio
 }
 
-// GetCopyShare returns the share of a seed, a backlog or a scan of a site with dataBytes, whose cost ends with it. It is never 0.
+// GetCopyShare returns the share of a backlog, a scan or a backup of a site with dataBytes, whose cost ends with it. It is never 0.
 // It falls faster than a move's, because a copy seldom reaches its full rate, and only a share well below 1 slows it.
 func (r Reading) GetCopyShare(dataBytes int64) Share {
-	return max(r.getShare()*r.getShare(), minCopyShare*Share(min(max(dataBytes, minDataBytes), plannedDataBytes))/plannedDataBytes)
+	return max(r.getUnboundedCopyShare(), getMinCopyShare(dataBytes))
+}
+
+func (r Reading) getUnboundedCopyShare() Share { return r.getShare() * r.getShare() }
+
+func getMinCopyShare(dataBytes int64) Share {
+	return minCopyShare * Share(min(max(dataBytes, minDataBytes), plannedDataBytes)) / plannedDataBytes
 }
 
 // GetMoveShare returns the share of a move. It can be 0, because a moved client costs more until the promote, and
@@ -90,7 +96,8 @@ type Backlog struct {
 	Age time.Duration
 }
 
-// GetMaxInterval returns the longest time that changeCount changes may take, so that the backlog shrinks at any write rate.
-func (b Backlog) GetMaxInterval(changeCount int) time.Duration {
-	return time.Duration(float64(b.Age) * float64(changeCount) / float64(max(b.ChangeCount, 1)) / catchUpFactor)
+// GetInterval returns the time that a page of changeCount changes gets at share. The backlog shrinks at any share and write rate.
+func (b Backlog) GetInterval(changeCount int, share Share) time.Duration {
+	factor := max(minCatchUpFactor, fullCatchUpFactor*float64(share))
+	return min(share.StretchInterval(PageInterval), time.Duration(float64(b.Age)*float64(changeCount)/float64(max(b.ChangeCount, 1))/factor))
 }

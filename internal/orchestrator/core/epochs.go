@@ -35,7 +35,7 @@ func (t *tick) sendDecided() {
 	if t.isSeedPending() && t.checkPrimary() == nil {
 		link := replication.Link{
 			SeedID: t.record.Seed, Keyspace: t.getKeyspace(),
-			Members: t.listMembers(), RetentionBytes: *t.settings.RetentionBytes,
+			Members: t.listMembers(), RetentionBytes: getLinkRetentionBytes(t.primary.latest, *t.settings.RetentionBytes),
 		}
 		command := replication.Command{OpenLink: &replication.SeedCommand{Configuration: t.configuration, Link: link}}
 		t.executeCommand(&t.linkSender, uint64(link.SeedID), repeatInterval, t.primary, command)

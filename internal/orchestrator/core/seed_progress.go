@@ -43,7 +43,7 @@ func (t *tick) trackSeed() *seedProgress {
 
 func (t *tick) endOverflowingSeed() {
 	t.endOperation(OutcomeInterrupted, fmt.Sprintf("the writes during each of %d seeds exceeded what cluster %s retains: retention_bytes, which is %s, and at most an eighth "+
-		"of a node's memory; next: raise that limit or reduce the writes, then %s", maxOverflowCount, t.primary.Name, FormatBytes(*t.settings.RetentionBytes), commandSeed))
+		"of a node's memory; next: raise that limit or reduce the writes, then %s", maxOverflowCount, t.primary.Name, FormatBytes(t.primary.getLink().RetentionBytes), commandSeed))
 }
 
 func (t *tick) waitForSeed(failed *refusal) {
