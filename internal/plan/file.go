@@ -37,6 +37,11 @@ func Load(path string) (*Plan, error) {
 	if parsed.Certs != "" && !filepath.IsAbs(parsed.Certs) {
 		parsed.Certs = filepath.Join(filepath.Dir(path), parsed.Certs)
 	}
+	for index := range parsed.Sites {
+		if err := parsed.Sites[index].resolveTLSFiles(filepath.Dir(path)); err != nil {
+			return nil, fmt.Errorf("plan %s: %w", path, err)
+		}
+	}
 	return parsed, nil
 }
 

@@ -40,6 +40,8 @@ type Site struct {
 	Bridges  []Bridge      `yaml:"bridges" json:"bridges"`
 	// Gateways lists the dedicated gateways.
 	Gateways []Gateway `yaml:"gateways,omitempty" json:"gateways,omitempty"`
+	// GatewayTLS is for the gateways' listeners in front of etcd clusters. With a CA they require client certificates.
+	GatewayTLS TLSFiles `yaml:"gateway_tls,omitempty" json:"gateway_tls,omitzero"`
 	// EtcdGroups assigns stock clients to groups. The others are in kv.GatewayGroup.
 	EtcdGroups []EtcdGroup `yaml:"etcd_groups,omitempty" json:"etcd_groups,omitempty"`
 	// Groups is in move order.
@@ -51,14 +53,19 @@ type Cluster struct {
 	Name      kv.ClusterName `yaml:"name" json:"name"`
 	Version   codec.Format   `yaml:"version" json:"version"`
 	Endpoints []string       `yaml:"endpoints,flow" json:"endpoints"`
+	// Peers holds the peer address of each etcd member, in the order of Endpoints.
+	Peers []string `yaml:"peers,flow,omitempty" json:"peers,omitempty"`
+	// TLS and PeerTLS are for dialing the Endpoints and the Peers of an etcd cluster.
+	TLS     TLSFiles `yaml:"tls,omitempty" json:"tls,omitzero"`
+	PeerTLS TLSFiles `yaml:"peer_tls,omitempty" json:"peer_tls,omitzero"`
 }
 
 // Bridge holds the listen addresses of one bridge.
 type Bridge struct {
 	Name string `yaml:"name" json:"name"`
 	// SourceRelay is dialed by source nodes, and TargetRelay by target nodes.
-	SourceRelay string `yaml:"source_relay" json:"source_relay"`
-	TargetRelay string `yaml:"target_relay" json:"target_relay"`
+	SourceRelay string `yaml:"source_relay,omitempty" json:"source_relay"`
+	TargetRelay string `yaml:"target_relay,omitempty" json:"target_relay"`
 	Gateway     string `yaml:"gateway,omitempty" json:"gateway,omitempty"`
 }
 
@@ -92,6 +99,9 @@ func (s Site) GetBridge(name string) (Bridge, error) {
 // ListGroups returns the groups in move order: Groups, then the others of EtcdGroups, and then,
 // if the site has a gateway and Groups does not list it, kv.GatewayGroup.
 func (s Site) ListGroups() []string {
+	if !s.GetCapabilities().ServesClients {
+		return nil
+	}
 	groups := slices.Clip(s.Groups)
 	for _, rule := range s.EtcdGroups {
 		if !slices.Contains(groups, rule.Group) && rule.Group != kv.GatewayGroup {
@@ -104,7 +114,8 @@ func (s Site) ListGroups() []string {
 	return append(groups, kv.GatewayGroup)
 }
 
-// Equal reports whether c and other have the same name, version and endpoints.
+// Equal reports whether c and other have the same name, version, addresses and TLS files.
 func (c Cluster) Equal(other Cluster) bool {
-	return c.Name == other.Name && c.Version == other.Version && slices.Equal(c.Endpoints, other.Endpoints)
+	return c.Name == other.Name && c.Version == other.Version && slices.Equal(c.Endpoints, other.Endpoints) &&
+		slices.Equal(c.Peers, other.Peers) && c.TLS == other.TLS && c.PeerTLS == other.PeerTLS
 }

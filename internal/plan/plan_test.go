@@ -49,7 +49,7 @@ func TestParseErrorsNameTheLineAndCause(t *testing.T) {
 		{"2s", "-2s", "line 14: gates.max_lag: expected a finite value"},
 		{"max_lag: 2s", "max_error_rate: .nan", "line 14: gates.max_error_rate"},
 		{"version: v2", "version: v3", "line 7: target.version"},
-		{"      version: v2\n", "", "line 6: sites.0.target.version: expected v1 or v2"},
+		{"      version: v2\n", "", "line 6: sites.0.target.version: expected v1, v2 or etcd"},
 		{"name: new", "name: old", `line 6: sites.0.target.name: the name "old" is used twice`},
 		{"127.0.0.1:7201", "127.0.0.1:7102", "line 9: sites.0.target.endpoints.0: the address 127.0.0.1:7102 is also used by sites.0.source.endpoints.1"},
 		{"127.0.0.1:7201", "localhost", "line 9: sites.0.target.endpoints.0: expected host:port"},

@@ -93,20 +93,26 @@ func (v *validator) checkAddresses(path fieldPath, addresses []string) {
 
 func (v *validator) checkCluster(path fieldPath, cluster Cluster, names map[string]bool) {
 	v.checkName(path.appendKey("name"), string(cluster.Name), names)
-	v.require(cluster.Version == codec.V1 || cluster.Version == codec.V2, path.appendKey("version"), "expected v1 or v2")
+	v.require(slices.Contains([]codec.Format{codec.V1, codec.V2, codec.Etcd}, cluster.Version), path.appendKey("version"),
+		"expected v1, v2 or etcd")
 	v.checkAddresses(path.appendKey("endpoints"), cluster.Endpoints)
+	v.checkEtcdCluster(path, cluster)
 }
 
 func (v *validator) checkSite(path fieldPath, site Site) {
 	clusterNames := map[string]bool{}
 	v.checkCluster(path.appendKey("source"), site.Source, clusterNames)
 	v.checkCluster(path.appendKey("target"), site.Target, clusterNames)
+	v.checkEtcdSite(path, site)
 
 	v.require(len(site.Bridges) > 0, path.appendKey("bridges"), "at least one bridge is required")
 	bridgeNames := map[string]bool{}
 	for index, bridge := range site.Bridges {
 		bridgePath := path.appendKey("bridges").appendIndex(index)
 		v.checkName(bridgePath.appendKey("name"), bridge.Name, bridgeNames)
+		if site.IsEtcd() {
+			continue
+		}
 		v.checkAddress(bridgePath.appendKey("source_relay"), bridge.SourceRelay)
 		v.checkAddress(bridgePath.appendKey("target_relay"), bridge.TargetRelay)
 		if bridge.Gateway != "" {

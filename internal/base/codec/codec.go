@@ -26,6 +26,8 @@ const (
 	V1 Format = 1
 	// V2 has one-byte tags, zigzag integers and terminated structs.
 	V2 Format = 2
+	// Etcd is the version of an unmodified etcd cluster in a plan. It encodes nothing, and ParseFormat refuses it.
+	Etcd Format = 255
 )
 
 // ErrMalformed is in the chain of every error that Unmarshal returns.
@@ -44,10 +46,13 @@ func ParseFormat(name string) (Format, error) {
 	return 0, fmt.Errorf("unknown version %q: expected v1 or v2", name)
 }
 
-// String returns "v1" or "v2", or "" for the zero Format.
+// String returns "v1", "v2" or "etcd", or "" for the zero Format.
 func (f Format) String() string {
-	if f == 0 {
+	switch f {
+	case 0:
 		return ""
+	case Etcd:
+		return "etcd"
 	}
 	return fmt.Sprintf("v%d", uint8(f))
 }
@@ -57,11 +62,13 @@ func (f Format) MarshalText() ([]byte, error) { return []byte(f.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler. Empty text is the zero Format.
 func (f *Format) UnmarshalText(text []byte) error {
-	if len(text) == 0 {
-		*f = 0
-		return nil
+	for _, format := range []Format{0, V1, V2, Etcd} {
+		if string(text) == format.String() {
+			*f = format
+			return nil
+		}
 	}
-	return f.Set(string(text))
+	return fmt.Errorf("unknown version %q: expected v1, v2 or etcd", text)
 }
 
 // Set implements pflag.Value.

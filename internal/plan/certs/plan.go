@@ -110,6 +110,13 @@ func NewDialer(credentials *security.Credentials, dial network.DialFunc, migrati
 	}
 	addServers(migration.Orchestrators, Orchestrator)
 	for _, site := range migration.Sites {
+		if site.IsEtcd() {
+			// These servers use etcd's own PKI, so the caller adds the plan's tls.
+			for _, address := range slices.Concat(site.Source.Endpoints, site.Target.Endpoints, site.ListGateways()) {
+				dialers[address] = dial
+			}
+			continue
+		}
 		addServers(site.Source.Endpoints, GetNode(site.Name, site.Source))
 		addServers(site.Target.Endpoints, GetNode(site.Name, site.Target))
 		addServers(site.ListGateways(), ListGatewayPatterns(site.Name)...)
