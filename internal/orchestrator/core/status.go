@@ -63,6 +63,8 @@ type SiteStatus struct {
 	Orchestration *Orchestration `json:"orchestration,omitempty"`
 	// StepWarning says why the running step cannot advance, or that the last one has been undone.
 	StepWarning string `json:"step_warning,omitempty"`
+	// Instruction is set while a seed waits for the operator.
+	Instruction *Instruction `json:"instruction,omitempty"`
 	// Next is the command that continues the migration. It is empty after retire.
 	Next string `json:"next,omitempty"`
 }

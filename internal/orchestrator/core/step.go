@@ -123,4 +123,6 @@ type Progress struct {
 	Unit  string `json:"unit,omitempty"`
 	// Remaining estimates the rest of the current activity. It is 0 if unknown.
 	Remaining time.Duration `json:"remaining_ns,omitempty"`
+	// Instruction is set while the step waits for the operator.
+	Instruction *Instruction `json:"instruction,omitempty"`
 }

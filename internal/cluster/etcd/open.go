@@ -1,0 +1,56 @@
+package etcd
+
+import (
+	"crypto/tls"
+	"fmt"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/plan"
+)
+
+// Connections is one process's access to the two real clusters of a plan's site.
+type Connections struct {
+	Site
+	// Clients is indexed by protocol.Side, as is planned.
+	Clients [2]*Client
+	planned [2]plan.Cluster
+	dial    network.DialFunc
+}
+
+// OpenSite does not connect yet. dial must add no TLS, because the plan's tls is added here.
+func OpenSite(site plan.Site, dial network.DialFunc) (*Connections, error) {
+	c := &Connections{Site: Site{Clock: SystemClock{}}, planned: [2]plan.Cluster{site.Source, site.Target}, dial: dial}
+	for side, planned := range c.planned {
+		config, err := planned.TLS.LoadClientConfig()
+		if err == nil {
+			c.Clients[side], err = NewClient(planned.Endpoints, newCredentials(config), grpc.WithContextDialer(dial))
+		}
+		if err != nil {
+			c.Close()
+			return nil, fmt.Errorf("cluster %s: %w", planned.Name, err)
+		}
+		c.Clusters[side] = c.Clients[side]
+	}
+	return c, nil
+}
+
+// Close ends all connections.
+func (c *Connections) Close() {
+	for _, client := range c.Clients {
+		if client != nil {
+			client.Close()
+		}
+	}
+}
+
+// newCredentials takes a nil config for plaintext.
+func newCredentials(config *tls.Config) credentials.TransportCredentials {
+	if config == nil {
+		return insecure.NewCredentials()
+	}
+	return credentials.NewTLS(config)
+}
