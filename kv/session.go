@@ -61,6 +61,9 @@ type Hello struct {
 	Identity string `field:"44"`
 	// IsMultiplexed is true if the session shares a gateway's connection, and so needs no heartbeats. The server sets it.
 	IsMultiplexed bool `field:"46"`
+	// IsMonitor marks a gateway's own session, which only asks whether the node is serving. It counts as no client.
+	// Its Flow has only the node's own Delay.
+	IsMonitor bool `field:"48"`
 	// Topology asks for each Update.Topology that the client lacks.
 	Topology TopologyCursor `field:"6"`
 }

@@ -35,5 +35,14 @@ func (n *Node) runLoadMeasurements(ctx context.Context) {
 
 // GetFlow implements muxserver.FlowSource.
 func (s *session) GetFlow(previous kv.Flow, requestCount int64) kv.Flow {
-	return admission.GetFlow(s.hello.Client, previous, requestCount, s.node.admission.GetLoad(s.hello.Group), *s.node.load.Load())
+	load := s.node.load.Load()
+	if s.hello.IsMonitor && s.hello.IsMultiplexed {
+		return kv.Flow{Delay: load.Delay.Truncate(loadInterval)}
+	}
+	flow := admission.GetFlow(s.hello.Client, previous, requestCount, s.node.admission.GetLoad(s.hello.Group), *load)
+	if s.hello.IsMultiplexed {
+		// The gateway has its own, and a change would cost an update in each session.
+		flow.HeartbeatInterval = previous.HeartbeatInterval
+	}
+	return flow
 }

@@ -227,7 +227,7 @@ func (s *session) updateTally(now time.Time) {
 	}
 	next := tally{tallyWatches: int64(s.watchCount)}
 	switch {
-	case s.isClosed || s.hello.Unmanaged:
+	case s.isClosed || s.hello.Unmanaged || s.hello.IsMonitor && s.hello.IsMultiplexed:
 		next = tally{}
 	case !s.active:
 		next[tallyIdle] = 1

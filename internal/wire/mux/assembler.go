@@ -32,6 +32,14 @@ func (p *Payload) JoinBlocks() []byte {
 	return appendPreemptibly(joined, p.lastBlock)
 }
 
+// getBlock returns the bytes from offset to the end of their block.
+func (p *Payload) getBlock(offset int) []byte {
+	if index := offset / BlockBytes; index < len(p.fullBlocks) {
+		return p.fullBlocks[index][offset%BlockBytes:]
+	}
+	return p.lastBlock[offset-len(p.fullBlocks)*BlockBytes:]
+}
+
 // appendFragment copies data, which is followed by remaining more bytes.
 func (p *Payload) appendFragment(data []byte, remaining uint64) {
 	if p.isDiscarded {

@@ -39,6 +39,9 @@ func (c *Client) Call(ctx context.Context, cancelled <-chan struct{}, method Met
 	if err != nil {
 		return err
 	}
+	if c.carried != nil {
+		next.Method = method.addClass(request)
+	}
 	if (hasOtherCalls || c.isShared()) && !method.IsUrgent() {
 		c.outbox.SendMessageInBatch(next)
 	} else {

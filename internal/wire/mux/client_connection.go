@@ -35,7 +35,7 @@ type connection struct {
 	opened   bool
 
 	liveness livenessPolicy
-	// root.mutex guards timer.
+	// root.mutex guards timer, which is nil if multiplexer detects silence.
 	timer       *time.Timer
 	silentTicks atomic.Int32
 	pingQueued  atomic.Bool
@@ -69,7 +69,9 @@ func (c *connection) performHandshake(ctx context.Context, hello *kv.Hello) erro
 	}
 	opening := &Opening{Hello: hello, Version: version.Current, IsMultiplexed: c.multiplexer != nil, IsToGateway: c.gateway != nil}
 	c.outbox.SendMessage(EncodeMessage(c.format, Header{Type: FrameOpen}, opening))
-	c.scheduleLivenessCheck()
+	if c.multiplexer == nil || c.gateway != nil {
+		c.scheduleLivenessCheck()
+	}
 	c.incoming.GetLimit = c.getMessageLimit
 	go c.runReader()
 	select {
@@ -85,7 +87,9 @@ func (c *connection) performHandshake(ctx context.Context, hello *kv.Hello) erro
 
 // closeTransport follows the end of root, for the given reason.
 func (c *connection) closeTransport(reason *kv.Error) {
-	c.timer.Stop()
+	if c.timer != nil {
+		c.timer.Stop()
+	}
 	c.outbox.Close()
 	c.transport.Close()
 	if c.multiplexer != nil {
@@ -128,7 +132,8 @@ func (c *connection) getMessageLimit(header Header) (uint64, error) {
 	case header.Session != 0 && (c.multiplexer == nil || !c.opened):
 	case c.gateway != nil && header.Session == 0 && (!c.opened && header.Type == FrameAccept || c.opened && header.Type == FrameState):
 		return maxStateBytes, nil
-	case header.Type == FrameClose, !c.opened && header.Type == FrameAccept, c.opened && header.Type == FrameCredit:
+	case header.Type == FrameClose, !c.opened && header.Type == FrameAccept, c.opened && header.Type == FrameCredit,
+		header.Type == FrameOffer && header.Session != 0:
 		return MaxControlBytes, nil
 	case c.opened && (header.Type == FramePong || header.Type == FrameMarker):
 		return 0, nil
@@ -140,6 +145,10 @@ func (c *connection) getMessageLimit(header Header) (uint64, error) {
 
 // dispatchMessage handles a message that getMessageLimit has accepted.
 func (c *connection) dispatchMessage(header Header, body Payload) error {
+	if c.gateway != nil && (header.Session != 0 || header.Type == FrameState) {
+		// Each of these postpones the gateway's heartbeat.
+		c.arrivals.data.setTime(time.Now())
+	}
 	switch {
 	case header.Session != 0:
 		c.multiplexer.dispatchMessage(header, body)

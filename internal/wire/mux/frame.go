@@ -47,6 +47,11 @@ const (
 	FrameMarker
 	// FrameState is a gateway's heartbeat: none, or a GatewayState that has changed.
 	FrameState
+	// FrameOffer announces a relayed session's reply, or with call 0 its update, of more than one frame:
+	// the size as a little-endian uint32.
+	FrameOffer
+	// FrameGrant lets the offered message follow: none.
+	FrameGrant
 )
 
 // CallID identifies a call on a connection. It is 0 in messages that belong to no call.
@@ -62,7 +67,7 @@ const MaxSessionCount = 1 << 16
 // Header identifies a message. All its fragments carry the same one.
 type Header struct {
 	Type FrameType
-	// Method is set in FrameRequest, FrameReply and FrameError.
+	// Method is set in FrameRequest, FrameReply and FrameError. Also see MethodDeferrable.
 	Method  Method
 	Session SessionID
 	ID      CallID
@@ -121,6 +126,8 @@ type Opening struct {
 	// IsToGateway, with IsMultiplexed, asks for one whose sessions each have a Target.
 	IsToGateway bool    `field:"45"`
 	Target      *Target `field:"46"`
+	// IsRelayed marks a session whose messages a gateway passes on. It gets FrameOffer and MethodDeferrable.
+	IsRelayed bool `field:"47"`
 }
 
 // Acceptance is the payload of FrameAccept.

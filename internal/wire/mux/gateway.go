@@ -85,7 +85,6 @@ func (g *Gateway) acceptState(state *GatewayState) error {
 // handleState takes a FrameState, which is a heartbeat if it is empty.
 func (g *Gateway) handleState(body Payload) error {
 	c := &g.connection
-	c.arrivals.data.setTime(time.Now())
 	if body.GetSize() == 0 {
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/base/version"
@@ -25,6 +26,8 @@ type SessionHandler interface {
 type Multiplexer struct {
 	connection      connection
 	maxSessionCount int
+	// detector is unused in a Gateway, which gets heartbeats.
+	detector silenceDetector
 
 	mutex sync.Mutex
 	// sessions holds each one until the server's FrameClose. It is nil once the connection has ended.
@@ -34,10 +37,12 @@ type Multiplexer struct {
 
 // OpenMultiplexer is Open for a multiplexed connection. A server that has none gives kv.CodeIncompatible.
 func OpenMultiplexer(ctx context.Context, format codec.Format, transport Transport, address string) (*Multiplexer, error) {
-	m := new(Multiplexer)
+	m, startedAt := new(Multiplexer), time.Now()
 	if err := m.open(ctx, format, transport, address, MaxSessionCount); err != nil {
 		return nil, err
 	}
+	m.detector.initialize(time.Now(), time.Since(startedAt))
+	go m.runPings()
 	return m, nil
 }
 

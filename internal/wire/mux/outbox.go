@@ -127,7 +127,7 @@ func (o *Outbox) flushBatches(batch *[]byte, offset int) {
 // WaitForWrites returns once no write is in progress. The outbox must be closed.
 func (o *Outbox) WaitForWrites() { o.flushes.Wait() }
 
-// DropSession drops the queued messages of a session, apart from its FrameClose and those that are
+// DropSession drops the queued messages of a session, apart from its FrameOpen, its FrameClose and those that are
 // partly sent. Their receipts get no call.
 func (o *Outbox) DropSession(id SessionID) {
 	o.mutex.Lock()

@@ -29,6 +29,8 @@ type Message struct {
 	Receipt Receipt
 	// payload comes from payloadPool, or is nil.
 	payload *[]byte
+	// relayed, unless nil, replaces payload.
+	relayed *Payload
 }
 
 // Receipt follows the sending of one message.
@@ -58,15 +60,24 @@ func EncodeMessage(format codec.Format, header Header, value any) Message {
 	return Message{Header: header, payload: payload}
 }
 
-func (m *Message) getPayload() []byte {
-	if m.payload == nil {
-		return nil
+// getBytes returns the payload from offset to its end, or to the end of that block.
+func (m *Message) getBytes(offset int) []byte {
+	switch {
+	case m.relayed != nil:
+		return m.relayed.getBlock(offset)
+	case m.payload != nil:
+		return (*m.payload)[offset:]
 	}
-	return *m.payload
+	return nil
 }
 
 // GetSize returns the size of the payload.
-func (m *Message) GetSize() int { return len(m.getPayload()) }
+func (m *Message) GetSize() int {
+	if m.relayed != nil {
+		return m.relayed.GetSize()
+	}
+	return len(m.getBytes(0))
+}
 
 // orderKey is equal for the messages that stay in order.
 type orderKey struct {
@@ -184,7 +195,7 @@ func (s *scheduler) appendMarkedFrame(batch []byte, frame Frame, hasPriority boo
 
 func (s *scheduler) startMessage(batch []byte, next Message) []byte {
 	if next.GetSize() <= MaxFragmentBytes {
-		batch = s.appendMarkedFrame(batch, Frame{Header: next.Header, Payload: next.getPayload()}, next.Priority)
+		batch = s.appendMarkedFrame(batch, Frame{Header: next.Header, Payload: next.getBytes(0)}, next.Priority)
 		next.recordFrame(next.GetSize(), true)
 		s.finishMessage(next)
 		return batch
@@ -201,12 +212,13 @@ func (s *scheduler) startMessage(batch []byte, next Message) []byte {
 func (s *scheduler) appendFragment(batch []byte, fragmentBytes int) []byte {
 	s.turn = (s.turn + 1) % min(len(s.transfers), maxOpenTransfers)
 	current := s.transfers[s.turn]
-	rest := current.getPayload()[current.offset:]
-	size := min(len(rest), fragmentBytes)
-	batch = s.appendMarkedFrame(batch, Frame{Header: current.Header, Remaining: uint64(len(rest) - size), Payload: rest[:size]}, current.Priority)
+	block := current.getBytes(current.offset)
+	size := min(len(block), fragmentBytes)
 	current.offset += size
-	current.recordFrame(size, size == len(rest))
-	if size == len(rest) {
+	remaining := current.GetSize() - current.offset
+	batch = s.appendMarkedFrame(batch, Frame{Header: current.Header, Remaining: uint64(remaining), Payload: block[:size]}, current.Priority)
+	current.recordFrame(size, remaining == 0)
+	if remaining == 0 {
 		s.transfers = slices.Delete(s.transfers, s.turn, s.turn+1)
 		delete(s.transfersByKey, current.getOrderKey())
 		s.normal.PushFront(current.followers)
@@ -224,7 +236,7 @@ func (s *scheduler) finishMessage(sent Message) {
 
 func (s *scheduler) dropSession(id SessionID) {
 	isDropped := func(queued Message) bool {
-		if queued.Session != id || queued.Type == FrameClose {
+		if queued.Session != id || queued.Type == FrameOpen || queued.Type == FrameClose {
 			return false
 		}
 		s.finishMessage(queued)

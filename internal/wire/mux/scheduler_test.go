@@ -46,7 +46,7 @@ func TestSchedulerAndAssemblerAgree(t *testing.T) {
 			if rapid.Bool().Draw(t, "priority") {
 				next.Priority, next.ID = true, CallID(100+i)
 			}
-			expected[next.ID] = append(expected[next.ID], bytes.Clone(next.getPayload()))
+			expected[next.ID] = append(expected[next.ID], bytes.Clone(next.getBytes(0)))
 			outgoing.addMessage(next)
 			if rapid.IntRange(0, 9).Draw(t, "send") == 9 {
 				sendBatch()

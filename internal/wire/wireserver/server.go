@@ -25,6 +25,8 @@ type Backend struct {
 	Endpoint replication.Endpoint
 	// Relay is used if Endpoint is nil.
 	Relay replication.Relay
+	// Proxy makes a v1 listener a gateway for library sessions.
+	Proxy muxserver.Proxy
 	// RegisterGRPC adds services to the gRPC server. Only v1 calls it.
 	RegisterGRPC func(*grpc.Server)
 	// EtcdClients holds the connections of those services' clients.
@@ -46,7 +48,7 @@ type Backend struct {
 func Serve(ctx context.Context, format codec.Format, listener net.Listener, backend Backend) error {
 	server := muxserver.NewServer(format, muxserver.Backend{
 		Service: backend.Service, Endpoint: backend.Endpoint, Relay: backend.Relay, Status: backend.Status, Logger: backend.Logger, Budgets: backend.Budgets,
-		GetRequiredVersion: backend.GetRequiredVersion, OlderGatewayCount: backend.OlderGatewayCount,
+		GetRequiredVersion: backend.GetRequiredVersion, OlderGatewayCount: backend.OlderGatewayCount, Proxy: backend.Proxy,
 	})
 	defer server.Close()
 	switch format {

@@ -103,9 +103,12 @@ func (call *serverCall) RunTask() {
 			socket.DelayAcks(h.peer.Conn)
 		}
 	}
-	if (hasOtherCalls || h.isMultiplexed()) && !method.IsUrgent() {
+	switch {
+	case h.needsOffer(reply):
+		h.offerMessage(reply)
+	case hasOtherCalls && !method.IsUrgent() || h.isMultiplexed():
 		h.connection.outbox.SendMessageInBatch(reply)
-	} else {
+	default:
 		h.connection.outbox.SendMessage(reply)
 	}
 }

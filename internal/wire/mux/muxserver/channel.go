@@ -24,6 +24,9 @@ type channel struct {
 	clientVersion version.Number
 	account       *budget.Account
 	session       *session
+	isRelayed     bool
+
+	hasOfferedUpdate atomic.Bool
 
 	// usedSlots counts the calls of each method whose reply has not left the outbox.
 	usedSlots [mux.MethodCount]atomic.Int64
@@ -32,16 +35,18 @@ type channel struct {
 	// calls stays empty once isEnding is true.
 	calls    mux.CallTable[serverCall]
 	isEnding bool
+	// offers holds the messages that await their FrameGrant.
+	offers map[mux.CallID]mux.Message
 }
 
 func (h *channel) isMultiplexed() bool { return h.id != 0 }
 
-// decodeOpening also records the client's version.
+// decodeOpening also records the client's version, and whether a gateway relays the session.
 func (h *channel) decodeOpening(body mux.Payload) (opening mux.Opening, _ error) {
 	if err := h.connection.server.format.Unmarshal(body.JoinBlocks(), &opening); err != nil {
 		return opening, mux.NewMalformedError("cannot decode the open frame: %v", err)
 	}
-	h.clientVersion = opening.Version
+	h.clientVersion, h.isRelayed = opening.Version, opening.IsRelayed && h.isMultiplexed()
 	return opening, mux.CheckVersion("the caller", opening.Version, version.Oldest)
 }
 
@@ -84,6 +89,8 @@ func (h *channel) handleMessage(header mux.Header, body mux.Payload) error {
 		return h.session.queueMessage(body)
 	case mux.FrameCredit:
 		return h.session.window.ApplyCredit(h.connection.server.format, body)
+	case mux.FrameGrant:
+		return h.handleGrant(header.ID)
 	case mux.FrameClose:
 		return errClosedByClient
 	}
@@ -96,7 +103,7 @@ var errClosedByClient = kv.NewError(kv.CodeUnavailable, "the client has closed t
 func (h *channel) cancelWork() bool {
 	h.mutex.Lock()
 	calls, wasEnding := h.calls.TakeCalls(), h.isEnding
-	h.isEnding = true
+	h.isEnding, h.offers = true, nil
 	h.mutex.Unlock()
 	for _, call := range calls {
 		call.cancel()

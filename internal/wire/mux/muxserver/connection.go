@@ -40,6 +40,8 @@ type connection struct {
 	opened   bool
 	// multiplexer is nil unless the connection is multiplexed.
 	multiplexer *multiplexer
+	// proxyClient replaces it on a client's connection to a gateway.
+	proxyClient ProxyClient
 	// acknowledgedAt is when the current upload began or was last acknowledged.
 	acknowledgedAt time.Time
 
@@ -58,7 +60,7 @@ func (c *connection) readMessages() error {
 		if err == nil {
 			err = c.dispatchMessage(header, body)
 		}
-		if err != nil || c.root.session != nil && c.transport.ParkRead(c.resumeReading) {
+		if err != nil || (c.root.session != nil || c.proxyClient != nil) && c.transport.ParkRead(c.resumeReading) {
 			return err
 		}
 	}
@@ -85,22 +87,26 @@ func (c *connection) recordFrame(frame mux.Frame) {
 func (c *connection) getMessageLimit(header mux.Header) (uint64, error) {
 	isMultiplexed := header.Session != 0
 	hasSession := isMultiplexed || c.root.session != nil
+	if c.proxyClient != nil {
+		header.Method, _ = header.Method.SplitClass()
+	}
+	carriesSessions := c.multiplexer != nil || c.proxyClient != nil
 	switch {
-	case isMultiplexed && c.multiplexer == nil:
+	case isMultiplexed && !carriesSessions:
 	case isMultiplexed && header.Type == mux.FrameOpen:
 		return mux.MaxControlBytes, nil
 	case c.opened == (header.Type == mux.FrameOpen):
 		return 0, mux.NewMalformedError("frame type %d is out of order: a connection starts with exactly one open frame", header.Type)
 	case header.Type == mux.FramePing, header.Type == mux.FrameMarker, header.Type == mux.FrameClose && isMultiplexed:
 		return 0, nil
-	case c.multiplexer != nil && !isMultiplexed:
+	case carriesSessions && !isMultiplexed:
 	case header.Type == mux.FrameRequest && header.ID != 0 && header.Method.IsKnown() && header.Method.NeedsSession() == hasSession:
 		return header.Method.GetMaxRequestBytes(), cmp.Or(c.root.peer.checkPermission(header.Method), c.checkBridgeVersion(header.Method))
 	case header.Type == mux.FrameSession && hasSession:
 		return mux.MaxSessionMessageBytes, nil
 	case header.Type == mux.FrameOpen, header.Type == mux.FrameCredit && hasSession:
 		return mux.MaxControlBytes, nil
-	case header.Type == mux.FrameCancel:
+	case header.Type == mux.FrameCancel, header.Type == mux.FrameGrant && c.multiplexer != nil:
 		return 0, nil
 	}
 	return 0, mux.NewMalformedError("frame type %d with method %d, session %d and call %d is not valid on this connection",
@@ -122,6 +128,9 @@ func (c *connection) checkBridgeVersion(method mux.Method) error {
 
 // admitMessage implements mux.Assembler.Admit.
 func (c *connection) admitMessage(header mux.Header, size int) (mux.TransferMeter, bool) {
+	if c.proxyClient != nil && header.Session != 0 {
+		return c.proxyClient.AdmitMessage(header, size)
+	}
 	target := &c.root
 	if header.Session != 0 {
 		target = c.multiplexer.findChannel(header.Session)
@@ -140,6 +149,8 @@ func (c *connection) dispatchMessage(header mux.Header, body mux.Payload) error 
 		return nil
 	case header.Type == mux.FrameMarker:
 		return c.echoMarker()
+	case c.proxyClient != nil:
+		return c.proxyClient.HandleMessage(header, body)
 	case header.Session != 0:
 		return c.multiplexer.dispatchMessage(header, body)
 	case header.Type == mux.FrameOpen:
@@ -167,8 +178,11 @@ func (c *connection) echoMarker() error {
 func (c *connection) open(body mux.Payload) error {
 	c.closeTimer.Stop()
 	opening, err := c.root.decodeOpening(body)
+	acceptance := &mux.Acceptance{Version: version.Current, EchoesMarkers: true, IsMultiplexed: opening.IsMultiplexed}
 	switch {
 	case err != nil:
+	case opening.IsToGateway:
+		acceptance.Gateway, err = c.openProxyClient()
 	case opening.IsMultiplexed:
 		err = c.openMultiplexer()
 	case opening.Hello != nil:
@@ -181,8 +195,7 @@ func (c *connection) open(body mux.Payload) error {
 	}
 	c.opened = true
 	network.MarkInUse(c.root.peer.Conn)
-	accepted := mux.EncodeMessage(c.server.format, mux.Header{Type: mux.FrameAccept},
-		&mux.Acceptance{Version: version.Current, EchoesMarkers: true, IsMultiplexed: opening.IsMultiplexed})
+	accepted := mux.EncodeMessage(c.server.format, mux.Header{Type: mux.FrameAccept}, acceptance)
 	accepted.Priority = true
 	s := c.root.session
 	if s != nil && s.flowSource != nil {
@@ -193,6 +206,9 @@ func (c *connection) open(body mux.Payload) error {
 	}
 	if s != nil {
 		s.startUpdates()
+	}
+	if c.proxyClient != nil {
+		c.proxyClient.Start()
 	}
 	return nil
 }
@@ -266,6 +282,8 @@ func (c *connection) closeSessions() {
 	switch {
 	case c.multiplexer != nil:
 		c.multiplexer.close()
+	case c.proxyClient != nil:
+		c.proxyClient.Close()
 	case c.root.session != nil:
 		c.root.session.close(nil)
 	default:

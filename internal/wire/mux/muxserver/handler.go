@@ -18,6 +18,7 @@ type Backend struct {
 	Service  kv.Service
 	Endpoint replication.Endpoint
 	Relay    replication.Relay
+	Proxy    Proxy
 	// Status replaces Endpoint for GetStatus.
 	Status StatusFunc
 	// GetRequiredVersion returns the lowest version of a build that may carry the cluster's changes and requests.

@@ -10,100 +10,116 @@ import (
 
 const (
 	heartbeatTick = 5 * time.Millisecond
-	// A session is looked at that often, because any Update can shorten its interval.
+	// A Heartbeat is looked at that often, because any message can shorten its interval.
 	minHeartbeatTickCount = int64(kv.ActiveHeartbeatInterval/heartbeatTick) - 1
 )
 
-// getHeartbeatTickCount leaves one tick as slack, because the first and the last tick of a silence are incomplete.
-func (s *session) getHeartbeatTickCount() int64 {
-	return int64(s.flow.Load().HeartbeatInterval/heartbeatTick) - 1
+// HeartbeatSender is an active session, or a client's connection to a gateway. Its methods must not block.
+type HeartbeatSender interface {
+	GetHeartbeatInterval() time.Duration
+	SendHeartbeat()
 }
 
-// heartbeats sends an empty Update on each active session that has been sent nothing
-// for the interval of its kv.Flow. Replies count, so a busy client gets none, and one
-// goroutine serves all sessions. See journal/heartbeats.md.
-type heartbeats struct {
+// Heartbeat is the part of a HeartbeatSender that Heartbeats uses.
+type Heartbeat struct {
+	Sender HeartbeatSender
+	// sentTick is the tick of the latest message that shows the client that the server is alive.
+	sentTick atomic.Int64
+	// Heartbeats.mutex guards these.
+	isActive, isScheduled bool
+}
+
+// getTickCount leaves one tick as slack, because the first and the last tick of a silence are incomplete.
+func (b *Heartbeat) getTickCount() int64 {
+	return int64(b.Sender.GetHeartbeatInterval()/heartbeatTick) - 1
+}
+
+// Heartbeats calls each active sender that has sent nothing for its interval. Replies count, so a busy client
+// gets none, and one goroutine serves all. The zero value is ready for use. See journal/heartbeats.md.
+type Heartbeats struct {
 	tickCount atomic.Int64
 	runner    sync.WaitGroup
 
 	mutex sync.Mutex
-	// scheduledCount is the number of sessions in due. The ticks stop while it is 0, as on a standby or a bridge.
+	// scheduledCount is the number of elements in due. The ticks stop while it is 0, as on a standby or a bridge.
 	scheduledCount      int
 	isRunning, isClosed bool
-	// due holds, for each tick modulo its length, the sessions to look at then.
-	due [minHeartbeatTickCount + 1][]*session
+	// due holds, for each tick modulo its length, the elements to look at then.
+	due [minHeartbeatTickCount + 1][]*Heartbeat
 }
 
-// heartbeatState is the part of a session that heartbeats uses. heartbeats.mutex guards it.
-type heartbeatState struct {
-	isActive, isScheduled bool
-}
-
-func (h *heartbeats) runTicks() {
+func (h *Heartbeats) runTicks() {
 	ticker := time.NewTicker(heartbeatTick)
 	defer ticker.Stop()
 	for startedAt, firstTick := time.Now(), h.tickCount.Load(); h.continueRunning(); {
 		<-ticker.C
 		// A ticker drops ticks while this goroutine is delayed.
 		for h.tickCount.Load()-firstTick < int64(time.Since(startedAt)/heartbeatTick) {
-			for _, s := range h.advanceTick() {
-				s.sendHeartbeat()
+			for _, b := range h.advanceTick() {
+				b.Sender.SendHeartbeat()
 			}
 		}
 	}
 }
 
-func (h *heartbeats) continueRunning() bool {
+func (h *Heartbeats) continueRunning() bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.isRunning = h.scheduledCount > 0 && !h.isClosed
 	return h.isRunning
 }
 
-func (h *heartbeats) close() {
+// Close returns after the last call of a sender. No SetActive may follow or overlap it.
+func (h *Heartbeats) Close() {
 	h.mutex.Lock()
 	h.isClosed = true
 	h.mutex.Unlock()
 	h.runner.Wait()
 }
 
-func (h *heartbeats) setActive(s *session, isActive bool) {
+// RecordActivity postpones the next heartbeat of b.
+func (h *Heartbeats) RecordActivity(b *Heartbeat) { b.sentTick.Store(h.tickCount.Load()) }
+
+// SetActive starts or stops the heartbeats of b.
+func (h *Heartbeats) SetActive(b *Heartbeat, isActive bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if s.heartbeat.isActive = isActive; isActive && !s.heartbeat.isScheduled {
-		h.schedule(s, h.tickCount.Load()+1)
-		if h.scheduledCount++; !h.isRunning {
+	b.isActive = isActive
+	if isActive && !b.isScheduled {
+		h.schedule(b, h.tickCount.Load()+1)
+		h.scheduledCount++
+		if !h.isRunning {
 			h.isRunning = true
 			h.runner.Go(h.runTicks)
 		}
 	}
 }
 
-func (h *heartbeats) schedule(s *session, tick int64) {
-	s.heartbeat.isScheduled = true
+func (h *Heartbeats) schedule(b *Heartbeat, tick int64) {
+	b.isScheduled = true
 	slot := &h.due[tick%int64(len(h.due))]
-	*slot = append(*slot, s)
+	*slot = append(*slot, b)
 }
 
-// advanceTick returns the sessions that need a heartbeat now.
-func (h *heartbeats) advanceTick() []*session {
+// advanceTick returns the elements that need a heartbeat now.
+func (h *Heartbeats) advanceTick() []*Heartbeat {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	now := h.tickCount.Add(1)
 	slot := &h.due[now%int64(len(h.due))]
-	sessions := *slot
+	elements := *slot
 	*slot = nil
-	silent := sessions[:0]
-	for _, s := range sessions {
-		switch dueTick := s.sentTick.Load() + s.getHeartbeatTickCount(); {
-		case !s.heartbeat.isActive:
-			s.heartbeat.isScheduled = false
+	silent := elements[:0]
+	for _, b := range elements {
+		switch dueTick := b.sentTick.Load() + b.getTickCount(); {
+		case !b.isActive:
+			b.isScheduled = false
 			h.scheduledCount--
 		case dueTick > now:
-			h.schedule(s, min(dueTick, now+minHeartbeatTickCount))
+			h.schedule(b, min(dueTick, now+minHeartbeatTickCount))
 		default:
-			h.schedule(s, now+minHeartbeatTickCount)
-			silent = append(silent, s)
+			h.schedule(b, now+minHeartbeatTickCount)
+			silent = append(silent, b)
 		}
 	}
 	return silent

@@ -16,22 +16,23 @@ func TestHeartbeatFollowsOnlySilenceOnAnActiveSession(t *testing.T) {
 
 func checkHeartbeatTicks(t *testing.T, interval time.Duration) {
 	// With isRunning set, only the test advances the ticks.
-	h := heartbeats{isRunning: true}
+	h := Heartbeats{isRunning: true}
 	s := &session{}
+	s.heartbeat.Sender = s
 	s.flow.Store(&kv.Flow{HeartbeatInterval: interval})
 	tickCount := int64(interval/heartbeatTick) - 1
-	h.setActive(s, true)
+	h.SetActive(&s.heartbeat, true)
 	var actual []int64
 	for tick := int64(1); tick <= 6*tickCount; tick++ {
 		if len(h.advanceTick()) > 0 {
 			actual = append(actual, tick)
-			s.sentTick.Store(tick)
+			s.heartbeat.sentTick.Store(tick)
 		}
 		switch tick {
 		case tickCount + 5:
-			s.sentTick.Store(tick)
+			s.heartbeat.sentTick.Store(tick)
 		case 4 * tickCount:
-			h.setActive(s, false)
+			h.SetActive(&s.heartbeat, false)
 		}
 	}
 	if expected := []int64{tickCount, 2*tickCount + 5, 3*tickCount + 5}; !slices.Equal(actual, expected) {

@@ -33,7 +33,7 @@ type Server struct {
 	backend Backend
 	workers wakeup.Pool
 
-	heartbeats heartbeats
+	heartbeats Heartbeats
 
 	maxClientCount int64
 	clientCount    atomic.Int64
@@ -66,7 +66,7 @@ func (s *Server) getCapacity() replication.Capacity {
 
 // Close waits for the backend calls to end. Every connection must have ended.
 func (s *Server) Close() {
-	s.heartbeats.close()
+	s.heartbeats.Close()
 	s.workers.Close()
 }
 

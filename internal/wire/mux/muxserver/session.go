@@ -54,11 +54,9 @@ type session struct {
 	referenceCount atomic.Int32
 	onEnd          func()
 	isOlderGateway bool
-	// sentTick is the heartbeat tick of the latest message that shows a client that the server is alive.
-	sentTick  atomic.Int64
-	window    mux.SendWindow
-	messages  mux.Inbox
-	heartbeat heartbeatState
+	window         mux.SendWindow
+	messages       mux.Inbox
+	heartbeat      Heartbeat
 	// sendMutex keeps a heartbeat or periodicUpdate from following an update that closed the window.
 	sendMutex sync.Mutex
 	// periodicUpdate waits for a packet that is sent anyway. It is set without sendMutex, because
@@ -80,6 +78,7 @@ func newSession(h *channel, backend kv.Session, isOlderGateway bool) *session {
 	c := h.connection
 	s := &session{channel: h, connection: c, backend: backend, isOlderGateway: isOlderGateway, startedAt: time.Now()}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.heartbeat.Sender = s
 	s.window.Initialize(mux.UpdateWindowBytes)
 	s.messages.Initialize(c.server.format, &c.outbox, h.id, mux.MessageWindowBytes)
 	s.recorder, _ = backend.(RequestRecorder)
@@ -135,12 +134,12 @@ func (s *session) sendUpdates(resume func()) (isParked bool) {
 		wasProbed := s.isProbed.Swap(false)
 		switch {
 		case !update.IsPeriodic || wasProbed:
-			s.sendUpdate(update)
+			s.sendUpdate(update, false)
 		case !s.channel.isMultiplexed():
 			s.periodicUpdate.Store(update)
 		case update.Progress != s.sentProgress || update.Sequence != s.sentSequence || s.getChangedFlow() != nil:
-			// No heartbeat would carry it.
-			s.sendUpdate(update)
+			// No heartbeat of this server would carry it.
+			s.sendUpdate(update, true)
 		}
 	}
 	return false
@@ -149,7 +148,7 @@ func (s *session) sendUpdates(resume func()) (isParked bool) {
 // checkWindow reports whether the window is open. A closed one counts as a transfer:
 // a client can read its socket and still not consume its updates.
 func (s *session) checkWindow() (isOpen bool) {
-	isOpen = s.window.GetAvailableBytes() > 0
+	isOpen = s.window.GetAvailableBytes() > 0 && !s.channel.hasOfferedUpdate.Load()
 	switch {
 	case !isOpen && !s.isWaitingForWindow:
 		s.channel.account.BeginTransfer()
@@ -164,7 +163,7 @@ func (s *session) getHeader() mux.Header {
 	return mux.Header{Type: mux.FrameSession, Session: s.channel.id}
 }
 
-func (s *session) sendUpdate(update *kv.Update) {
+func (s *session) sendUpdate(update *kv.Update, isDeferrable bool) {
 	s.sentProgress, s.sentSequence = update.Progress, update.Sequence
 	size := mux.EstimateSize(update)
 	s.bytesSinceSessionAge += size
@@ -186,11 +185,24 @@ func (s *session) sendUpdate(update *kv.Update) {
 	} else {
 		next = s.encodeUpdate(update)
 	}
-	if s.channel.isMultiplexed() {
+	switch {
+	case s.channel.needsOffer(next):
+		s.channel.offerMessage(next)
+	case isDeferrable:
+		s.connection.outbox.SendMessageInBatch(s.markDeferrable(next))
+	case s.channel.isMultiplexed():
 		s.connection.outbox.SendMessageInBatch(next)
-	} else {
+	default:
 		s.connection.outbox.SendMessage(next)
 	}
+}
+
+// markDeferrable lets a gateway send next with a reply, or as its heartbeat.
+func (s *session) markDeferrable(next mux.Message) mux.Message {
+	if s.channel.isRelayed {
+		next.Method = mux.MethodDeferrable
+	}
+	return next
 }
 
 // getChangedFlow returns nil if the client has the current Flow.
@@ -238,14 +250,18 @@ func (r *updateReceipt) RecordFrame(size int, isLast bool) {
 }
 
 // recordActivity postpones the next heartbeat.
-func (s *session) recordActivity() { s.sentTick.Store(s.connection.server.heartbeats.tickCount.Load()) }
+func (s *session) recordActivity() { s.connection.server.heartbeats.RecordActivity(&s.heartbeat) }
 
 // hasSpareWindow leaves half the window to sendUpdates, which may have just found it open, and must not overrun it.
 func (s *session) hasSpareWindow() bool {
-	return s.window.GetAvailableBytes() > mux.UpdateWindowBytes/2
+	return s.window.GetAvailableBytes() > mux.UpdateWindowBytes/2 && !s.channel.hasOfferedUpdate.Load()
 }
 
-func (s *session) sendHeartbeat() {
+// GetHeartbeatInterval implements HeartbeatSender.
+func (s *session) GetHeartbeatInterval() time.Duration { return s.flow.Load().HeartbeatInterval }
+
+// SendHeartbeat implements HeartbeatSender. The heartbeat is an empty Update, or periodicUpdate.
+func (s *session) SendHeartbeat() {
 	if s.isProbed.Load() || !s.sendMutex.TryLock() {
 		return
 	}
@@ -262,7 +278,7 @@ func (s *session) queuePendingUpdate() {
 	}
 	defer s.sendMutex.Unlock()
 	if s.hasSpareWindow() {
-		s.connection.outbox.QueueMessage(s.encodeUpdate(cmp.Or(s.periodicUpdate.Swap(nil), &kv.Update{})))
+		s.connection.outbox.QueueMessage(s.markDeferrable(s.encodeUpdate(cmp.Or(s.periodicUpdate.Swap(nil), &kv.Update{}))))
 	}
 }
 
@@ -304,7 +320,7 @@ func (s *session) RunTask() {
 			s.isProbed.Store(true)
 		}
 		if next.Report != nil && !s.channel.isMultiplexed() {
-			s.connection.server.heartbeats.setActive(s, next.Report.Active)
+			s.connection.server.heartbeats.SetActive(&s.heartbeat, next.Report.Active)
 		}
 		if err := s.backend.Send(next); err != nil {
 			s.channel.abort(kv.ConvertError(err))
@@ -327,7 +343,7 @@ func (s *session) releaseReference() {
 	if s.referenceCount.Add(-1) > 0 {
 		return
 	}
-	s.connection.server.heartbeats.setActive(s, false)
+	s.connection.server.heartbeats.SetActive(&s.heartbeat, false)
 	s.countOlderGateway(-1)
 	if s.onEnd != nil {
 		s.onEnd()

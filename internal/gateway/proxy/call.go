@@ -1,0 +1,114 @@
+package proxy
+
+import (
+	"context"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/flow/admission"
+	"github.com/zorvanne/cutover/internal/flow/budget"
+	"github.com/zorvanne/cutover/internal/wire/mux"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// errNoRoom has the code after which the library tries again.
+var errNoRoom = kv.NewError(kv.CodeUnavailable, "the connection's requests in progress exceed its share of the gateway's memory budget")
+
+var classes = map[mux.RequestClass]admission.Class{
+	mux.ClassRead: admission.Read, mux.ClassWrite: admission.Write, mux.ClassMonotonicRead: admission.MonotonicRead,
+}
+
+// call is a request without a reply. link.mutex guards it.
+type call struct {
+	session *session
+	// ticket is unused in a renewal, which never waits.
+	ticket admission.Ticket[*call]
+	// request has no payload once isSent is true.
+	request             mux.Message
+	isSent, isCancelled bool
+}
+
+// startCall reports whether the call has taken over the charge for body.
+func (s *session) startCall(header mux.Header, body mux.Payload) (isStarted bool, _ error) {
+	l, counters := s.link, &s.client.proxy.counters
+	// The fragments of two requests with one id could interleave, and the node would end the whole link.
+	if s.calls.FindCall(header.ID) != nil {
+		return false, mux.NewMalformedError("call %d is already in flight", header.ID)
+	}
+	method, class := header.Method.SplitClass()
+	if method == mux.MethodRenew {
+		counters.renewalCount.Add(1)
+	} else {
+		counters.requestCount.Add(1)
+	}
+	header.Method = method
+	if body.IsDiscarded() {
+		counters.shedCount.Add(1)
+		s.sendError(header, errNoRoom)
+		return false, nil
+	}
+	started := &call{session: s, request: mux.NewRelayedMessage(header, body)}
+	started.request.Priority, started.ticket.Value = method.HasPriority(), started
+	s.calls.AddCall(header.ID, started)
+	cost := costFactor * (1 + admission.GetCost(body.GetSize()))
+	if started.request.Priority || l.backlog.Add(&started.ticket, s.group, classes[class], cost, time.Now) {
+		started.sendRequest()
+	} else {
+		l.waitingCount++
+	}
+	return true, nil
+}
+
+func (k *call) sendRequest() {
+	k.session.sendToNode(k.request)
+	k.request, k.isSent = mux.Message{Priority: k.request.Priority}, true
+}
+
+// cancelCall reports whether it has passed a FrameCancel to the node, which then ends the call.
+func (s *session) cancelCall(id mux.CallID) (isRelayed bool) {
+	cancelled := s.calls.FindCall(id)
+	switch {
+	case cancelled == nil || cancelled.isCancelled:
+		return false
+	case !cancelled.isSent:
+		cancelled.refuse(kv.ConvertError(context.Canceled))
+		return false
+	}
+	cancelled.isCancelled = true
+	s.sendToNode(mux.Message{Header: mux.Header{Type: mux.FrameCancel, ID: id}})
+	return true
+}
+
+// refuse ends a call that has not been sent.
+func (k *call) refuse(cause *kv.Error) {
+	k.session.calls.RemoveCall(k.request.ID)
+	k.releaseResources()
+	k.session.sendError(k.request.Header, cause)
+}
+
+func (s *session) sendError(request mux.Header, cause *kv.Error) {
+	request.Type = mux.FrameError
+	s.client.sendMessage(mux.EncodeMessage(s.link.format, request, cause), budget.Requests)
+}
+
+// finishCall follows the node's reply.
+func (s *session) finishCall(id mux.CallID) {
+	if finished := s.calls.RemoveCall(id); finished != nil {
+		finished.releaseResources()
+		s.link.startWaitingCalls()
+	}
+}
+
+func (k *call) releaseResources() {
+	l, heldBytes := k.session.link, int64(callOverheadBytes)
+	switch {
+	case k.ticket.IsWaiting():
+		l.backlog.Remove(&k.ticket)
+		l.waitingCount--
+	case k.isSent && !k.request.Priority:
+		l.backlog.Finish(&k.ticket, 0)
+	}
+	if !k.isSent {
+		heldBytes = getIncomingCost(k.request.Header, k.request.GetSize())
+	}
+	k.session.client.connection.Account.Release(budget.Requests, heldBytes)
+}

@@ -1,0 +1,110 @@
+package proxy
+
+import (
+	"time"
+
+	"github.com/zorvanne/cutover/internal/flow/budget"
+	"github.com/zorvanne/cutover/internal/wire/mux"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// maxCloseMessageBytes keeps FrameClose within mux.MaxControlBytes.
+const maxCloseMessageBytes = 2 << 10
+
+// delivery is the receipt of a message to a client.
+type delivery struct {
+	client *client
+	charge budget.Unsent
+}
+
+// RecordFrame implements mux.Receipt.
+func (d *delivery) RecordFrame(size int, isLast bool) {
+	c := d.client
+	c.connection.Account.RecordProgress(size)
+	c.proxy.heartbeats.RecordActivity(&c.heartbeat)
+	if isLast {
+		d.charge.Release()
+	}
+}
+
+// queueMessage charges next to the given pool. That of requests evicts a client that lets its messages pile up.
+func (c *client) queueMessage(next mux.Message, kind budget.Kind) {
+	next.Receipt = &delivery{c, c.connection.Account.ChargeUnsent(kind, next.GetSize()+messageOverheadBytes)}
+	c.connection.Outbox.QueueMessage(next)
+}
+
+func (c *client) sendMessage(next mux.Message, kind budget.Kind) {
+	c.queueMessage(next, kind)
+	c.scheduleFlush(next.Priority)
+}
+
+// sendClose has no priority, so that it follows the session's updates.
+func (c *client) sendClose(id mux.SessionID, cause *kv.Error) {
+	reason := *cause
+	reason.Message = reason.Message[:min(len(reason.Message), maxCloseMessageBytes)]
+	c.sendMessage(mux.EncodeMessage(mux.GatewayFormat, mux.Header{Type: mux.FrameClose, Session: id}, &reason), budget.Requests)
+}
+
+func (c *client) scheduleFlush(isUrgent bool) {
+	switch wasScheduled := c.isFlushScheduled.Swap(true); {
+	case isUrgent:
+		c.proxy.writers.StartUrgentTask(c)
+	case !wasScheduled:
+		c.proxy.writers.StartTask(c)
+	}
+}
+
+// GetHeartbeatInterval implements muxserver.HeartbeatSender. A longer one applies once the client has been told.
+func (c *client) GetHeartbeatInterval() time.Duration { return c.sentState.Load().HeartbeatInterval }
+
+// SendHeartbeat implements muxserver.HeartbeatSender.
+func (c *client) SendHeartbeat() {
+	c.needsHeartbeat.Store(true)
+	c.scheduleFlush(false)
+}
+
+// RunTask writes the queued messages, and with them a changed state.
+func (c *client) RunTask() {
+	c.isFlushScheduled.Store(false)
+	if !c.isStarted.Load() {
+		return
+	}
+	// A deferred update serves as the heartbeat.
+	needsFrame := c.needsHeartbeat.Swap(false) && c.connection.Outbox.GetQueuedBytes() == 0
+	if (needsFrame || c.hasNewState()) && !c.isStateQueued.Swap(true) {
+		c.connection.Outbox.QueueMessage(c.encodeState())
+	}
+	c.connection.Outbox.Flush()
+}
+
+func (c *client) hasNewState() bool {
+	return c.sentState.Load() != c.proxy.state.Load() || c.isLeaving.Load() != c.wasToldToLeave.Load()
+}
+
+// encodeState returns a FrameState, which is empty if the client has the current state.
+func (c *client) encodeState() mux.Message {
+	next := mux.Message{Header: mux.Header{Type: mux.FrameState}}
+	if c.hasNewState() {
+		current := c.proxy.state.Load()
+		state := *current
+		state.ShouldLeave = c.isLeaving.Load()
+		if c.sentState.Swap(current).Topology == current.Topology {
+			state.Topology = nil
+		}
+		c.wasToldToLeave.Store(state.ShouldLeave)
+		next = mux.EncodeMessage(mux.GatewayFormat, next.Header, &state)
+	}
+	next.Priority, next.Receipt = true, (*stateReceipt)(c)
+	return next
+}
+
+// stateReceipt is the receipt of a client's FrameState. At most one is queued, so it needs no charge.
+type stateReceipt client
+
+// RecordFrame implements mux.Receipt.
+func (r *stateReceipt) RecordFrame(_ int, isLast bool) {
+	if isLast {
+		r.proxy.heartbeats.RecordActivity(&r.heartbeat)
+		r.isStateQueued.Store(false)
+	}
+}

@@ -1,0 +1,159 @@
+package proxy_test
+
+import (
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/base/version"
+	"github.com/zorvanne/cutover/internal/network/socket"
+	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/internal/wire/mux"
+	"github.com/zorvanne/cutover/internal/wire/wirev2"
+	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
+)
+
+func TestSilentNodeEndsOnlyItsSessions(t *testing.T) {
+	silent, other := startNode(t, codec.V1), startNode(t, codec.V2)
+	gateway := startGateway(t, silent, other)
+	connection := dialGateway(t, gateway.address, nil)
+	session, _ := openSession(t, connection, silent, kv.Hello{})
+	otherSession, _ := openSession(t, connection, other, kv.Hello{})
+	stalls, blockedAt := testsupport.StartStallMeter(t), time.Now()
+	silent.gate.SetBlocked(true)
+	_, err := session.Do(newContext(t), newPut(nil))
+	if elapsed := time.Since(blockedAt) - 3*stalls.SumStalls(blockedAt, time.Now()); err == nil || elapsed > 900*time.Millisecond {
+		t.Errorf("the call ended after %v with %v; expected an error before a direct client would give up", elapsed, err)
+	}
+	requireEnd(t, session, kv.CodeUnavailable, "has been silent")
+	requireRefusal(t, connection, silent, kv.Hello{}, kv.CodeUnavailable, silent.address)
+	requireEcho(t, otherSession, []byte("value"))
+	if connection.GetState().IsCutOff {
+		t.Error("the gateway is cut off, although one node serves")
+	}
+
+	silent.gate.SetBlocked(false)
+	waitUntil(t, "the gateway has both nodes again", func() bool {
+		nodes := gateway.GetStatus().Nodes
+		return nodes[0].Problem == "" && nodes[1].Problem == ""
+	})
+	session, _ = openSession(t, connection, silent, kv.Hello{})
+	requireEcho(t, session, []byte("value"))
+}
+
+func TestGatewayWithoutAServingNodeTellsItsClients(t *testing.T) {
+	for name, setFault := range map[string]func(*mockNode, bool){
+		"partition":   func(n *mockNode, isSet bool) { n.gate.SetBlocked(isSet) },
+		"not serving": func(n *mockNode, isSet bool) { n.isNotServing.Store(isSet) },
+		"hung store":  func(n *mockNode, isSet bool) { n.isHung.Store(isSet) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			node := startNode(t, codec.V2)
+			gateway := startGateway(t, node)
+			connection := dialGateway(t, gateway.address, nil)
+			waitUntil(t, "the gateway serves", func() bool { return !connection.GetState().IsCutOff })
+			setFault(node, true)
+			waitUntil(t, "the client knows of the fault", func() bool { return connection.GetState().IsCutOff })
+			if !dialGateway(t, gateway.address, nil).GetState().IsCutOff {
+				t.Error("the handshake of a new client hides the fault")
+			}
+			setFault(node, false)
+			waitUntil(t, "the client knows of the recovery", func() bool { return !connection.GetState().IsCutOff })
+		})
+	}
+}
+
+func TestHeartbeatsDoNotHideAnUnansweredProbe(t *testing.T) {
+	t.Parallel()
+	node := startNode(t, codec.V2)
+	connection := dialGateway(t, startGateway(t, node).address, nil)
+	session, backend := openSession(t, connection, node, kv.Hello{})
+	node.isHung.Store(true)
+	testsupport.RequireNoError(t, session.Send(&kv.SessionMessage{RequestProgress: true}))
+	probedAt := time.Now()
+	hasData := func() bool {
+		dataAt, _, _ := session.GetArrivals()
+		return dataAt.After(probedAt)
+	}
+	waitUntil(t, "a heartbeat has arrived", func() bool { return connection.GetLastArrival().After(probedAt) })
+	if hasData() {
+		t.Error("the gateway's heartbeat counts for a session whose node has not answered")
+	}
+	backend.updates <- &kv.Update{}
+	waitUntil(t, "the answer counts", hasData)
+}
+
+func TestStoppedServerEndsTheSessionsBehindIt(t *testing.T) {
+	t.Parallel()
+	stopped, other := startNode(t, codec.V1), startNode(t, codec.V2)
+	gateway := startGateway(t, stopped, other)
+	connection := dialGateway(t, gateway.address, nil)
+	session, _ := openSession(t, connection, stopped, kv.Hello{})
+	otherSession, otherBackend := openSession(t, connection, other, kv.Hello{})
+	stopped.stop()
+	requireEnd(t, session, kv.CodeUnavailable, stopped.address)
+	testsupport.RequireNoError(t, connection.Err())
+	gateway.stop()
+	requireEnd(t, otherSession, kv.CodeUnavailable, gateway.address)
+	<-connection.Done()
+	<-otherBackend.closed
+}
+
+// acceptAsOldNode answers the handshake as release v0.2.0 does, which ignores Opening.IsMultiplexed.
+func acceptAsOldNode(conn net.Conn) {
+	defer conn.Close()
+	transport, err := wirev2.NewServerTransport(conn, socket.NewReader(conn))
+	if err == nil {
+		payload := codec.V2.Append(nil, &mux.Acceptance{Version: version.Version3})
+		err = transport.Write(transport.AppendFrame(nil, mux.Frame{Header: mux.Header{Type: mux.FrameAccept}, Payload: payload}))
+	}
+	for err == nil {
+		_, err = transport.ReadFrame()
+	}
+}
+
+func TestNodeWithoutMultiplexingIsIncompatible(t *testing.T) {
+	t.Parallel()
+	listener := listenOnLoopback(t)
+	defer listener.Close()
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go acceptAsOldNode(conn)
+		}
+	}()
+	old := &mockNode{format: codec.V2, address: listener.Addr().String()}
+	requireRefusal(t, dialGateway(t, startGateway(t, old).address, nil), old, kv.Hello{}, kv.CodeIncompatible, "upgrade it")
+}
+
+func TestDrainIsPacedAndCarriesSessionsMeanwhile(t *testing.T) {
+	t.Parallel()
+	const clientCount = 200
+	node := startNode(t, codec.V2)
+	gateway := startGateway(t, node)
+	connections, sessions := make([]*wire.Gateway, clientCount), make([]*wire.Connection, clientCount)
+	for index := range connections {
+		connections[index] = dialGateway(t, gateway.address, nil)
+		sessions[index], _ = openSession(t, connections[index], node, kv.Hello{})
+	}
+	var tasks sync.WaitGroup
+	startedAt := time.Now()
+	tasks.Go(func() { gateway.Drain(newContext(t)) })
+	for _, connection := range connections {
+		waitUntil(t, "the client is told to leave", func() bool { return connection.GetState().ShouldLeave })
+	}
+	if elapsed := time.Since(startedAt); elapsed < 70*time.Millisecond {
+		t.Errorf("%d clients were told within %v; expected at most 2,500 a second", clientCount, elapsed)
+	}
+	if _, err := wire.DialGateway(newContext(t), gateway.address, nil, func() {}); err == nil {
+		t.Error("a draining gateway accepted a client")
+	}
+	for index, connection := range connections {
+		requireEcho(t, sessions[index], []byte("value"))
+		connection.Close()
+	}
+	tasks.Wait()
+}

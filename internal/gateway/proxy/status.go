@@ -1,0 +1,64 @@
+package proxy
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/zorvanne/cutover/kv"
+)
+
+// Status describes a Proxy at one moment.
+type Status struct {
+	ClientCount int64
+	// IsCutOff is that of mux.GatewayState.
+	IsCutOff bool
+	// Nodes is sorted by cluster and address.
+	Nodes []NodeStatus
+	// The remaining counts are totals since Start. RequestCount excludes renewals, and includes ShedCount, the
+	// requests that were refused for lack of memory or had waited too long.
+	RequestCount, RenewalCount, ShedCount int64
+	UpdateCount, RefusedSessionCount      int64
+	// LostNodeCount counts the connections to nodes that have failed.
+	LostNodeCount int64
+}
+
+// NodeStatus describes the connection to one node.
+type NodeStatus struct {
+	Cluster kv.ClusterName
+	Address string
+	// Problem says why the node gets no sessions. It is empty if it does.
+	Problem      string
+	SessionCount int64
+	// WaitingCount counts the requests that wait in the gateway, and QueueDelay is their longest recent wait.
+	WaitingCount int64
+	QueueDelay   time.Duration
+}
+
+type counters struct {
+	requestCount, renewalCount, shedCount, updateCount, refusedSessionCount, lostNodeCount atomic.Int64
+}
+
+// GetStatus returns the current status.
+func (p *Proxy) GetStatus() Status {
+	status := Status{
+		ClientCount: p.countClients(), IsCutOff: p.state.Load().IsCutOff,
+		RequestCount: p.counters.requestCount.Load(), RenewalCount: p.counters.renewalCount.Load(),
+		ShedCount: p.counters.shedCount.Load(), UpdateCount: p.counters.updateCount.Load(),
+		RefusedSessionCount: p.counters.refusedSessionCount.Load(), LostNodeCount: p.counters.lostNodeCount.Load(),
+	}
+	for _, known := range *p.nodes.Load() {
+		described := NodeStatus{Cluster: known.cluster, Address: known.target.Address}
+		if connected, err := known.getLink(); err != nil {
+			described.Problem = err.Error()
+		} else {
+			connected.fillStatus(&described)
+		}
+		status.Nodes = append(status.Nodes, described)
+	}
+	slices.SortFunc(status.Nodes, func(a, b NodeStatus) int {
+		return cmp.Or(cmp.Compare(a.Cluster, b.Cluster), cmp.Compare(a.Address, b.Address))
+	})
+	return status
+}

@@ -1,0 +1,76 @@
+package mux
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/flow/peak"
+	"github.com/zorvanne/cutover/kv"
+)
+
+const (
+	// multiplexerPingInterval can be short, because one connection stands for thousands of clients.
+	multiplexerPingInterval = 100 * time.Millisecond
+	// defaultSilenceTimeout applies until Multiplexer.SetSilenceTimeout.
+	defaultSilenceTimeout = 2 * time.Second
+	// A ping may wait behind the messages of a busy connection for pongTimeoutFactor times the silence timeout.
+	pongTimeoutFactor = 5
+)
+
+// silenceDetector decides when the server of a multiplexed connection has failed. It reads no clock.
+type silenceDetector struct {
+	timeout atomic.Int64
+	// pingedAt is the time of the oldest ping without an answer, or zero.
+	pingedAt  time.Time
+	roundTrip peak.Estimate
+}
+
+// initialize takes the duration of the handshake as the first round trip.
+func (d *silenceDetector) initialize(now time.Time, handshakeDuration time.Duration) {
+	d.timeout.Store(int64(defaultSilenceTimeout))
+	d.roundTrip = peak.Estimate{HalfLife: 2 * time.Second, MaxGrowth: HandshakeTimeout}
+	d.roundTrip.RecordSample(now, handshakeDuration)
+	d.roundTrip.MaxGrowth = multiplexerPingInterval
+}
+
+// checkServer precedes each ping, and returns for how long the server has been silent, or 0 if it has not failed.
+// All input up to readUntil has been read. arrivedAt is the time of the latest frame, and pongAt that of the latest pong.
+func (d *silenceDetector) checkServer(now, readUntil, arrivedAt, pongAt time.Time) (silence time.Duration) {
+	if d.pingedAt.IsZero() || pongAt.After(d.pingedAt) {
+		if !d.pingedAt.IsZero() {
+			d.roundTrip.RecordSample(now, pongAt.Sub(d.pingedAt))
+		}
+		d.pingedAt = now
+		return 0
+	}
+	timeout, wait := time.Duration(d.timeout.Load())+2*d.roundTrip.Get(now), readUntil.Sub(d.pingedAt)
+	if min(wait, readUntil.Sub(arrivedAt)) > timeout || wait > pongTimeoutFactor*timeout {
+		return wait
+	}
+	return 0
+}
+
+// SetSilenceTimeout sets for how long, beyond two recent round trips, the server may send nothing after a ping.
+func (m *Multiplexer) SetSilenceTimeout(timeout time.Duration) {
+	m.detector.timeout.Store(int64(timeout))
+}
+
+// runPings returns when the connection has ended.
+func (m *Multiplexer) runPings() {
+	c := &m.connection
+	ticker := time.NewTicker(multiplexerPingInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-c.root.done:
+			return
+		case <-ticker.C:
+		}
+		now := time.Now()
+		readUntil := now
+		if silence := m.detector.checkServer(now, readUntil, c.root.GetLastArrival(), c.root.GetLastPong()); silence > 0 {
+			c.root.fail(kv.NewError(kv.CodeUnavailable, "connection to %s has been silent for %s", c.address, silence.Round(time.Millisecond)))
+		}
+		c.SendPing()
+	}
+}
