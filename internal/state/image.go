@@ -179,20 +179,25 @@ func NewLoader(name kv.ClusterName, header *replication.Header, local Local) *Lo
 
 // Add loads the next chunk.
 func (l *Loader) Add(chunk *replication.Chunk) error {
-	if l.machine.keys != nil && len(chunk.Base)+len(chunk.History) > 0 {
-		return errors.New("a chunk of keys or history follows the retained changes")
+	add, err := l.Prepare(chunk)
+	if err != nil {
+		return err
 	}
-	if len(chunk.Base) > 0 {
-		if err := l.keys.AddBase(chunk.Base); err != nil {
-			return err
+	return add()
+}
+
+// Prepare does the part of Add that is safe for concurrent use, and returns the rest.
+func (l *Loader) Prepare(chunk *replication.Chunk) (add func() error, err error) {
+	page, err := l.keys.CopyPage(chunk.Base, chunk.History)
+	return func() error { return l.addPrepared(chunk, page) }, err
+}
+
+func (l *Loader) addPrepared(chunk *replication.Chunk, page *mvcc.Page) error {
+	if len(chunk.Base)+len(chunk.History) > 0 {
+		if l.machine.keys != nil {
+			return errors.New("a chunk of keys or history follows the retained changes")
 		}
-	}
-	if len(chunk.History) > 0 {
-		addHistory := l.keys.AddHistory
-		if chunk.ContinuesRevision {
-			addHistory = l.keys.ContinueHistory
-		}
-		if err := addHistory(chunk.History); err != nil {
+		if err := l.keys.AddPage(page, chunk.ContinuesRevision); err != nil {
 			return err
 		}
 	}

@@ -32,10 +32,14 @@ func makeRandomKeys() [][]byte {
 
 func loadStore(b *testing.B) *Store {
 	loader := NewLoader(2)
+	var page []kv.KeyValue
 	for index := range *benchmarkKeyCount {
-		keyValue := kv.KeyValue{Key: formatBenchmarkKey(index), Value: benchmarkValue, CreateRevision: 2, ModRevision: 2, Version: 1}
-		if err := loader.AddBase([]kv.KeyValue{keyValue}); err != nil {
-			b.Fatal(err)
+		page = append(page, kv.KeyValue{Key: formatBenchmarkKey(index), Value: benchmarkValue, CreateRevision: 2, ModRevision: 2, Version: 1})
+		if len(page) == 2000 || index == *benchmarkKeyCount-1 {
+			if err := loader.AddBase(page); err != nil {
+				b.Fatal(err)
+			}
+			page = page[:0]
 		}
 	}
 	return loader.Finish()

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sort"
 	"unsafe"
+
+	"github.com/zorvanne/cutover/kv"
 )
 
 const (
@@ -56,6 +58,8 @@ func (s *slab) visitRetained(visit func(*record)) {
 type allocator struct {
 	maxSlabWords int
 	current      *slab
+	// expectedWords, if positive, is the size of the records still to come, which then sets that of the slabs.
+	expectedWords int
 	// unregistered owns the slabs that are not yet in the slabTable.
 	unregistered []*slab
 }
@@ -66,13 +70,26 @@ func (a *allocator) allocate(byteCount int, position logPosition) *record {
 	if wordCount > maxRecordWords {
 		return a.addSlab(wordCount).reserveWords(wordCount, position)
 	}
-	// Slabs double up to the maximum, so that a small store stays small.
-	if a.current == nil {
+	remainingWords := a.expectedWords
+	a.expectedWords = max(0, remainingWords-wordCount)
+	switch {
+	case a.current != nil && a.current.usedWords+wordCount <= len(a.current.words):
+	case remainingWords > 0:
+		a.current = a.addSlab(min(max(remainingWords, wordCount), a.maxSlabWords))
+	case a.current == nil:
 		a.current = a.addSlab(maxRecordWords)
-	} else if a.current.usedWords+wordCount > len(a.current.words) {
+	default:
+		// Slabs double up to the maximum, so that a small store stays small.
 		a.current = a.addSlab(min(2*len(a.current.words), a.maxSlabWords))
 	}
 	return a.current.reserveWords(wordCount, position)
+}
+
+// expectRecord announces a record that newRecord will copy.
+func (a *allocator) expectRecord(source *kv.KeyValue) {
+	if wordCount := countWords(headerSize + len(source.Key) + len(source.Value)); wordCount <= a.maxSlabWords/minRecordsPerSlab {
+		a.expectedWords += wordCount
+	}
 }
 
 func (a *allocator) addSlab(wordCount int) *slab {

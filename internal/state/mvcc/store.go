@@ -146,11 +146,6 @@ func (s *Store) GetDigest() uint64 { return s.digest.Load() }
 func (s *Store) Apply(events []kv.Event) []kv.Event {
 	w := s.beginWrite()
 	defer s.writeMutex.Unlock()
-	return w.applyEvents(events)
-}
-
-func (w *write) applyEvents(events []kv.Event) []kv.Event {
-	s := w.store
 	w.events = make([]kv.Event, 0, len(events))
 	for i := range events {
 		if keyValue := events[i].KV; events[i].Type == kv.EventDelete {
@@ -213,9 +208,11 @@ func (s *Store) addLive(r *record) {
 	s.keyCount.Add(1)
 	s.liveBytes.Add(int64(r.getSize()))
 	if r.lease != 0 {
-		s.leaseKeys.Set(leaseKey{r.lease, bytes.Clone(r.getKey())})
+		s.addLeaseKey(r)
 	}
 }
+
+func (s *Store) addLeaseKey(r *record) { s.leaseKeys.Set(leaseKey{r.lease, bytes.Clone(r.getKey())}) }
 
 func (s *Store) removeLive(r *record) {
 	s.digest.Add(-r.getHash())

@@ -212,30 +212,3 @@ func ReadHeader(store *disk.Store, root disk.Root) (*replication.Header, error) 
 	}
 	return &decoded.Header, nil
 }
-
-// Load builds the machine of the cluster named name from the image at root.
-func Load(store *disk.Store, name kv.ClusterName, root disk.Root) (*state.Machine, error) {
-	decoded, err := decodeManifest(store, root)
-	if err != nil {
-		return nil, err
-	}
-	loader := state.NewLoader(name, &decoded.Header, decoded.Local)
-	for _, id := range root.Chunks {
-		data, err := store.ReadChunk(id)
-		if err != nil {
-			return nil, err
-		}
-		var chunk replication.Chunk
-		if err = store.Format().Unmarshal(data, &chunk); err == nil {
-			err = loader.Add(&chunk)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%w: checkpoint chunk %d: %w", disk.ErrUndecodable, id, err)
-		}
-	}
-	machine, err := loader.Finish()
-	if err != nil {
-		return nil, fmt.Errorf("%w: checkpoint: %w", disk.ErrUndecodable, err)
-	}
-	return machine, nil
-}
