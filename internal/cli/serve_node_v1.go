@@ -55,7 +55,7 @@ func newV1Frontend(options nodeOptions, listener net.Listener, node *store.Node,
 func (f *v1Frontend) extendBackend(backend *wireserver.Backend) []func(context.Context) error {
 	getNodeStatus, member := backend.Status, f.newMember()
 	backend.Service, f.etcdClients = f.service, backend.EtcdClients
-	backend.RegisterGRPC = func(server *grpc.Server) { etcdapi.Register(server, f.service, member) }
+	backend.RegisterGRPC = func(server grpc.ServiceRegistrar) { etcdapi.Register(server, f.service, member) }
 	backend.Status = func(request *replication.StatusRequest) *replication.Status {
 		for _, known := range request.EtcdMembers {
 			if slices.Contains(f.options.etcdEndpoints, known.Address) {

@@ -113,7 +113,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	tasks.Go(func() { etcdClients.Run(serveContext, etcdconn.Health{Service: service, IsServing: service.IsServing}) })
 	return wireserver.Serve(serveContext, codec.V1, clientListener, wireserver.Backend{
 		Service:      admitted,
-		RegisterGRPC: func(server *grpc.Server) { etcdapi.Register(server, admitted, member) },
+		RegisterGRPC: func(server grpc.ServiceRegistrar) { etcdapi.Register(server, admitted, member) },
 		EtcdClients:  etcdClients,
 		Logger:       config.Logger,
 		Status: func(*replication.StatusRequest) *replication.Status {

@@ -48,7 +48,7 @@ func TestOtherVersionIsIncompatible(t *testing.T) {
 
 func TestStockGRPCClient(t *testing.T) {
 	runForFormats(t, func(t *testing.T, format codec.Format) {
-		server := startServer(t, format, wireserver.Backend{RegisterGRPC: func(server *grpc.Server) {
+		server := startServer(t, format, wireserver.Backend{RegisterGRPC: func(server grpc.ServiceRegistrar) {
 			grpc_health_v1.RegisterHealthServer(server, health.NewServer())
 		}})
 		client, err := grpc.NewClient("passthrough:///"+server.address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())

@@ -16,7 +16,7 @@ import (
 )
 
 func TestRefusedStreamTakesNoInputOfOtherCalls(t *testing.T) {
-	server := startServer(t, codec.V1, wireserver.Backend{RegisterGRPC: func(server *grpc.Server) {
+	server := startServer(t, codec.V1, wireserver.Backend{RegisterGRPC: func(server grpc.ServiceRegistrar) {
 		grpc_health_v1.RegisterHealthServer(server, health.NewServer())
 	}})
 	client, err := grpc.NewClient("passthrough:///"+server.address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())

@@ -69,7 +69,7 @@ func startNode(site *Site, cluster int, format codec.Format) *Node {
 		<-stopped
 	}
 	node := &Node{Address: listener.Addr().String(), Cluster: cluster, Kill: kill, site: site, format: format, sessions: map[*session]struct{}{}}
-	registerEtcd := func(server *grpc.Server) {
+	registerEtcd := func(server grpc.ServiceRegistrar) {
 		etcdapi.Register(server, node, etcdapi.Member{
 			Cluster: string(clusterNames[cluster]), Name: node.Address,
 			GetStatus: func() etcdapi.MemberStatus { return etcdapi.MemberStatus{Leader: node.Address} },

@@ -1,9 +1,8 @@
-// Package accept divides the connections of a listener between the multiplexer and a
-// gRPC server, by their first bytes.
+// Package accept divides the connections of a listener between the multiplexer and the
+// server of stock clients, by their first bytes.
 package accept
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -11,10 +10,11 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/flow/budget"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/network/socket"
-	"github.com/zorvanne/cutover/internal/wire/grpcbudget"
+	"github.com/zorvanne/cutover/internal/wire/grpcserver"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 	"github.com/zorvanne/cutover/internal/wire/mux/muxserver"
 )
@@ -25,39 +25,28 @@ const retryInterval = 20 * time.Millisecond
 // Router says where each connection goes.
 type Router struct {
 	// NewTransport returns the transport of a connection for Multiplexer,
-	// or nil, without consuming anything, for one that goes to GRPC.
+	// or nil, without consuming anything, for one that goes to ServeStock.
 	NewTransport func(conn net.Conn, reader *socket.Reader) (mux.Transport, error)
 	Multiplexer  *muxserver.Server
-	GRPC         GRPCServer
-	// GRPCLoad counts the calls of the connections that go to GRPC.
-	GRPCLoad *grpcbudget.ServerLoad
+	// ServeStock returns when conn has ended, and so have its calls. The router closes conn when ctx ends.
+	ServeStock func(ctx context.Context, conn net.Conn, peer muxserver.Peer, account *budget.Account)
 }
 
-// GRPCServer is the part of a grpc.Server that a Router uses. Accept fails before Stop is called.
-type GRPCServer interface {
-	Serve(net.Listener) error
-	Stop()
-}
-
-// Serve accepts connections until ctx ends. It closes the listener and the connections, and stops r.GRPC.
+// Serve accepts connections until ctx ends. It closes the listener and the connections.
 func (r Router) Serve(ctx context.Context, listener net.Listener) error {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	handoff := &channelListener{address: listener.Addr(), connections: make(chan net.Conn), ctx: ctx}
-	// This Serve fails only when ctx has ended.
-	goroutines.Go(func() { _ = r.GRPC.Serve(handoff) })
 	goroutines.Go(func() {
 		<-ctx.Done()
 		_ = listener.Close()
-		r.GRPC.Stop()
 	})
 	for {
 		conn, err := listener.Accept()
 		switch {
 		case err == nil:
-			goroutines.Go(func() { r.routeConnection(ctx, conn, handoff.connections, &goroutines) })
+			goroutines.Go(func() { r.routeConnection(ctx, conn, &goroutines) })
 		case ctx.Err() != nil:
 			return nil
 		case isResourceShortage(err):
@@ -74,7 +63,7 @@ func isResourceShortage(err error) bool {
 }
 
 // routeConnection adds a connection of the multiplexer to served until it ends.
-func (r Router) routeConnection(ctx context.Context, conn net.Conn, handoff chan<- net.Conn, served *sync.WaitGroup) {
+func (r Router) routeConnection(ctx context.Context, conn net.Conn, served *sync.WaitGroup) {
 	stopTracking := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	closeConnection := func() error {
 		stopTracking()
@@ -101,74 +90,10 @@ func (r Router) routeConnection(ctx context.Context, conn net.Conn, handoff chan
 	if err == nil && r.Multiplexer.AdmitClient(peer) == nil {
 		socket.MarkClient(conn)
 		network.MarkInUse(conn)
-		closeUncounted, account := closeConnection, r.Multiplexer.OpenClientAccount(peer, func() { _ = conn.Close() })
-		closeConnection = sync.OnceValue(func() error {
-			r.Multiplexer.ReleaseClient()
-			account.Close()
-			return closeUncounted()
-		})
-		metered := grpcbudget.NewConnection(conn, account, r.GRPCLoad)
-		metered.ScanInput(reader.GetBuffered())
-		select {
-		case handoff <- &grpcConnection{Connection: metered, peer: peer, replayed: bytes.Clone(reader.GetBuffered()), close: closeConnection}:
-			return
-		case <-ctx.Done():
-		}
+		defer r.Multiplexer.ReleaseClient()
+		account := r.Multiplexer.OpenClientAccount(peer, func() { _ = conn.Close() })
+		defer account.Close()
+		r.ServeStock(ctx, grpcserver.NewReplayingConnection(conn, reader.GetBuffered()), peer, account)
 	}
 	_ = closeConnection()
 }
-
-// grpcConnection returns the bytes that the router has read before the rest.
-type grpcConnection struct {
-	*grpcbudget.Connection
-	peer     muxserver.Peer
-	replayed []byte
-	close    func() error
-}
-
-func (c *grpcConnection) Read(buffer []byte) (int, error) {
-	if len(c.replayed) == 0 {
-		return c.Connection.Read(buffer)
-	}
-	count := copy(buffer, c.replayed)
-	c.replayed = c.replayed[count:]
-	return count, nil
-}
-
-func (c *grpcConnection) Close() error { return c.close() }
-
-func (c *grpcConnection) RemoteAddr() net.Addr {
-	return PeerAddress{Addr: c.Conn.RemoteAddr(), Peer: c.peer, Conn: c, metered: c.Connection}
-}
-
-// PeerAddress is the type of peer.Peer.Addr in the handlers of Router.GRPC. It lets one close its connection.
-type PeerAddress struct {
-	net.Addr
-	Peer muxserver.Peer
-	Conn net.Conn
-
-	metered *grpcbudget.Connection
-}
-
-// GetConnection implements grpcbudget.Address.
-func (a PeerAddress) GetConnection() *grpcbudget.Connection { return a.metered }
-
-// channelListener accepts the connections sent to a channel, until ctx ends.
-type channelListener struct {
-	address     net.Addr
-	connections chan net.Conn
-	ctx         context.Context
-}
-
-func (l *channelListener) Accept() (net.Conn, error) {
-	select {
-	case conn := <-l.connections:
-		return conn, nil
-	case <-l.ctx.Done():
-		return nil, net.ErrClosed
-	}
-}
-
-func (l *channelListener) Close() error { return nil }
-
-func (l *channelListener) Addr() net.Addr { return l.address }

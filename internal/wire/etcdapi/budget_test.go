@@ -39,7 +39,7 @@ type budgetFixture struct {
 
 func serveWithBudget(t *testing.T, service kv.Service) budgetFixture {
 	listener, budgets := listenOnLoopback(t), budget.NewSet(budget.Limits{poolBytes, poolBytes, poolBytes})
-	backend := wireserver.Backend{Budgets: budgets, RegisterGRPC: func(server *grpc.Server) { etcdapi.Register(server, service, newMember()) }}
+	backend := wireserver.Backend{Budgets: budgets, RegisterGRPC: func(server grpc.ServiceRegistrar) { etcdapi.Register(server, service, newMember()) }}
 	runUntilCleanup(t, func(ctx context.Context) error { return wireserver.Serve(ctx, codec.V1, listener, backend) })
 	return budgetFixture{connectClient(t, listener.Addr().String()), budgets.Clients}
 }

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/zorvanne/cutover/internal/flow/budget"
-	"github.com/zorvanne/cutover/internal/wire/grpcbudget"
+	"github.com/zorvanne/cutover/internal/wire/grpcserver"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -31,7 +31,7 @@ func TestGzipRequestIsServedUpToTheDecompressedLimit(t *testing.T) {
 	}
 	testsupport.RequireNoError(t, putValue(len(largeValue)))
 	requireEqual(t, "whether the value is intact", string(f.get("k").Kvs[0].Value) == largeValue, true)
-	requireError(t, putValue(grpcbudget.MaxMessageBytes-100), rpctypes.ErrGRPCRequestTooLarge)
+	requireError(t, putValue(grpcserver.MaxMessageBytes-100), rpctypes.ErrGRPCRequestTooLarge)
 	requireEqual(t, "status code past the message limit", status.Code(putValue(64<<20)), codes.ResourceExhausted)
 	f.waitUntilUnused()
 }

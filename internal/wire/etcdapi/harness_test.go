@@ -97,7 +97,7 @@ func newMember() etcdapi.Member {
 func serveService(t *testing.T, service kv.Service, member etcdapi.Member) *fixture {
 	listener := listenOnLoopback(t)
 	member.ClientURLs = []string{"http://" + listener.Addr().String()}
-	backend := wireserver.Backend{RegisterGRPC: func(server *grpc.Server) { etcdapi.Register(server, service, member) }}
+	backend := wireserver.Backend{RegisterGRPC: func(server grpc.ServiceRegistrar) { etcdapi.Register(server, service, member) }}
 	runUntilCleanup(t, func(ctx context.Context) error { return wireserver.Serve(ctx, codec.V1, listener, backend) })
 	client, err := clientv3.New(clientv3.Config{Endpoints: member.ClientURLs, RejectOldCluster: true, DialTimeout: testTimeout})
 	testsupport.RequireNoError(t, err)

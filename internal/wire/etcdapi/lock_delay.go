@@ -8,7 +8,7 @@ import (
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wire/etcdconn"
-	"github.com/zorvanne/cutover/internal/wire/grpcbudget"
+	"github.com/zorvanne/cutover/internal/wire/grpcserver"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -31,9 +31,9 @@ func (s *server) sendAfterLockDelay(ctx context.Context, call *etcdconn.Call, re
 			return nil, err
 		}
 		waitContext, cancel := wakeup.WithCancelChannel(ctx, call.GetStopSignal())
-		reacquireCredit := grpcbudget.ReleaseCredit(ctx)
+		reacquireSlot := grpcserver.ReleaseSlot(ctx)
 		hasWaited := wakeup.Sleep(waitContext, lockDelayInterval)
-		reacquireCredit()
+		reacquireSlot()
 		cancel()
 		switch {
 		case ctx.Err() != nil:

@@ -87,7 +87,7 @@ func (s *holdingService) Do(ctx context.Context, request *kv.Request) (*kv.Respo
 	}
 }
 
-func TestGreedyClientKeepsItsBacklogAndItsKeepalivesFlow(t *testing.T) {
+func TestBacklogOfAGreedyClientIsParkedAndItsKeepalivesFlow(t *testing.T) {
 	t.Parallel()
 	const batchSize, maxHeldCount = 100, 1500
 	service := &holdingService{release: make(chan struct{})}
@@ -111,7 +111,7 @@ func TestGreedyClientKeepsItsBacklogAndItsKeepalivesFlow(t *testing.T) {
 		t.Errorf("the server holds %d calls, expected at most %d", heldCount, maxHeldCount)
 	}
 
-	// Another client's streams do not count against its credit.
+	// Another client's streams need no slot.
 	light := connectClient(t, greedy.Endpoints()[0])
 	shortContext, cancel := context.WithTimeout(light.ctx, 100*time.Millisecond)
 	defer cancel()
@@ -130,7 +130,6 @@ func TestFirstKeepaliveDoesNotWaitBehindItsClientsBacklog(t *testing.T) {
 	const callCount, ttl = 3000, 5 * time.Second
 	service := &holdingService{release: make(chan struct{})}
 	f := serveService(t, service, newMember())
-	// An answer on this stream would follow a new stream limit.
 	openStream := openKeepaliveStream(t, f.ActiveConnection(), 1)
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -143,7 +142,7 @@ func TestFirstKeepaliveDoesNotWaitBehindItsClientsBacklog(t *testing.T) {
 	ctx, cancel := context.WithTimeout(f.ctx, ttl)
 	defer cancel()
 	_, err := f.KeepAliveOnce(ctx, 2)
-	testsupport.ExpectFailure(t, "bug-stock-keepalive-behind-backlog", err != nil, "a new keepalive stream is not answered within the TTL")
+	testsupport.RequireNoError(t, err)
 }
 
 func TestNpmCallThatTheQueueShedsCountsAsNoHostFailure(t *testing.T) {

@@ -17,7 +17,10 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/test/bufconn"
 
+	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/flow/budget"
 	"github.com/zorvanne/cutover/internal/wire/etcdapi"
+	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -47,10 +50,12 @@ func waitForContextError(ctx context.Context) error {
 
 // serveInMemory returns the option that dials service. It uses no socket, so that it works with the clock of synctest.
 func serveInMemory(t *testing.T, service kv.Service) grpc.DialOption {
-	listener, server := bufconn.Listen(1<<16), grpc.NewServer()
-	etcdapi.Register(server, service, newMember())
-	runUntilCleanup(t, func(context.Context) error { return server.Serve(listener) })
-	t.Cleanup(server.Stop)
+	listener := bufconn.Listen(1 << 16)
+	backend := wireserver.Backend{
+		Budgets:      budget.NewSet(budget.DefaultLimits),
+		RegisterGRPC: func(server grpc.ServiceRegistrar) { etcdapi.Register(server, service, newMember()) },
+	}
+	runUntilCleanup(t, func(ctx context.Context) error { return wireserver.Serve(ctx, codec.V1, listener, backend) })
 	return grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) })
 }
 

@@ -21,7 +21,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/zorvanne/cutover/internal/wire/etcdconn"
-	"github.com/zorvanne/cutover/internal/wire/grpcbudget"
+	"github.com/zorvanne/cutover/internal/wire/etcdlock"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -95,19 +95,19 @@ type server struct {
 	cachedStatus atomic.Pointer[statusSample]
 }
 
-// Register adds etcd's KV, Watch, Lease, Maintenance, Cluster and Auth services, and gRPC's health service, to grpcServer.
-func Register(grpcServer *grpc.Server, service kv.Service, member Member) {
+// Register adds etcd's services and gRPC's health service to registrar.
+func Register(registrar grpc.ServiceRegistrar, service kv.Service, member Member) {
 	if member.ProgressNotifyInterval <= 0 {
 		member.ProgressNotifyInterval = defaultProgressNotifyInterval
 	}
 	s := &server{service: service, member: member, memberID: getMemberID(member.Name)}
-	registrar := grpcbudget.Registrar{ServiceRegistrar: grpcServer}
 	pb.RegisterKVServer(registrar, s)
 	pb.RegisterWatchServer(registrar, s)
 	pb.RegisterLeaseServer(registrar, s)
 	pb.RegisterMaintenanceServer(registrar, s)
 	pb.RegisterClusterServer(registrar, s)
 	pb.RegisterAuthServer(registrar, s)
+	etcdlock.Register(registrar)
 	healthpb.RegisterHealthServer(registrar, healthServer{})
 }
 

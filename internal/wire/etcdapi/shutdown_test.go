@@ -25,7 +25,7 @@ import (
 // serveWithTable returns the address of a listener for service, and its table.
 func serveWithTable(t *testing.T, service kv.Service) (string, *etcdconn.Table) {
 	listener, table := listenOnLoopback(t), &etcdconn.Table{}
-	backend := wireserver.Backend{EtcdClients: table, RegisterGRPC: func(server *grpc.Server) { etcdapi.Register(server, service, newMember()) }}
+	backend := wireserver.Backend{EtcdClients: table, RegisterGRPC: func(server grpc.ServiceRegistrar) { etcdapi.Register(server, service, newMember()) }}
 	runUntilCleanup(t, func(ctx context.Context) error { return wireserver.Serve(ctx, codec.V1, listener, backend) })
 	return listener.Addr().String(), table
 }
@@ -178,7 +178,7 @@ func TestShutdownOfAnNpmWatchCountsAsNoHostFailure(t *testing.T) {
 func TestShutdownAnswersAWriteThatIsStillInProgress(t *testing.T) {
 	t.Parallel()
 	service, listener, table := &failingService{getError: waitForContextError}, listenOnLoopback(t), &etcdconn.Table{}
-	backend := wireserver.Backend{EtcdClients: table, RegisterGRPC: func(server *grpc.Server) { etcdapi.Register(server, service, newMember()) }}
+	backend := wireserver.Backend{EtcdClients: table, RegisterGRPC: func(server grpc.ServiceRegistrar) { etcdapi.Register(server, service, newMember()) }}
 	signalContext, sendSignal := context.WithCancel(t.Context())
 	defer sendSignal()
 	serveContext, stopServing := table.NewServeContext(signalContext)

@@ -17,7 +17,7 @@ import (
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wire/etcdconn"
-	"github.com/zorvanne/cutover/internal/wire/grpcbudget"
+	"github.com/zorvanne/cutover/internal/wire/grpcserver"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -66,7 +66,7 @@ func (s *server) Watch(stream pb.Watch_WatchServer) error {
 	if err != nil {
 		return convertError(err)
 	}
-	grpcbudget.SetAccount(stream.Context(), session)
+	grpcserver.SetAccount(stream.Context(), session)
 	var group sync.WaitGroup
 	defer group.Wait()
 	defer session.Close()

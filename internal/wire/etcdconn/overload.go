@@ -11,9 +11,9 @@ import (
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
-// ConvertOverloadError gives the npm package "too many requests" as FailedPrecondition, and returns any other err
+// convertOverloadError gives the npm package "too many requests" as FailedPrecondition, and returns any other err
 // unchanged. It repeats a call at once after ResourceExhausted, and after three it avoids the host for keepalives too.
-func ConvertOverloadError(ctx context.Context, err error) error {
+func convertOverloadError(ctx context.Context, err error) error {
 	if !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) || IdentifyLibrary(ctx) != replication.LibraryNode {
 		return err
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"strings"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -12,7 +11,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/flow/budget"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/wire/grpcserver"
 	"github.com/zorvanne/cutover/internal/wire/wirev1"
 )
 
@@ -23,74 +24,30 @@ const (
 	maintenanceMethodPrefix = etcdMethodPrefix + "Maintenance/"
 )
 
-// Server serves each connection with a grpc.Server of its own, because GracefulStop
-// is the only way that grpc-go offers to send GOAWAY at a chosen time.
-type Server struct {
-	table         *Table
-	newGRPCServer func(...grpc.ServerOption) *grpc.Server
-}
-
-// NewServer returns a server whose connections are in t. newGRPCServer must apply its options.
-func (t *Table) NewServer(newGRPCServer func(...grpc.ServerOption) *grpc.Server) *Server {
-	return &Server{table: t, newGRPCServer: newGRPCServer}
-}
-
-// Serve returns the error of Accept, once it has closed every connection and every handler has returned.
-func (s *Server) Serve(listener net.Listener) error {
-	var goroutines sync.WaitGroup
-	defer goroutines.Wait()
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	for {
-		conn, err := listener.Accept()
-		if err != nil {
-			return err
-		}
-		goroutines.Go(func() { s.serveConnection(ctx, conn) })
-	}
-}
-
-// Stop does nothing: Serve stops when its listener fails.
-func (s *Server) Stop() {}
-
-func (s *Server) serveConnection(ctx context.Context, conn net.Conn) {
-	defer conn.Close()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+// ServeConnection serves conn with server, as a connection of t. It returns when conn and its calls have ended.
+func (t *Table) ServeConnection(ctx context.Context, server *grpcserver.Server, conn net.Conn, account *budget.Account) {
 	c := &connection{address: conn.RemoteAddr().String(), stopSignal: make(chan struct{})}
 	c.host, _, _ = net.SplitHostPort(c.address)
-	var server *grpc.Server
-	created := make(chan struct{})
-	c.requestClose = sync.OnceFunc(func() {
-		go func() {
-			<-created
-			server.GracefulStop()
-			cancel()
-		}()
+	served := server.NewConnection(ctx, conn, account, grpcserver.Interceptors{
+		Unary: t.newUnaryInterceptor(c), Stream: t.newStreamInterceptor(c), ConvertError: convertOverloadError,
 	})
-	s.table.delayHandshake(ctx)
+	c.requestClose = served.CloseGracefully
+	t.delayHandshake(ctx)
 	// The connection is refused before the HTTP/2 handshake, so the client sends no call on it.
-	if !s.table.addConnection(c) {
+	if !t.addConnection(c) {
 		return
 	}
-	defer s.table.removeConnection(c)
-	server = s.newGRPCServer(
-		grpc.ChainUnaryInterceptor(s.newUnaryInterceptor(c)), grpc.ChainStreamInterceptor(s.newStreamInterceptor(c)))
-	close(created)
-	// Serve returns when it has handed over the connection, which the server continues to serve.
-	_ = server.Serve(&singleListener{conn: &watchedConnection{Conn: conn, onClose: cancel}})
-	<-ctx.Done()
-	_ = conn.Close()
-	server.Stop()
+	defer t.removeConnection(c)
+	served.Serve()
 }
 
 // beginCall returns the handler's context, or the refusal of a server that is certain to serve no call.
 // Only clientv3 is refused here: it waits for another connection, while other libraries would use up their attempts.
-func (s *Server) beginCall(ctx context.Context, c *connection, method string) (context.Context, error) {
-	call := &Call{Library: IdentifyLibrary(ctx), table: s.table, connection: c}
+func (t *Table) beginCall(ctx context.Context, c *connection, method string) (context.Context, error) {
+	call := &Call{Library: IdentifyLibrary(ctx), table: t, connection: c}
 	c.library.CompareAndSwap(nil, &call.Library)
 	needsStore := strings.HasPrefix(method, etcdMethodPrefix) && !strings.HasPrefix(method, maintenanceMethodPrefix)
-	if needsStore && s.table.isUnusable() {
+	if needsStore && t.isUnusable() {
 		if call.Library == replication.LibraryClientv3 {
 			return nil, call.Refuse(ctx)
 		}
@@ -99,9 +56,9 @@ func (s *Server) beginCall(ctx context.Context, c *connection, method string) (c
 	return context.WithValue(ctx, callKey{}, call), nil
 }
 
-func (s *Server) newUnaryInterceptor(c *connection) grpc.UnaryServerInterceptor {
+func (t *Table) newUnaryInterceptor(c *connection) grpc.UnaryServerInterceptor {
 	return func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-		ctx, err := s.beginCall(ctx, c, info.FullMethod)
+		ctx, err := t.beginCall(ctx, c, info.FullMethod)
 		if err != nil {
 			return nil, err
 		}
@@ -109,15 +66,15 @@ func (s *Server) newUnaryInterceptor(c *connection) grpc.UnaryServerInterceptor 
 	}
 }
 
-func (s *Server) newStreamInterceptor(c *connection) grpc.StreamServerInterceptor {
+func (t *Table) newStreamInterceptor(c *connection) grpc.StreamServerInterceptor {
 	return func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 		if strings.HasPrefix(info.FullMethod, "/"+wirev1.ServiceName+"/") {
 			// This is one of our own sessions, which came through a gRPC proxy.
-			s.table.removeConnection(c)
+			t.removeConnection(c)
 			return handler(service, stream)
 		}
 		start := time.Now()
-		ctx, err := s.beginCall(stream.Context(), c, info.FullMethod)
+		ctx, err := t.beginCall(stream.Context(), c, info.FullMethod)
 		if err != nil {
 			return err
 		}
@@ -136,32 +93,3 @@ type contextStream struct {
 }
 
 func (s contextStream) Context() context.Context { return s.ctx }
-
-// watchedConnection reports its Close.
-type watchedConnection struct {
-	net.Conn
-	onClose func()
-}
-
-func (c *watchedConnection) Close() error {
-	defer c.onClose()
-	return c.Conn.Close()
-}
-
-// singleListener accepts one connection, and then fails.
-type singleListener struct {
-	conn     net.Conn
-	accepted bool
-}
-
-func (l *singleListener) Accept() (net.Conn, error) {
-	if l.accepted {
-		return nil, net.ErrClosed
-	}
-	l.accepted = true
-	return l.conn, nil
-}
-
-func (l *singleListener) Close() error { return nil }
-
-func (l *singleListener) Addr() net.Addr { return l.conn.LocalAddr() }

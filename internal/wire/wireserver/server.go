@@ -28,7 +28,7 @@ type Backend struct {
 	// Proxy makes a v1 listener a gateway for library sessions.
 	Proxy muxserver.Proxy
 	// RegisterGRPC adds services to the gRPC server. Only v1 calls it.
-	RegisterGRPC func(*grpc.Server)
+	RegisterGRPC func(grpc.ServiceRegistrar)
 	// EtcdClients holds the connections of those services' clients.
 	EtcdClients *etcdconn.Table
 	// Status replaces Endpoint for GetStatus.

@@ -1,64 +1,33 @@
 package wireserver
 
 import (
-	"bytes"
-	"net"
-
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/encoding"
-	"google.golang.org/grpc/mem"
-	"google.golang.org/grpc/peer"
 
-	"github.com/zorvanne/cutover/internal/wire/accept"
-	"github.com/zorvanne/cutover/internal/wire/grpcbudget"
+	"github.com/zorvanne/cutover/internal/wire/grpcserver"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 	"github.com/zorvanne/cutover/internal/wire/mux/muxserver"
 	"github.com/zorvanne/cutover/internal/wire/wirev1"
 )
 
-// batchMessage is an encoded Batch.
-type batchMessage []byte
+// peerKey has the muxserver.Peer in the context of a gRPC call.
+type peerKey struct{}
 
-// batchCodec passes a batchMessage through, and leaves other messages to the standard codec.
-type batchCodec struct{ encoding.CodecV2 }
-
-func (c batchCodec) Marshal(value any) (mem.BufferSlice, error) {
-	if batch, ok := value.(batchMessage); ok {
-		return mem.BufferSlice{mem.SliceBuffer(bytes.Clone(batch))}, nil
-	}
-	return c.CodecV2.Marshal(value)
-}
-
-func (c batchCodec) Unmarshal(data mem.BufferSlice, value any) error {
-	if batch, ok := value.(*batchMessage); ok {
-		*batch = data.Materialize()
-		return nil
-	}
-	return c.CodecV2.Unmarshal(data, value)
-}
-
-// serveStream serves a Connect stream that arrived through grpc-go, such as one from a proxy.
+// serveStream serves a Connect stream of another gRPC client than ours, such as a proxy.
 func serveStream(server any, stream grpc.ServerStream) error {
-	client, _ := peer.FromContext(stream.Context())
-	transport := &streamTransport{stream: stream, conn: client.Addr.(accept.PeerAddress).Conn}
-	charge := grpcbudget.BeginStream(stream.Context())
-	defer charge.End(nil)
+	transport := &streamTransport{stream: stream}
 	transport.ReadBatch = func() ([]byte, error) {
-		var batch batchMessage
-		charge.BeginReceive()
+		var batch grpcserver.RawMessage
 		err := stream.RecvMsg(&batch)
-		charge.EndReceive(len(batch))
 		return batch, err
 	}
-	server.(*muxserver.Server).Serve(transport, client.Addr.(accept.PeerAddress).Peer, func() {})
+	server.(*muxserver.Server).Serve(transport, stream.Context().Value(peerKey{}).(muxserver.Peer), func() {})
 	return nil
 }
 
-// streamTransport is a mux.Transport over a stream of grpc-go.
+// streamTransport is a mux.Transport over a gRPC stream.
 type streamTransport struct {
 	wirev1.BatchParser
 	stream grpc.ServerStream
-	conn   net.Conn
 }
 
 func (t *streamTransport) AppendFrame(batch []byte, frame mux.Frame) []byte {
@@ -71,10 +40,12 @@ func (t *streamTransport) ParkRead(func()) bool { return false }
 // TryWrite writes nothing, because SendMsg may block.
 func (t *streamTransport) TryWrite([]byte) int { return 0 }
 
-func (t *streamTransport) Write(batch []byte) error { return t.stream.SendMsg(batchMessage(batch)) }
+func (t *streamTransport) Write(batch []byte) error {
+	return t.stream.SendMsg(grpcserver.RawMessage(batch))
+}
 
-// Close ends the whole connection, because grpc-go has no other way to interrupt a server's RecvMsg.
-func (t *streamTransport) Close() { _ = t.conn.Close() }
+// Close ends the whole connection, which also interrupts a blocked read or write.
+func (t *streamTransport) Close() { grpcserver.CloseConnection(t.stream.Context()) }
 
 // DiscardInput implements muxserver.SharedTransport.
 func (t *streamTransport) DiscardInput() {
