@@ -42,14 +42,15 @@ type Client struct {
 	// stepAt is when stepTimer fires, or zero.
 	stepAt   time.Time
 	sessions []*session
+	gateways []*gatewayConnection
 	// changed signals a change to a session.
 	changed signal
-	// sessionErr is the latest failure of a session or a dial.
-	sessionErr error
-	// incompatible holds the endpoints that speak another protocol than configured.
+	// sessionErr is the latest failure of a session or its dial, and gatewayErr that of a connection to a gateway.
+	sessionErr, gatewayErr error
+	// incompatible holds the configured endpoints that speak another protocol than configured.
 	incompatible map[string]struct{}
-	// refusals is parallel to config.Clusters.
-	refusals [maxClusterCount]clusterRefusal
+	// refusals is indexed by route.Session.Cluster.
+	refusals [route.MaxClusterCount]clusterRefusal
 	// keyspaceOrigin describes the node whose keyspace the router has pinned.
 	keyspaceOrigin string
 	// startErr makes New fail.
@@ -76,7 +77,7 @@ type Client struct {
 type Status struct {
 	// Cluster names the cluster of the active session.
 	Cluster kv.ClusterName
-	// ClusterIndex is that cluster's index in Config.Clusters, or -1 while there is no active session.
+	// ClusterIndex is that cluster's index in Config.Clusters, or -1 if that lacks it or there is no active session.
 	ClusterIndex int
 	// Address is the endpoint of the active session.
 	Address string
@@ -98,36 +99,27 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	open, err := newOpenFunc(&config)
-	if err != nil {
-		return nil, err
-	}
 	c := &Client{
 		id:       kv.ClientID(rand.Uint64() | 1<<63),
 		config:   config,
-		open:     open,
+		router:   config.newRouter(),
 		writer:   writer{id: kv.WriterID(rand.Uint64() | 1)},
 		renewals: kv.RenewalSequencer{Writer: kv.WriterID(rand.Uint64() | 1)},
 		watches:  map[*Watch]struct{}{},
 		leases:   map[kv.LeaseID]*Lease{},
 	}
-	endpointCounts, endpointTotal := make([]int, len(config.Clusters)), 0
-	for i, cluster := range config.Clusters {
-		endpointCounts[i] = len(cluster.Endpoints)
-		endpointTotal += len(cluster.Endpoints)
-	}
-	c.router = route.New(endpointCounts, rand.Uint64())
-	c.router.PinKeyspace(config.Keyspace)
+	c.open = c.config.dialNode
 
+	var err error
 	c.mutex.Lock()
 	c.stepTimer = time.AfterFunc(time.Hour, c.handleStepTimer)
 	c.stepRouter(time.Now())
 	for err == nil && c.startErr == nil && c.router.GetActive() == nil {
-		if len(c.incompatible) == endpointTotal {
+		if len(config.Gateways) == 0 && len(c.incompatible) == config.countEndpoints() {
 			err = c.sessionErr
 		} else if c.changed.wait(ctx, &c.mutex) != nil {
 			err = fmt.Errorf("no endpoint is serving: %w", c.explainWait(ctx.Err()))
-			if c.countForeignClusters() > 0 {
+			if c.countForeignClusters() > 0 || errors.Is(c.gatewayErr, ErrKeyspaceMismatch) {
 				err = fmt.Errorf("%w: %w", ErrKeyspaceMismatch, err)
 			}
 		}
@@ -160,6 +152,9 @@ func (c *Client) Close() {
 		for len(c.sessions) > 0 {
 			c.removeSession(c.sessions[0])
 		}
+		for len(c.gateways) > 0 {
+			c.removeGateway(c.gateways[0])
+		}
 		for watch := range c.watches {
 			c.endWatch(watch, ErrClosed)
 			ended = append(ended, watch)
@@ -191,8 +186,12 @@ func (c *Client) GetStatus() Status {
 	defer c.mutex.Unlock()
 	status := Status{ClusterIndex: -1, Assignment: c.router.GetAssignment(), Keyspace: c.router.GetKeyspace()}
 	if active := c.router.GetActive(); active != nil && !c.closed {
-		status.Cluster, status.ClusterIndex, status.Serving = active.Notice.Cluster, active.Cluster, active.IsServing()
-		status.Address = c.config.Clusters[active.Cluster].Endpoints[active.Endpoint]
+		status.Cluster, status.ClusterIndex, status.Serving = active.Notice.Cluster, c.router.GetConfiguredIndex(active), active.IsServing()
+		s := c.findSession(active.ID)
+		status.Address = s.target.Address
+		if s.gateway != nil {
+			status.Gateway = s.gateway.address
+		}
 	}
 	return status
 }
@@ -203,6 +202,9 @@ func (c *Client) explainWait(err error) error {
 		if refusal.err != nil {
 			err = fmt.Errorf("%w (%s)", err, refusal.err.Error())
 		}
+	}
+	if c.gatewayErr != nil {
+		err = fmt.Errorf("%w (%s)", err, c.gatewayErr.Error())
 	}
 	if c.sessionErr == nil || errors.Is(c.sessionErr, ErrKeyspaceMismatch) {
 		return err

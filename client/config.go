@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 
+	"github.com/zorvanne/cutover/client/internal/route"
+	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -68,6 +71,9 @@ func (c *Config) validate() error {
 		if len(cluster.Endpoints) == 0 {
 			return fmt.Errorf("cluster %d of the client configuration has no endpoints", i)
 		}
+		if _, err := codec.ParseFormat(cluster.Protocol); err != nil {
+			return fmt.Errorf("protocol of cluster %d: %w", i, err)
+		}
 		if err := validateAddresses("endpoint", cluster.Endpoints); err != nil {
 			return err
 		}
@@ -82,4 +88,28 @@ func validateAddresses(role string, addresses []string) error {
 		}
 	}
 	return nil
+}
+
+func (c *Config) followsTopology() bool { return !c.DisableDiscovery && !c.IsForwarder }
+
+func (c *Config) newRouter() *route.Router {
+	clusters, endpointCounts := make([]kv.ClusterTopology, len(c.Clusters)), make([]int, len(c.Clusters))
+	for i, cluster := range c.Clusters {
+		clusters[i], endpointCounts[i] = kv.ClusterTopology{Name: cluster.Name, Protocol: cluster.Protocol}, len(cluster.Endpoints)
+		for _, address := range cluster.Endpoints {
+			clusters[i].Nodes = append(clusters[i].Nodes, kv.Server{Address: address})
+		}
+	}
+	router := route.New(endpointCounts, rand.Uint64())
+	router.SetAddresses(clusters, c.Gateways, c.Direct)
+	router.PinKeyspace(c.Keyspace)
+	return router
+}
+
+// countEndpoints counts the addresses of Clusters.
+func (c *Config) countEndpoints() (endpointCount int) {
+	for _, cluster := range c.Clusters {
+		endpointCount += len(cluster.Endpoints)
+	}
+	return endpointCount
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 
+	"github.com/zorvanne/cutover/client/internal/route"
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/network/socket"
@@ -38,14 +39,35 @@ func (c *Credentials) WrapDialer(dial func(context.Context, string) (net.Conn, e
 		security.Identity{Role: security.RoleGateway, Site: site}, security.Identity{Role: security.RoleBridge, Site: site})
 }
 
-// newDialer returns the dialer of cluster. With credentials it accepts only nodes of their site,
+// newNodeDialer returns the dialer of target. With credentials it accepts only nodes of their site,
 // and its gateways for a v1 cluster without a name.
-func (c *Config) newDialer(cluster Cluster, onConnect func(net.Conn)) socket.DialFunc {
+func (c *Config) newNodeDialer(target route.Target, onConnect func(net.Conn)) socket.DialFunc {
+	dial := c.newDialer(onConnect)
+	if target.Name == "" && target.Protocol == codec.V1.String() {
+		return c.Credentials.WrapDialer(dial)
+	}
+	return c.Credentials.requireServer(dial, security.RoleNode, string(target.Name))
+}
+
+func (c *Config) newGatewayDialer(onConnect func(net.Conn)) socket.DialFunc {
+	return c.Credentials.requireServer(c.newDialer(onConnect), security.RoleGateway, "")
+}
+
+// requireServer is WrapDialer for one role. An empty name accepts any.
+func (c *Credentials) requireServer(dial socket.DialFunc, role security.Role, name string) socket.DialFunc {
+	if c == nil {
+		return dial
+	}
+	return c.loaded.WrapDialer(dial, security.Identity{Role: role, Site: c.loaded.GetIdentity().Site, Name: name})
+}
+
+// newDialer returns the dialer under any TLS.
+func (c *Config) newDialer(onConnect func(net.Conn)) socket.DialFunc {
 	connect := c.Dial
 	if connect == nil {
 		connect = socket.DialTCP
 	}
-	dial := limitDialer(func(ctx context.Context, address string) (net.Conn, error) {
+	return limitDialer(func(ctx context.Context, address string) (net.Conn, error) {
 		conn, err := connect(ctx, address)
 		if err == nil {
 			socket.UseLinearTimeouts(conn) // Config.Dial may not be socket.DialTCP.
@@ -56,12 +78,4 @@ func (c *Config) newDialer(cluster Cluster, onConnect func(net.Conn)) socket.Dia
 		}
 		return conn, err
 	})
-	if c.Credentials == nil {
-		return dial
-	}
-	if cluster.Name == "" && cluster.Protocol == codec.V1.String() {
-		return c.Credentials.WrapDialer(dial)
-	}
-	loaded := c.Credentials.loaded
-	return loaded.WrapDialer(dial, security.Identity{Role: security.RoleNode, Site: loaded.GetIdentity().Site, Name: string(cluster.Name)})
 }

@@ -28,7 +28,7 @@ func (c *Client) checkNotice(s *session, notice kv.Notice) error {
 			refusal.err = kv.NewEmptyClusterError(notice.Cluster)
 		}
 		if c.router.GetKeyspace() == 0 {
-			c.keyspaceOrigin = fmt.Sprintf("cluster %s at %s", notice.Cluster, s.address)
+			c.keyspaceOrigin = fmt.Sprintf("cluster %s at %s", notice.Cluster, s.target.Address)
 		}
 		return nil
 	}
@@ -37,9 +37,10 @@ func (c *Client) checkNotice(s *session, notice kv.Notice) error {
 		expected = fmt.Sprintf("the configuration pins keyspace %d", c.config.Keyspace)
 	}
 	refusal.err = fmt.Errorf("%w: cluster %s at %s holds keyspace %d, but %s",
-		ErrKeyspaceMismatch, notice.Cluster, s.address, notice.Keyspace, expected)
-	// With a pin, the other cluster may still be the right one.
-	if !c.router.HasStarted() && (c.config.Keyspace == 0 || c.countForeignClusters() == len(c.config.Clusters)) {
+		ErrKeyspaceMismatch, notice.Cluster, s.target.Address, notice.Keyspace, expected)
+	// With a pin, the other cluster may still be the right one. A topology names its keyspace, and may be outdated.
+	isAmbiguous := c.config.Keyspace == 0 && s.gateway == nil && s.cluster < len(c.config.Clusters)
+	if !c.router.HasStarted() && (isAmbiguous || c.areAllClustersForeign()) {
 		c.startErr = refusal.err
 	} else if refusal.loggedKeyspace != notice.Keyspace {
 		refusal.loggedKeyspace = notice.Keyspace
@@ -57,4 +58,27 @@ func (c *Client) countForeignClusters() (clusterCount int) {
 		}
 	}
 	return clusterCount
+}
+
+func (c *Client) areAllClustersForeign() bool {
+	for index, refusal := range c.refusals {
+		if c.router.IsInUse(index) && !errors.Is(refusal.err, ErrKeyspaceMismatch) {
+			return false
+		}
+	}
+	return true
+}
+
+// checkGateway returns an error if the topology of g is that of another keyspace than the client's.
+// A client without a keyspace adopts the gateway's, which has compared the clusters for longer.
+func (c *Client) checkGateway(g *gatewayConnection, topology *kv.Topology) error {
+	if c.router.GetKeyspace() == 0 {
+		c.router.PinKeyspace(topology.Keyspace)
+		c.keyspaceOrigin = "gateway " + g.address
+	}
+	if c.router.IsForeignTopology(topology) {
+		return fmt.Errorf("%w: it serves keyspace %d, but the client uses keyspace %d",
+			ErrKeyspaceMismatch, topology.Keyspace, c.router.GetKeyspace())
+	}
+	return nil
 }

@@ -56,7 +56,7 @@ func startHeartbeatClient(t *testing.T, ttlSeconds int64) *Client {
 	c := &Client{
 		config: Config{Clusters: []Cluster{{Endpoints: make([]string, 3)}}}, router: route.New([]int{3}, 1), leases: map[kv.LeaseID]*Lease{},
 		watches: map[*Watch]struct{}{},
-		open: func(context.Context, int, string, kv.Hello, func()) (connection, error) {
+		open: func(context.Context, route.Target, kv.Hello, func()) (connection, error) {
 			return &heartbeatConnection{ttlSeconds: ttlSeconds}, nil
 		},
 	}

@@ -24,7 +24,9 @@ const (
 type session struct {
 	id      route.SessionID
 	cluster int
-	address string
+	target  route.Target
+	// gateway is nil if the session is direct.
+	gateway *gatewayConnection
 	cancel  context.CancelFunc
 	// connection is nil until the dial has succeeded.
 	connection connection
@@ -79,6 +81,7 @@ func (c *Client) stepRouter(now time.Time) {
 		return
 	}
 	c.reportArrivals(now)
+	c.reportGatewayArrivals()
 	c.reportCaughtUp()
 	for {
 		actions, stepAt := c.router.Step(now)
@@ -126,18 +129,14 @@ func (c *Client) reportCaughtUp() (changed bool) {
 }
 
 func (c *Client) executeAction(action route.Action) {
-	if action.Kind == route.Dial {
-		ctx, cancel := context.WithCancel(context.Background())
-		s := &session{id: action.Session, cluster: action.Cluster, address: c.config.Clusters[action.Cluster].Endpoints[action.Endpoint], cancel: cancel}
-		s.rerouted, s.checkTimer = make(chan struct{}), time.AfterFunc(time.Hour, c.handleStepTimer)
-		s.checkTimer.Stop()
-		s.renewalsRerouted = make(chan struct{})
-		c.sessions = append(c.sessions, s)
-		c.goroutines.Go(func() { c.runSession(ctx, s) })
-		return
-	}
 	s := c.findSession(action.Session)
 	switch action.Kind {
+	case route.Dial:
+		c.startSession(action)
+	case route.DialGateway:
+		c.startGateway(action)
+	case route.CloseGateway:
+		c.removeGateway(c.findGateway(action.Gateway))
 	case route.Close:
 		c.removeSession(s)
 	case route.Attach:
@@ -167,10 +166,27 @@ func (c *Client) executeAction(action route.Action) {
 	}
 }
 
-// runSession owns a session's connection from the dial to the close.
-func (c *Client) runSession(ctx context.Context, s *session) {
+func (c *Client) startSession(action route.Action) {
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &session{id: action.Session, cluster: action.Cluster, target: action.Target, gateway: c.findGateway(action.Gateway), cancel: cancel}
+	s.rerouted, s.checkTimer = make(chan struct{}), time.AfterFunc(time.Hour, c.handleStepTimer)
+	s.checkTimer.Stop()
+	s.renewalsRerouted = make(chan struct{})
+	c.sessions = append(c.sessions, s)
 	hello := kv.Hello{Client: c.id, Group: c.config.Group, Unmanaged: c.config.IsForwarder, IdleInterval: route.IdleInterval}
-	opened, err := c.open(ctx, s.cluster, s.address, hello, func() {
+	if c.config.followsTopology() {
+		hello.Topology = c.router.GetTopologyCursor()
+	}
+	c.goroutines.Go(func() { c.runSession(ctx, s, hello) })
+}
+
+// runSession owns a session's connection from the dial to the close.
+func (c *Client) runSession(ctx context.Context, s *session, hello kv.Hello) {
+	open := c.open
+	if s.gateway != nil {
+		open = s.gateway.openSession
+	}
+	opened, err := open(ctx, s.target, hello, func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.router.HandleConnect(s.id)
@@ -238,6 +254,9 @@ func (c *Client) receiveUpdates(ctx context.Context, s *session, resume func()) 
 			c.router.HandleNotice(now, s.id, *update.Notice)
 			c.changed.broadcast()
 		}
+		if update.Topology != nil {
+			c.router.HandleTopology(now, update.Topology)
+		}
 		ready, err = c.applyUpdate(s, update, ready[:0])
 		c.stepRouter(now)
 		c.mutex.Unlock()
@@ -254,12 +273,16 @@ func (c *Client) failSession(s *session, err error) {
 	if s.removed {
 		return
 	}
-	c.sessionErr = fmt.Errorf("endpoint %s: %w", s.address, err)
-	if errors.Is(err, kv.ErrIncompatible) {
+	if s.gateway != nil && s.gateway.opened.Err() != nil {
+		c.failGateway(s.gateway, s.gateway.opened.Err())
+		return
+	}
+	c.sessionErr = fmt.Errorf("endpoint %s: %w", s.target.Address, err)
+	if errors.Is(err, kv.ErrIncompatible) && s.gateway == nil && s.cluster < len(c.config.Clusters) {
 		if c.incompatible == nil {
 			c.incompatible = map[string]struct{}{}
 		}
-		c.incompatible[s.address] = struct{}{}
+		c.incompatible[s.target.Address] = struct{}{}
 	}
 	now := time.Now()
 	c.removeSession(s)

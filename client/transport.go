@@ -2,10 +2,10 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"time"
 
+	"github.com/zorvanne/cutover/client/internal/route"
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/internal/wire"
@@ -37,27 +37,22 @@ type socketConnection struct {
 
 func (c *socketConnection) HasUnreadData() bool { return socket.HasUnreadData(c.conn) }
 
-// openFunc opens a connection to an endpoint of the cluster with the given index.
-// It calls onConnect when the host has accepted the connection, before any handshake.
-type openFunc func(ctx context.Context, cluster int, address string, hello kv.Hello, onConnect func()) (connection, error)
+// openFunc opens a session on target. It calls onConnect when the host has accepted the connection, before any handshake.
+type openFunc func(ctx context.Context, target route.Target, hello kv.Hello, onConnect func()) (connection, error)
 
-func newOpenFunc(config *Config) (openFunc, error) {
-	formats := make([]codec.Format, len(config.Clusters))
-	for i, cluster := range config.Clusters {
-		var err error
-		if formats[i], err = codec.ParseFormat(cluster.Protocol); err != nil {
-			return nil, fmt.Errorf("protocol of cluster %d: %w", i, err)
-		}
+// dialNode is the openFunc of direct sessions.
+func (c *Config) dialNode(ctx context.Context, target route.Target, hello kv.Hello, onConnect func()) (connection, error) {
+	format, err := codec.ParseFormat(target.Protocol)
+	if err != nil {
+		return nil, err
 	}
-	return func(ctx context.Context, cluster int, address string, hello kv.Hello, onConnect func()) (connection, error) {
-		var conn net.Conn
-		opened, err := wire.DialSession(ctx, formats[cluster], address, hello, config.newDialer(config.Clusters[cluster], func(accepted net.Conn) {
-			conn = accepted
-			onConnect()
-		}))
-		if err != nil {
-			return nil, err
-		}
-		return &socketConnection{Connection: opened, conn: conn}, nil
-	}, nil
+	var conn net.Conn
+	opened, err := wire.DialSession(ctx, format, target.Address, hello, c.newNodeDialer(target, func(accepted net.Conn) {
+		conn = accepted
+		onConnect()
+	}))
+	if err != nil {
+		return nil, err
+	}
+	return &socketConnection{Connection: opened, conn: conn}, nil
 }

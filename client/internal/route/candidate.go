@@ -59,7 +59,8 @@ func (r *Router) getReturnTime(s *Session) time.Time {
 
 func (r *Router) chooseCandidate() {
 	if c := r.candidate; c != nil {
-		isUnneeded := !r.hasFailed(r.active) && !r.isAssigned(c.Cluster)
+		isUnneeded := !r.hasFailed(r.active) && !r.isAssigned(c.Cluster) &&
+			(c.Cluster != r.active.Cluster || r.gateways.isOnPath(r.active))
 		if !isUnneeded && !r.hasFailed(c) {
 			return
 		}

@@ -76,7 +76,8 @@ func (r *Router) HandleMessage(now time.Time, id SessionID) {
 	case s.silent && now.Sub(s.silentAt) >= silentRetention:
 	case s.isProbed:
 		r.recordDelay(s, now.Sub(s.probedAt))
-	case r.isAttached(s):
+	case r.isAttached(s) && s.Gateway == 0:
+		// A gateway's heartbeats are not messages of a session.
 		// A message before the heartbeat is due says nothing of its own delay. None was due while the session was idle.
 		if lateness := now.Sub(getLater(s.receivedAt, s.attachedAt)) - s.flow.HeartbeatInterval; lateness > -normalDelay/2 {
 			r.recordDelay(s, lateness)
@@ -194,7 +195,7 @@ func (r *Router) detectFailures() {
 			// A move to the cluster of a suspect session waits until that is replaced, which must not take IdleInterval.
 			deadline = getLater(s.probedAt, s.dataAt).Add(suspectTimeout)
 		default:
-			deadline = s.receivedAt.Add(IdleInterval + kv.IdleHeartbeatInterval + responseTimeout)
+			deadline = getLater(s.receivedAt, s.dataAt).Add(IdleInterval + kv.IdleHeartbeatInterval + responseTimeout)
 		}
 		// Until stalledUntil the requests use another session, so a congested one has that long to answer.
 		s.isBlocked = !s.pingedAt.IsZero() && r.hasPassed(getLater(s.pingedAt.Add(pingTimeout+margin), getLater(s.stalledUntil, s.unanswered.pingDeadline)))

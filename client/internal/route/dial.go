@@ -48,7 +48,8 @@ const (
 
 // cluster is the dialing state of one cluster.
 type cluster struct {
-	// name is empty until a node of the cluster sends a Notice.
+	listing
+	// name is empty until a node of the cluster sends a Notice, or a topology lists it.
 	name kv.ClusterName
 	// epoch is the kv.Notice.ClusterEpoch of its latest Notice with data. isStandalone is true if that had an assignment and no link.
 	epoch        uint64
@@ -58,7 +59,7 @@ type cluster struct {
 	// polledAt is when a starting client stopped relying on its first dial for that, or zero.
 	polledAt       time.Time
 	totalDialCount int
-	// order is this client's random permutation of the endpoints, so that the
+	// order is this client's random permutation of the endpoints' ids, so that the
 	// clients of a failed node spread over all the others.
 	order []int
 	next  int
@@ -140,7 +141,22 @@ func (r *Router) recordFailure(index int) {
 	r.recordChange(c, true)
 }
 
+func (r *Router) canDial(index int) bool {
+	return r.gateways.hasPath() && !r.clusters[index].isExcluded
+}
+
 func (r *Router) getDemand(index int) demand {
+	if !r.canDial(index) {
+		return demandNone
+	}
+	level := r.getFailoverDemand(index)
+	if level == demandNone && r.needsSessionOnPath(index) {
+		return demandBackground
+	}
+	return level
+}
+
+func (r *Router) getFailoverDemand(index int) demand {
 	best, bestHealth := r.findBest(index)
 	_, overallHealth := r.findBest(anyCluster)
 	if r.isAssigned(index) {
@@ -165,10 +181,10 @@ func (r *Router) getDemand(index int) demand {
 	switch {
 	case bestHealth < healthElecting && overallHealth < healthServing && r.mayFallBack(r.degradedAt):
 		return demandUrgent
-	case r.linked && best == nil && r.getHealth(r.active) < healthServing:
+	case r.needsIdleSession(index) && best == nil && r.getHealth(r.active) < healthServing:
 		// The idle session is not open yet, and this cluster may be the only one that can answer.
 		return demandUrgent
-	case r.linked && (best == nil || best.silent) && r.hasPassed(r.idleDialAt):
+	case r.needsIdleSession(index) && (best == nil || best.silent) && r.hasPassed(r.idleDialAt):
 		return demandBackground
 	}
 	return demandNone
@@ -231,8 +247,12 @@ func (r *Router) recordDial(index int, level demand) {
 
 func (r *Router) dialEndpoint(index, endpoint int) SessionID {
 	r.lastID++
-	r.clusters[index].totalDialCount++
-	s := &Session{ID: r.lastID, Cluster: index, Endpoint: endpoint, dialedAt: r.now, usedAt: r.now}
+	c := &r.clusters[index]
+	c.totalDialCount++
+	if c.unansweredAt.IsZero() {
+		c.unansweredAt = r.now
+	}
+	s := &Session{ID: r.lastID, Cluster: index, Endpoint: endpoint, Gateway: r.gateways.getPath(), dialedAt: r.now, usedAt: r.now}
 	s.initializeDetector()
 	for _, other := range r.sessions {
 		if other.Cluster != index || other.Endpoint != endpoint {
@@ -241,6 +261,7 @@ func (r *Router) dialEndpoint(index, endpoint int) SessionID {
 	}
 	r.sessions = append(r.sessions, s)
 	r.emitAction(Dial, s)
+	r.actions[len(r.actions)-1].Target = c.getTarget(endpoint)
 	return s.ID
 }
 
@@ -248,7 +269,8 @@ func (r *Router) closeSurplus(index int, level demand) {
 	// A cluster without data is a target that awaits its seed. Keeping the session of
 	// the client's first dial saves a second handshake then; see journal/tls.md.
 	retained, retainedHealth := r.findBest(index)
-	if !r.isAssigned(index) && !r.linked && r.degradedAt.IsZero() && retainedHealth != healthUnusable {
+	isAwaitingSeed := retainedHealth == healthUnusable && retained != nil && r.gateways.isOnPath(retained) && !r.clusters[index].isDormant
+	if !r.isAssigned(index) && !r.needsIdleSession(index) && r.degradedAt.IsZero() && !isAwaitingSeed {
 		retained = nil
 	}
 	mayBeEmpty := r.clusters[index].name == "" || !r.hasStarted && !r.clusters[index].isCompared
@@ -294,12 +316,14 @@ func (r *Router) reserveSlot(index int) bool {
 	return evicted != nil
 }
 
-// chooseEndpoint returns the next endpoint that has no live session.
+// chooseEndpoint returns the next endpoint that has no live session on the path.
 func (r *Router) chooseEndpoint(index int) (endpoint int, found bool) {
 	c := &r.clusters[index]
 	for range c.order {
 		endpoint, c.next = c.order[c.next], (c.next+1)%len(c.order)
-		if !slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.Cluster == index && s.Endpoint == endpoint && !s.silent }) {
+		if !slices.ContainsFunc(r.sessions, func(s *Session) bool {
+			return s.Cluster == index && s.Endpoint == endpoint && !s.silent && r.gateways.isOnPath(s)
+		}) {
 			return endpoint, true
 		}
 	}

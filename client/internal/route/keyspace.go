@@ -21,7 +21,7 @@ const (
 	comparedNodeCount = 3
 )
 
-// PinKeyspace makes every other keyspace foreign, unless keyspace is 0. It must precede the first Notice.
+// PinKeyspace makes every other keyspace foreign, unless keyspace is 0. It must precede any Notice with one.
 func (r *Router) PinKeyspace(keyspace kv.KeyspaceID) { r.keyspace = keyspace }
 
 // GetKeyspace returns the pinned keyspace, or that of the first Notice that named one, or 0.
@@ -57,28 +57,38 @@ func (r *Router) isObsolete(s *Session) bool {
 // isBehindOtherCluster reports whether s is on a standalone cluster whose epoch the other one has seen end.
 // Its assignments mean nothing, although a restart may have raised their epochs above the current ones.
 func (r *Router) isBehindOtherCluster(s *Session) bool {
-	if s.Notice.Linked || s.Notice.ClusterEpoch == 0 || len(r.clusters) == 1 {
+	if s.Notice.Linked || s.Notice.ClusterEpoch == 0 {
 		return false
 	}
-	return s.Notice.ClusterEpoch < r.clusters[1-s.Cluster].epoch
+	for index := range r.clusters {
+		if other := &r.clusters[index]; index != s.Cluster && s.Notice.ClusterEpoch < other.epoch {
+			return true
+		}
+	}
+	return false
 }
 
 // recordClusterEpoch follows each Notice of s.
 func (r *Router) recordClusterEpoch(s *Session) {
 	// An emptied cluster still outranks the other one for the clients that it has served.
-	if len(r.clusters) == 1 || !hasData(s.Notice) && (!s.Notice.Empty || r.announced.Cluster == s.Notice.Cluster) {
+	if !hasData(s.Notice) && (!s.Notice.Empty || r.announced.Cluster == s.Notice.Cluster) {
 		return
 	}
-	own, other := &r.clusters[s.Cluster], &r.clusters[1-s.Cluster]
+	own := &r.clusters[s.Cluster]
 	own.epoch, own.isStandalone = s.Notice.ClusterEpoch, !s.Notice.Linked && s.Notice.Assignment.Epoch != 0
-	if other.epoch == 0 || own.epoch <= other.epoch {
-		return
-	}
-	if other.isStandalone && r.announced.Cluster == other.name {
-		r.announced, r.assignment = kv.Assignment{}, kv.Assignment{}
-	}
-	if own.isStandalone {
-		other.epoch = 0 // That cluster has left the site, so it does not outrank a later restore of this one.
+	for index := range r.clusters {
+		switch other := &r.clusters[index]; {
+		case other == own:
+		case other.name == own.name && other.isConfigured != own.isConfigured:
+			other.epoch = 0 // One is an alias of the other.
+		case other.epoch != 0 && own.epoch > other.epoch:
+			if other.isStandalone && r.announced.Cluster == other.name {
+				r.announced, r.assignment = kv.Assignment{}, kv.Assignment{}
+			}
+			if own.isStandalone {
+				other.epoch = 0 // That cluster has left the site, so it does not outrank a later restore of this one.
+			}
+		}
 	}
 }
 
@@ -87,7 +97,7 @@ func (r *Router) recordClusterEpoch(s *Session) {
 func (r *Router) compareClusters(first *Session) (isComplete bool) {
 	isComplete = true
 	for index := range r.clusters {
-		if !r.clusters[index].isCompared && r.pollCluster(index, first) {
+		if !r.clusters[index].isCompared && r.canDial(index) && r.pollCluster(index, first) {
 			isComplete = false
 		}
 	}
@@ -97,17 +107,27 @@ func (r *Router) compareClusters(first *Session) (isComplete bool) {
 // pollCluster dials further nodes of a cluster once its first has failed or timed out, and reports whether to wait for one.
 func (r *Router) pollCluster(index int, first *Session) (shouldWait bool) {
 	c, handshakeDuration := &r.clusters[index], first.openedAt.Sub(first.dialedAt)
+	if c.totalDialCount == 0 {
+		// A topology has named the cluster.
+		r.dialNextEndpoint(index)
+		r.recordDial(index, demandUrgent)
+	}
 	if c.polledAt.IsZero() {
 		if r.hasUnexpiredDial(index, first.openedAt, connectMargin, handshakeDuration+noticeMargin) {
 			return true
 		}
 		c.polledAt = r.now
-		for c.totalDialCount < min(comparedNodeCount, len(c.order)) {
-			endpoint, _ := r.chooseEndpoint(index)
-			r.dialEndpoint(index, endpoint)
+		for range min(comparedNodeCount, len(c.order)) - c.totalDialCount {
+			r.dialNextEndpoint(index)
 		}
 	}
 	return r.hasUnexpiredDial(index, c.polledAt.Add(handshakeDuration), maxRoundTrip, maxHandshakeDuration)
+}
+
+func (r *Router) dialNextEndpoint(index int) {
+	if endpoint, found := r.chooseEndpoint(index); found && r.reserveSlot(index) {
+		r.dialEndpoint(index, endpoint)
+	}
 }
 
 // hasUnexpiredDial reports whether a cluster has a pending dial within its timeout from startedAt:

@@ -15,9 +15,12 @@ const (
 // rebalanceCluster dials the preferred node, which is the first of the client's permutation, or any other if the active one
 // asks the client to leave. findBest and findDestination adopt that session if it opens as Serving; otherwise it is surplus.
 func (r *Router) rebalanceCluster(index int) {
+	if !r.canDial(index) {
+		return
+	}
 	c := &r.clusters[index]
 	best, bestHealth := r.findBest(index)
-	if r.getDemand(index) == demandNone && !slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.Cluster == index }) {
+	if r.getDemand(index) == demandNone && !r.hasSession(index) {
 		c.next = 0 // The first dial to a cluster that is not in use goes to the preferred node.
 	}
 	if s := r.findSession(c.rebalanceID); s != nil && s.flow.ShouldLeave && !r.isAttached(s) {
@@ -36,7 +39,7 @@ func (r *Router) rebalanceCluster(index int) {
 		return
 	}
 	hasPreferred := slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.Cluster == index && s.Endpoint == c.order[0] })
-	if hasPreferred || bestHealth < healthServing || !r.linked && !r.isAssigned(index) {
+	if hasPreferred || bestHealth < healthServing || !r.needsIdleSession(index) && !r.isAssigned(index) {
 		c.rebalanceAt = time.Time{}
 		return
 	}
@@ -49,8 +52,12 @@ func (r *Router) rebalanceCluster(index int) {
 	}
 }
 
-// findRebalanceDestination returns the session of a rebalance on the active session's cluster, if it is ready for the watches.
+// findRebalanceDestination returns the session of a rebalance or of a new path on the active session's cluster,
+// if it is ready for the watches.
 func (r *Router) findRebalanceDestination() *Session {
+	if !r.gateways.isOnPath(r.active) {
+		return r.findSessionOnPath(r.active.Cluster, healthServing)
+	}
 	s := r.findSession(r.clusters[r.active.Cluster].rebalanceID)
 	if s == r.active || !r.isAssigned(r.active.Cluster) || r.getHealth(s) < healthServing || s.flow.ShouldLeave {
 		return nil

@@ -67,15 +67,22 @@ const (
 	Ping
 	// RerouteRenewals is Reroute for the session's renewals alone.
 	RerouteRenewals
+	// DialGateway connects to a gateway. The driver answers with HandleGatewayState or HandleGatewayClose.
+	DialGateway
+	// CloseGateway closes such a connection, which has no session, or cancels its dial.
+	CloseGateway
 )
 
 // Action is an instruction for the driver.
 type Action struct {
 	Kind    ActionKind
 	Session SessionID
-	// Cluster and Endpoint are set for Dial.
+	// Cluster, Endpoint and Gateway are those of the Session. A DialGateway or CloseGateway has only Gateway.
 	Cluster, Endpoint int
-	Report            kv.Report
+	Gateway           GatewayID
+	// Target is set for Dial and DialGateway.
+	Target Target
+	Report kv.Report
 }
 
 // Router is the routing state of one client. It is not safe for concurrent use.
@@ -94,6 +101,11 @@ type Router struct {
 	hasStarted bool
 	// fellBack is true if a failure, not an assignment, is why active is not on the assigned cluster.
 	fellBack bool
+	// topology is the newest seen, and appliedTopology the one that clusters follows. Each may be nil.
+	topology, appliedTopology *kv.Topology
+	gateways                  gatewayRoute
+	// sessionCount is the latest kv.Notice.SessionCount of the active session.
+	sessionCount int64
 
 	electionTimeout, returnDelay, stallTimeout time.Duration
 	stallDoublings                             int
@@ -113,11 +125,11 @@ type Router struct {
 	actions  []Action
 }
 
-// New returns a Router for one or two clusters with the given numbers of endpoints.
+// New returns a Router for up to two clusters with the given numbers of endpoints.
 func New(endpointCounts []int, seed uint64) *Router {
 	r := &Router{random: rand.New(rand.NewPCG(seed, seed))}
 	for _, count := range endpointCounts {
-		r.clusters = append(r.clusters, cluster{order: r.random.Perm(count)})
+		r.clusters = append(r.clusters, cluster{listing: listing{isConfigured: true}, order: r.random.Perm(count)})
 	}
 	r.electionTimeout = minElectionTimeout + r.drawJitter(electionTimeoutJitter)
 	r.returnDelay = minReturnDelay + r.drawJitter(returnDelayJitter)
@@ -144,6 +156,9 @@ func (r *Router) HandleNotice(now time.Time, id SessionID, notice kv.Notice) {
 	}
 	if !s.open {
 		s.openedAt = now
+	}
+	if s == r.active || r.active == nil && notice.Serving {
+		r.sessionCount = notice.SessionCount
 	}
 	r.keyspace = cmp.Or(r.keyspace, notice.Keyspace)
 	s.recordDisconnection(now, notice.Disconnected)
@@ -203,6 +218,8 @@ func (r *Router) Step(now time.Time) (actions []Action, stepAt time.Time) {
 	r.now, r.deadline = now, time.Time{}
 	r.deferral.recordStep(now, r.stepAt)
 	r.detectFailures()
+	r.maintainPath()
+	r.followTopology()
 	r.detectFallback()
 	r.trackDegradation()
 	r.chooseCandidate()
@@ -235,17 +252,8 @@ func (r *Router) hasPassed(deadline time.Time) bool {
 // getAssignedCluster returns the index of the cluster that the client should use, or anyCluster.
 func (r *Router) getAssignedCluster() int {
 	if r.assignment.Epoch != 0 {
-		unnamed, unnamedCount := anyCluster, 0
-		for index := range r.clusters {
-			switch r.clusters[index].name {
-			case r.assignment.Cluster:
-				return index
-			case "":
-				unnamed, unnamedCount = index, unnamedCount+1
-			}
-		}
-		if unnamedCount == 1 {
-			return unnamed
+		if index := r.findClusterByName(r.assignment.Cluster); index != anyCluster {
+			return index
 		}
 	}
 	if r.active != nil {
@@ -276,12 +284,12 @@ func (r *Router) trackLink() {
 	if r.active == nil || r.active.Notice.Linked == r.linked {
 		return
 	}
-	jitter := idleDialJitter
-	if count := r.active.Notice.SessionCount; count > 0 && count < int64(idleDialJitter/idleDialSpacing) {
-		jitter = time.Duration(count) * idleDialSpacing
-	}
-	r.linked, r.idleDialAt = r.active.Notice.Linked, r.now.Add(r.drawJitter(jitter))
+	r.sessionCount = r.active.Notice.SessionCount
+	r.linked, r.idleDialAt = r.active.Notice.Linked, r.now.Add(r.drawJitter(r.getSpread(idleDialSpacing, idleDialJitter)))
 }
+
+// needsIdleSession reports whether a cluster that is not assigned is the other one of a migration.
+func (r *Router) needsIdleSession(index int) bool { return r.linked && !r.clusters[index].isDormant }
 
 func (r *Router) sendReports() {
 	for _, s := range r.sessions {
@@ -306,7 +314,7 @@ func (r *Router) removeSession(s *Session) {
 }
 
 func (r *Router) emitAction(kind ActionKind, s *Session) {
-	r.actions = append(r.actions, Action{Kind: kind, Session: s.ID, Cluster: s.Cluster, Endpoint: s.Endpoint})
+	r.actions = append(r.actions, Action{Kind: kind, Session: s.ID, Cluster: s.Cluster, Endpoint: s.Endpoint, Gateway: s.Gateway})
 }
 
 func (r *Router) drawJitter(limit time.Duration) time.Duration {

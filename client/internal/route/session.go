@@ -13,8 +13,10 @@ type SessionID uint64
 // Session is what the Router knows about one session.
 type Session struct {
 	ID SessionID
-	// Cluster and Endpoint are indexes into the client's configuration.
+	// Cluster and Endpoint are indexes into the client's configuration, or higher for what it has discovered.
 	Cluster, Endpoint int
+	// Gateway is the connection that carries the session, or 0 if it is direct.
+	Gateway GatewayID
 	// Notice is the latest one received.
 	Notice kv.Notice
 
@@ -116,7 +118,7 @@ func (r *Router) hasFailed(s *Session) bool {
 }
 
 // findBest returns the healthiest session of cluster, and its health.
-// Among equals it prefers the active session, then that of a rebalance, then the oldest.
+// Among equals it prefers the active session, then that of a rebalance, then one on the path, then the oldest.
 func (r *Router) findBest(cluster int) (*Session, health) {
 	var best *Session
 	bestHealth := healthUnusable
@@ -124,7 +126,8 @@ func (r *Router) findBest(cluster int) (*Session, health) {
 		if !s.open || (cluster != anyCluster && s.Cluster != cluster) {
 			continue
 		}
-		winsTie := s == r.active || best != r.active && s.ID == r.clusters[s.Cluster].rebalanceID
+		winsTie := s == r.active || best != r.active && (s.ID == r.clusters[s.Cluster].rebalanceID ||
+			best != nil && !r.gateways.isOnPath(best) && r.gateways.isOnPath(s))
 		if h := r.getHealth(s); best == nil || h > bestHealth || (h == bestHealth && winsTie) {
 			best, bestHealth = s, h
 		}

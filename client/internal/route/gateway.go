@@ -1,0 +1,348 @@
+package route
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zorvanne/cutover/kv"
+)
+
+// A client opens each new session on its path: the current gateway, or directly. When the path changes, each session
+// that is off it is replaced, the active one only once its successor has caught up. See journal/client-gateways.md.
+const (
+	// probationTimeout is how long a new path has to provide a Serving session, while the previous one still does.
+	probationTimeout = 2 * time.Second
+	// When the gateways change, a client moves after minMoveDelay, plus a jitter that is bounded by maxMoveJitter.
+	minMoveDelay  = time.Second
+	maxMoveJitter = time.Minute
+)
+
+// GatewayID identifies one connection attempt to a gateway. Zero means none.
+type GatewayID uint64
+
+// GatewayState is what a gateway says about itself.
+type GatewayState struct {
+	// Topology is not nil, and lists the nodes to which the gateway carries sessions.
+	Topology *kv.Topology
+	// HeartbeatInterval is the longest silence of the connection. Delay is how late its frames may be.
+	HeartbeatInterval, Delay time.Duration
+	// IsCutOff means that the gateway reaches no serving node, and ShouldLeave that it is shutting down.
+	IsCutOff, ShouldLeave bool
+}
+
+type gatewayConnection struct {
+	id GatewayID
+	// endpoint is an id of gatewayRoute.endpoints.
+	endpoint int
+	state    GatewayState
+	// isConnected is true once the host has accepted the connection, and isOpen once state is set.
+	isConnected, isOpen bool
+	// isTrial is true until the connection first becomes current.
+	isTrial, isSilent   bool
+	dialedAt, arrivedAt time.Time
+}
+
+// isLive accepts nil, as does isHealthy.
+func (c *gatewayConnection) isLive() bool {
+	return c != nil && c.isOpen && !c.isSilent && !c.state.ShouldLeave
+}
+
+func (c *gatewayConnection) isHealthy() bool { return c.isLive() && !c.state.IsCutOff }
+
+// gatewayRoute is the choice of a path. The zero value is direct.
+type gatewayRoute struct {
+	isDisabled bool
+	endpoints  endpointSet
+	// order holds ids of endpoints by preference. Those from currentCount on are no longer listed, and a last resort.
+	order        []int
+	currentCount int
+	connections  []*gatewayConnection
+	// If isInUse, the path is current, and there is none while that is nil.
+	// Otherwise it is direct, and current is kept only until that has provided a Serving session.
+	isInUse    bool
+	current    *gatewayConnection
+	switchedAt time.Time
+	// unservedAt is since when no session has been fit for requests, or zero.
+	unservedAt time.Time
+	search     gatewaySearch
+	// moveAt is when to try the gateway at moveIndex of the better ones, or zero.
+	moveAt    time.Time
+	moveIndex int
+}
+
+// updateOrder puts configured addresses first if none was ever listed, since those may be the only reachable ones.
+func (g *gatewayRoute) updateOrder() {
+	isAliased := !slices.ContainsFunc(g.endpoints.all, func(e endpoint) bool { return e.isConfigured && e.wasListed })
+	g.order = g.endpoints.appendIDs(g.order[:0], func(e endpoint) bool { return isAliased && e.isConfigured })
+	g.order = g.endpoints.appendIDs(g.order, func(e endpoint) bool { return e.isCurrent() && !(isAliased && e.isConfigured) })
+	g.currentCount = len(g.order)
+	g.order = g.endpoints.appendIDs(g.order, func(e endpoint) bool { return !e.isCurrent() })
+}
+
+func (g *gatewayRoute) findConnection(id GatewayID) *gatewayConnection {
+	for _, c := range g.connections {
+		if c.id == id {
+			return c
+		}
+	}
+	return nil
+}
+
+func (g *gatewayRoute) hasPath() bool { return !g.isInUse || g.current != nil }
+
+// getPath returns the Session.Gateway of a new session.
+func (g *gatewayRoute) getPath() GatewayID {
+	if g.isInUse && g.current != nil {
+		return g.current.id
+	}
+	return 0
+}
+
+func (g *gatewayRoute) isOnPath(s *Session) bool { return g.hasPath() && s.Gateway == g.getPath() }
+
+func (r *Router) listGateways(topology *kv.Topology) {
+	g := &r.gateways
+	if g.isDisabled {
+		return
+	}
+	var addresses []string
+	for _, gateway := range topology.Gateways {
+		if gateway.IsDedicated {
+			addresses = append(addresses, gateway.Address)
+		}
+	}
+	if g.endpoints.setListed(addresses, r.random) {
+		g.updateOrder()
+		g.moveAt, g.moveIndex = r.now.Add(minMoveDelay+r.drawJitter(r.getSpread(idleDialSpacing, maxMoveJitter))), 0
+	}
+}
+
+// HandleGatewayConnect records that a host has accepted a DialGateway, whose handshakes are still to come.
+func (r *Router) HandleGatewayConnect(id GatewayID) {
+	if c := r.gateways.findConnection(id); c != nil {
+		c.isConnected = true
+	}
+}
+
+// HandleGatewayState records the state of a gateway. The first one opens the connection.
+func (r *Router) HandleGatewayState(now time.Time, id GatewayID, state GatewayState) {
+	c := r.gateways.findConnection(id)
+	if c == nil {
+		return
+	}
+	if state.Topology != c.state.Topology {
+		r.HandleTopology(now, state.Topology)
+	}
+	state.HeartbeatInterval = min(state.HeartbeatInterval, kv.MaxHeartbeatInterval)
+	c.state, c.isOpen, c.arrivedAt = state, true, now
+}
+
+// HandleGatewayArrival records when the latest bytes arrived from a gateway.
+func (r *Router) HandleGatewayArrival(id GatewayID, arrivedAt time.Time) {
+	if c := r.gateways.findConnection(id); c != nil {
+		c.arrivedAt = getLater(c.arrivedAt, arrivedAt)
+	}
+}
+
+// HandleGatewayClose records that a DialGateway failed or its connection broke. It ends the connection's sessions,
+// which says nothing of their nodes.
+func (r *Router) HandleGatewayClose(now time.Time, id GatewayID) {
+	g := &r.gateways
+	c := g.findConnection(id)
+	if c == nil {
+		return
+	}
+	r.now = now
+	if !c.isOpen || now.Sub(c.dialedAt) < stableSessionAge {
+		g.search.recordFailure(c.endpoint)
+	}
+	for _, s := range slices.Clone(r.sessions) {
+		if s.Gateway == id {
+			r.idleDialAt = now.Add(r.drawJitter(idleRedialJitter))
+			r.removeSession(s)
+		}
+	}
+	g.removeConnection(c)
+}
+
+func (g *gatewayRoute) removeConnection(c *gatewayConnection) {
+	g.connections = slices.DeleteFunc(g.connections, func(other *gatewayConnection) bool { return other == c })
+	if g.current == c {
+		g.current = nil
+	}
+}
+
+// maintainPath chooses the path, and dials and closes the connections to gateways.
+func (r *Router) maintainPath() {
+	g := &r.gateways
+	if len(g.order) == 0 && len(g.connections) == 0 && !g.isInUse {
+		return
+	}
+	r.detectSilentGateways()
+	r.adoptTrial()
+	r.returnToActivePath()
+	if r.needsOtherPath() {
+		r.searchPath()
+	} else {
+		r.endSearch()
+		r.rebalanceGateways()
+	}
+	r.closeSurplusGateways()
+}
+
+// detectSilentGateways keeps the watches from waiting for a second timeout on another session of the same gateway.
+func (r *Router) detectSilentGateways() {
+	isDegraded := r.getHealth(r.active) < healthElecting
+	for _, c := range r.gateways.connections {
+		margin := max(r.getMargin(r.active), min(2*c.state.Delay, kv.MaxSilenceTimeout))
+		c.isSilent = isDegraded && c.isOpen &&
+			r.hasPassed(c.arrivedAt.Add(c.state.HeartbeatInterval+responseTimeout+margin))
+		for _, s := range r.sessions {
+			if c.isSilent && s.Gateway == c.id && s.open && !s.silent {
+				s.silent, s.silentAt = true, r.now
+				r.probeSession(s)
+			}
+		}
+	}
+}
+
+// adoptTrial takes a gateway that is cut off only in place of one that has failed, because all of them may be.
+func (r *Router) adoptTrial() {
+	g := &r.gateways
+	for _, c := range g.connections {
+		if c.isTrial && (c.isHealthy() || c.isLive() && g.isInUse && !g.current.isLive() && !g.unservedAt.IsZero()) {
+			r.setPath(c)
+			return
+		}
+	}
+}
+
+// returnToActivePath undoes a change of the path that has not replaced a Serving active session.
+func (r *Router) returnToActivePath() {
+	g, active := &r.gateways, r.active
+	if r.getHealth(active) != healthServing || g.isOnPath(active) {
+		return
+	}
+	previous := g.findConnection(active.Gateway)
+	if previous != nil && !previous.isHealthy() || slices.ContainsFunc(r.sessions, func(s *Session) bool {
+		return g.isOnPath(s) && r.getHealth(s) == healthServing && (s.Cluster == active.Cluster || r.isAssigned(s.Cluster))
+	}) {
+		return
+	}
+	if g.search.isRunning() || !g.hasPath() || r.hasPassed(g.switchedAt.Add(probationTimeout+r.getMargin(active))) {
+		r.setPath(previous)
+	}
+}
+
+// setPath takes nil for the direct path. The failures on the previous path say nothing of the new one.
+func (r *Router) setPath(c *gatewayConnection) {
+	g := &r.gateways
+	g.isInUse, g.switchedAt = c != nil, r.now
+	if c != nil {
+		g.current, c.isTrial = c, false
+	}
+	for _, s := range slices.Clone(r.sessions) {
+		if !s.open {
+			r.emitAction(Close, s)
+			r.removeSession(s)
+		}
+	}
+	for index := range r.clusters {
+		cluster := &r.clusters[index]
+		cluster.resetBackoff()
+		cluster.next, cluster.unansweredAt, cluster.polledAt, cluster.totalDialCount = 0, time.Time{}, time.Time{}, 0
+	}
+	// The assigned cluster gets its fallbackDelay again, and the orders depend on the path.
+	r.degradedAt, r.failedAt, r.appliedTopology = time.Time{}, time.Time{}, nil
+}
+
+// rebalanceGateways runs while the client is served, and tries the gateways that it prefers to its path, in turn.
+func (r *Router) rebalanceGateways() {
+	g := &r.gateways
+	if r.getHealth(r.active) != healthServing || !g.isOnPath(r.active) || g.findPendingDial() != nil {
+		return
+	}
+	better, isFinal := g.order[:g.currentCount], !g.isInUse
+	if g.isInUse {
+		position := slices.Index(better, g.current.endpoint)
+		// A gateway that reaches only the other cluster would hold up a move or a retire.
+		if _, assignedHealth := r.findBest(r.getAssignedCluster()); assignedHealth == healthUnusable {
+			better = slices.DeleteFunc(slices.Clone(better), func(id int) bool { return id == g.current.endpoint })
+		} else if position >= 0 {
+			better, isFinal = better[:position], true
+		}
+	}
+	if len(better) == 0 && isFinal {
+		g.moveAt, g.moveIndex = time.Time{}, 0
+		return
+	}
+	// Moving watches would add to an overload, unless it takes the client off a node.
+	if g.moveAt.IsZero() || r.hasPassed(g.moveAt) && g.isInUse && r.active.flow.Delay > 0 {
+		g.moveAt = r.now.Add(minRebalanceDelay + r.drawJitter(rebalanceDelayJitter))
+	}
+	if !r.hasPassed(g.moveAt) {
+		return
+	}
+	g.moveAt = time.Time{}
+	if len(better) == 0 {
+		r.setPath(nil)
+		return
+	}
+	g.moveIndex %= len(better)
+	r.dialGateway(better[g.moveIndex])
+	g.moveIndex++
+	if g.moveIndex < len(better) && !g.isInUse {
+		g.moveAt = r.now.Add(minMoveDelay)
+	}
+}
+
+// findPendingDial returns the latest connection that is not open, or nil.
+func (g *gatewayRoute) findPendingDial() *gatewayConnection {
+	for _, c := range slices.Backward(g.connections) {
+		if !c.isOpen {
+			return c
+		}
+	}
+	return nil
+}
+
+func (r *Router) dialGateway(endpoint int) {
+	g := &r.gateways
+	r.lastID++
+	c := &gatewayConnection{id: GatewayID(r.lastID), endpoint: endpoint, isTrial: true, dialedAt: r.now}
+	g.connections = append(g.connections, c)
+	r.actions = append(r.actions, Action{Kind: DialGateway, Gateway: c.id, Target: Target{Address: g.endpoints.getAddress(endpoint)}})
+}
+
+func (r *Router) closeSurplusGateways() {
+	for _, c := range slices.Backward(r.gateways.connections) {
+		isUsed := c == r.gateways.current || slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.Gateway == c.id })
+		if c.isOpen && !isUsed || !c.isOpen && r.hasPassed(c.dialedAt.Add(dialTimeout)) {
+			r.closeGateway(c)
+		}
+	}
+}
+
+// closeGateway requires that c has no session.
+func (r *Router) closeGateway(c *gatewayConnection) {
+	r.actions = append(r.actions, Action{Kind: CloseGateway, Gateway: c.id})
+	r.gateways.removeConnection(c)
+}
+
+// needsSessionOnPath reports whether the best session of a cluster is off the path, and none on it is as healthy.
+func (r *Router) needsSessionOnPath(index int) bool {
+	best, bestHealth := r.findBest(index)
+	if best == nil || r.gateways.isOnPath(best) || best != r.active && !r.isAssigned(index) && !r.needsIdleSession(index) {
+		return false
+	}
+	return r.findSessionOnPath(index, bestHealth) == nil
+}
+
+func (r *Router) findSessionOnPath(index int, minHealth health) *Session {
+	for _, s := range r.sessions {
+		if s.Cluster == index && s.open && r.gateways.isOnPath(s) && r.getHealth(s) >= minHealth {
+			return s
+		}
+	}
+	return nil
+}

@@ -1,0 +1,201 @@
+package route
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A client that has no usable session looks for another path after unservedTimeout, which outlasts an election, or
+	// once its gateway has left a session unanswered for openTimeout. A gateway refuses a silent node before that.
+	unservedTimeout = 1500 * time.Millisecond
+	openTimeout     = 700 * time.Millisecond
+	// maxCutOffJitter spreads the first dials of the clients of gateways that are cut off, which all of them may be.
+	maxCutOffJitter = 300 * time.Millisecond
+	// A client turns to the nodes at once if every gateway has failed. Otherwise it waits for directDelay, and the
+	// clients of one node take directSpacing each, which is about the CPU time of that node's handshake.
+	directDelay     = 400 * time.Millisecond
+	directSpacing   = 250 * time.Microsecond
+	maxDirectSpread = 16 * time.Second
+	// maxDirectDoublings bounds the backoff between two returns to the nodes while a gateway is live.
+	maxDirectDoublings = 6
+	// drainedDirectDelay replaces directDelay while the client is served, by a gateway that is shutting down.
+	drainedDirectDelay = 3 * time.Second
+	// assumedSessionCount is the kv.Notice.SessionCount of a node that has not given one.
+	assumedSessionCount = 8000
+	maxPendingGateways  = MaxSessionsPerCluster
+)
+
+// gatewaySearch lasts from the failure of a path until another provides a session.
+type gatewaySearch struct {
+	startedAt time.Time
+	// dialedAt is the time of the latest dial, or for the first that at which it is due. jitter is in [0, 1).
+	dialedAt time.Time
+	jitter   float64
+	// next indexes gatewayRoute.order.
+	next, dialCount int
+	// failed holds the endpoints whose latest dial has failed, and hasFailed is true if one has since the latest dial.
+	failed    []int
+	hasFailed bool
+	// directAt is when to turn to the nodes, which the search has done directCount times.
+	directAt    time.Time
+	directCount int
+}
+
+func (s *gatewaySearch) isRunning() bool { return !s.startedAt.IsZero() }
+
+func (s *gatewaySearch) recordFailure(endpoint int) {
+	s.hasFailed = true
+	if !slices.Contains(s.failed, endpoint) {
+		s.failed = append(s.failed, endpoint)
+	}
+}
+
+// getSpread returns the positive time over which the clients of one node act, at one for each spacing.
+func (r *Router) getSpread(spacing, limit time.Duration) time.Duration {
+	count := r.sessionCount
+	if count <= 0 {
+		count = assumedSessionCount
+	}
+	return spacing * time.Duration(min(count, int64(limit/spacing)))
+}
+
+func (r *Router) needsOtherPath() bool {
+	g := &r.gateways
+	if _, bestHealth := r.findBest(anyCluster); bestHealth >= healthElecting {
+		g.unservedAt = time.Time{}
+	} else if g.unservedAt.IsZero() {
+		g.unservedAt = r.now
+	}
+	if g.isInUse && !g.current.isHealthy() {
+		return true
+	}
+	if g.unservedAt.IsZero() {
+		return false
+	}
+	margin := r.getMargin(r.active)
+	return g.search.isRunning() || r.hasPassed(g.unservedAt.Add(unservedTimeout+margin)) ||
+		slices.ContainsFunc(r.sessions, func(s *Session) bool {
+			return s.Gateway != 0 && !s.open && r.hasPassed(s.dialedAt.Add(openTimeout+margin))
+		})
+}
+
+func (r *Router) searchPath() {
+	g, search := &r.gateways, &r.gateways.search
+	if !search.isRunning() {
+		search.startedAt, search.dialedAt = r.now, r.now
+		if g.current.isLive() {
+			search.dialedAt = r.now.Add(r.drawJitter(r.getSpread(directSpacing, maxCutOffJitter)))
+		}
+		r.scheduleDirectPath()
+	}
+	if r.hasPassed(r.getNextGatewayDialTime()) {
+		r.dialNextGateway()
+		r.hasPassed(r.getNextGatewayDialTime())
+	}
+	switch {
+	case g.isInUse && len(r.clusters) > 0 && (g.haveAllFailed() || r.hasPassed(search.directAt)):
+		r.setPath(nil)
+		r.hasPassed(r.now.Add(directDelay))
+	case !g.isInUse && g.current.isLive() && r.hasDirectPathFailed():
+		// The nodes are probably down. When they recover, they must not get every client's connection.
+		r.setPath(g.current)
+		search.directCount++
+		r.scheduleDirectPath()
+	}
+}
+
+func (r *Router) scheduleDirectPath() {
+	g := &r.gateways
+	delay := directDelay << min(g.search.directCount, maxDirectDoublings)
+	if g.current != nil && g.current.state.ShouldLeave {
+		delay = max(delay, drainedDirectDelay)
+	}
+	g.search.directAt = r.now.Add(delay + r.drawJitter(r.getSpread(directSpacing, maxDirectSpread)))
+	r.hasPassed(g.search.directAt)
+}
+
+// hasDirectPathFailed allows more time for a handshake that a node has begun.
+func (r *Router) hasDirectPathFailed() bool {
+	timeout := directDelay
+	if slices.ContainsFunc(r.sessions, func(s *Session) bool { return !s.open && s.isConnected }) {
+		timeout = maxHandshakeDuration
+	}
+	return r.hasPassed(r.gateways.switchedAt.Add(timeout))
+}
+
+// haveAllFailed reports whether every gateway has refused a dial, is silent or is shutting down.
+func (g *gatewayRoute) haveAllFailed() bool {
+	if g.current.isLive() {
+		return false
+	}
+	for _, endpoint := range g.order {
+		if !slices.Contains(g.search.failed, endpoint) && (g.current == nil || g.current.endpoint != endpoint) {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *Router) getNextGatewayDialTime() time.Time {
+	g, search := &r.gateways, &r.gateways.search
+	if search.dialCount == 0 {
+		return search.dialedAt
+	}
+	var delay time.Duration
+	doublings := min(search.dialCount-1, 16)
+	switch pending := g.findPendingDial(); {
+	case search.hasFailed && search.dialCount < len(g.order):
+		return search.dialedAt
+	case pending != nil && !pending.isConnected && search.dialCount <= lostDialCount:
+		delay = connectTimeout
+	case pending != nil:
+		delay = min(minDialInterval<<doublings, maxPendingBackoff)
+	case g.current.isLive():
+		// If the nodes are down, every client of the site gets here, and each dial costs a gateway a handshake.
+		if delay = min(minDialInterval<<doublings, maxBackgroundBackoff); search.dialCount > 1 {
+			delay += r.getSpread(directSpacing, maxDirectSpread)
+		}
+	default:
+		delay = min(minRedialDelay<<max(doublings+1-len(g.order), 0), maxUrgentBackoff)
+	}
+	return search.dialedAt.Add(time.Duration((0.75 + search.jitter/2) * float64(delay)))
+}
+
+func (r *Router) dialNextGateway() {
+	g, search := &r.gateways, &r.gateways.search
+	for range g.order {
+		endpoint := g.order[search.next%len(g.order)]
+		search.next++
+		// A silent connection may be the fault of the network, so its gateway gets another after the others have.
+		if slices.ContainsFunc(g.connections, func(c *gatewayConnection) bool {
+			return c.endpoint == endpoint && (!c.isSilent || search.dialCount < len(g.order)-1)
+		}) {
+			continue
+		}
+		pending := slices.DeleteFunc(slices.Clone(g.connections), func(c *gatewayConnection) bool { return c.isOpen })
+		if len(pending) >= maxPendingGateways {
+			r.closeGateway(pending[0])
+		}
+		search.failed = slices.DeleteFunc(search.failed, func(other int) bool { return other == endpoint })
+		r.dialGateway(endpoint)
+		break
+	}
+	search.dialCount++
+	search.dialedAt, search.jitter, search.hasFailed = r.now, r.random.Float64(), false
+}
+
+// endSearch keeps a pending dial only if the client is served directly.
+func (r *Router) endSearch() {
+	g := &r.gateways
+	if !g.isInUse && g.unservedAt.IsZero() {
+		g.current = nil
+	}
+	if g.search.isRunning() {
+		g.moveAt, g.moveIndex = time.Time{}, 0
+		for g.isInUse && g.findPendingDial() != nil {
+			r.closeGateway(g.findPendingDial())
+		}
+	}
+	g.search = gatewaySearch{}
+}
