@@ -80,13 +80,15 @@ func (s *simulation) newWatcher() func() {
 	after := int64(1)
 	return func() {
 		ctx, gateway := s.chooseGateway()
-		err := gateway.Watch(ctx, after, func(revision protocol.Revision) {
-			if revision.Number != after+1 {
-				s.reportViolation("watch gap: revision %d follows %d", revision.Number, after)
+		err := gateway.Watch(ctx, after, func(revisions []protocol.Revision) {
+			for _, revision := range revisions {
+				if revision.Number != after+1 {
+					s.reportViolation("watch gap: revision %d follows %d", revision.Number, after)
+				}
+				after = revision.Number
 			}
-			after = revision.Number
 			s.recordSeen(after)
-			s.watched = append(s.watched, revision)
+			s.watched = append(s.watched, revisions...)
 		})
 		if errors.Is(err, rpctypes.ErrGRPCCompacted) {
 			after = s.getSeenRevision()

@@ -78,6 +78,8 @@ type memberSet struct {
 	mutex sync.Mutex
 	// probed is closed and replaced after each probe.
 	probed chan struct{}
+	// contactTime is the end of the last successful probe, or an hour before the start.
+	contactTime time.Time
 }
 
 func newMemberSet(addresses []string, options []grpc.DialOption) (*memberSet, error) {
@@ -85,7 +87,7 @@ func newMemberSet(addresses []string, options []grpc.DialOption) (*memberSet, er
 		return nil, errors.New("an etcd cluster needs at least one address")
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &memberSet{stopProbes: cancel, probed: make(chan struct{})}
+	s := &memberSet{stopProbes: cancel, probed: make(chan struct{}), contactTime: time.Now().Add(-time.Hour)}
 	for _, address := range addresses {
 		// The dialer resolves a name for each connection, so a member may move.
 		connection, err := grpc.NewClient("passthrough:///"+address, options...)
@@ -149,7 +151,7 @@ func (s *memberSet) recordProbe(probed *member, status *pb.StatusResponse, err e
 		// etcd answers a proposal that an election has dropped only after 7 s.
 		probed.abandonCalls()
 	}
-	probed.isHealthy, probed.status = true, status
+	probed.isHealthy, probed.status, s.contactTime = true, status, time.Now()
 	for _, other := range s.members {
 		if other.isStalled(start) {
 			other.markFailed()
@@ -176,6 +178,13 @@ func (s *memberSet) GetStatus() *pb.StatusResponse {
 		return selected.status
 	}
 	return nil
+}
+
+// GetContactAge returns the time since a member last answered a linearizable read.
+func (s *memberSet) GetContactAge() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Since(s.contactTime)
 }
 
 // GetProbeErrors returns the errors of the members whose last probe failed.

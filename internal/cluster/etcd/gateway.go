@@ -73,6 +73,7 @@ func (g *Gateway) recordRelease(revision int64) {
 
 func (g *Gateway) observeState(ctx context.Context, side protocol.Side, leaseID int64) (protocol.State, error) {
 	state, err := g.ReadState(ctx, side, leaseID)
+	state.Epoch = protocol.InheritEpoch(side, state.Epoch)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.isPolled[side], g.hasSeenEpochKey = true, g.hasSeenEpochKey || state.Epoch.Number != 0
@@ -181,6 +182,26 @@ func (g *Gateway) executeFenced(ctx context.Context, epoch protocol.Epoch,
 	return response, nil
 }
 
+// executeRead returns the response to a read-only transaction once that may be released.
+func (g *Gateway) executeRead(ctx context.Context, epoch protocol.Epoch,
+	request *pb.TxnRequest,
+) (*pb.TxnResponse, error) {
+	response, err := g.Clusters[epoch.Primary].Txn(ctx, protocol.WrapRead(request))
+	if err != nil {
+		return nil, g.confirmResult(ctx, epoch, err)
+	}
+	readEpoch, err := protocol.UnwrapRead(epoch.Primary, response)
+	if err != nil || readEpoch != epoch {
+		_, _ = g.observeState(ctx, epoch.Primary, 0) // PollEpoch finds the new epoch too, but later.
+		return nil, errRetry
+	}
+	if isReleased := g.waitForRelease(ctx, epoch, response.Header.Revision); !isReleased {
+		return nil, errRetry
+	}
+	g.recordRelease(response.Header.Revision)
+	return response, nil
+}
+
 // Txn executes a client's transaction. A range, put or delete is a transaction of one operation.
 func (g *Gateway) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	request, err := protocol.Clip(request)
@@ -188,10 +209,10 @@ func (g *Gateway) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRespo
 		return nil, err
 	}
 	var response *pb.TxnResponse
-	err = g.repeatAttempt(ctx, func(epoch protocol.Epoch, primary Cluster) (err error) {
+	err = g.repeatAttempt(ctx, func(epoch protocol.Epoch, _ Cluster) (err error) {
 		if protocol.IsReadOnly(request) {
-			response, err = primary.Txn(ctx, request)
-			return g.confirmResult(ctx, epoch, err)
+			response, err = g.executeRead(ctx, epoch, request)
+			return err
 		}
 		response, err = g.executeFenced(ctx, epoch, protocol.Wrap(epoch, request))
 		if err == nil {
@@ -234,11 +255,11 @@ func (g *Gateway) Compact(ctx context.Context, revision int64) error {
 
 // Watch passes each revision after the given one to deliver, once and in order, until ctx ends or the next revision has
 // been compacted. Each batch is confirmed like a read, so a former primary's later revisions are never delivered.
-func (g *Gateway) Watch(ctx context.Context, after int64, deliver func(protocol.Revision)) error {
+func (g *Gateway) Watch(ctx context.Context, after int64, deliver func([]protocol.Revision)) error {
 	return g.repeatAttempt(ctx, func(epoch protocol.Epoch, primary Cluster) error {
 		reader := primary.OpenWatch(ctx, after)
 		defer reader.Close()
-		for g.GetEpoch() == epoch {
+		for g.GetEpoch() == epoch && ctx.Err() == nil {
 			revisions, err := reader.Read(ctx, idleInterval)
 			if err == nil && len(revisions) == 0 {
 				continue
@@ -246,10 +267,10 @@ func (g *Gateway) Watch(ctx context.Context, after int64, deliver func(protocol.
 			if err := g.confirmResult(ctx, epoch, err); err != nil {
 				return err
 			}
-			for _, revision := range revisions {
-				deliver(protocol.Revision{Number: revision.Number, Events: revision.GetClientEvents()})
-				after = revision.Number
+			for index, revision := range revisions {
+				revisions[index].Events, after = revision.GetClientEvents(), revision.Number
 			}
+			deliver(revisions)
 		}
 		return errRetry
 	})

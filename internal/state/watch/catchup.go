@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"errors"
 	"sync"
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
@@ -72,6 +73,8 @@ type scan struct {
 	maxBytes       int
 	// firstCursor and gapEnd are the watch's, which Hub.restart may replace during the scan.
 	firstCursor, gapEnd kv.Revision
+	// retryCount is the hub's before the scan.
+	retryCount int64
 }
 
 // catchUpWorker brings watches from their cursors to the dispatcher's revision.
@@ -107,7 +110,9 @@ func (c *catchUpWorker) runScan(next scan) {
 	if err == nil {
 		err = w.stream.finishScan(next, changes, last)
 	}
-	if err != nil {
+	if errors.Is(err, ErrNotLoaded) {
+		w.stream.deferScan(next)
+	} else if err != nil {
 		w.stream.failScan(next, kv.ConvertError(err))
 	}
 	// A large buffer is kept until the worker is idle, because other watches may be about to scan the same revision.
@@ -126,7 +131,8 @@ func (s *Stream) beginScan() (scan, bool) {
 	room := max(1, s.hub.maxQueueBytes-s.queuedBytes)
 	// Including the batch in progress lets a frequently matched watch overtake a busy dispatcher.
 	through := max(current.getDispatched(), w.lastMatch)
-	return scan{watch: w, source: current, after: w.cursor, through: through, maxBytes: room, firstCursor: w.firstCursor, gapEnd: w.gapEnd}, true
+	return scan{watch: w, source: current, after: w.cursor, through: through, maxBytes: room, firstCursor: w.firstCursor, gapEnd: w.gapEnd,
+		retryCount: s.hub.retryCount.Load()}, true
 }
 
 // isScanCurrent reports whether neither a cancel nor a restart has overtaken finished.

@@ -32,7 +32,7 @@ const maxMatchCount, minGroupMatchCount = 1 << 20, 8
 
 // source is a store and the dispatcher's position in it.
 type source struct {
-	store *mvcc.Store
+	store History
 	// dispatched is the revision up to which every live watch's events are queued.
 	// It is 0, and no watch is live, until the first dispatch.
 	dispatched atomic.Int64
@@ -45,6 +45,8 @@ type Hub struct {
 	source     atomic.Pointer[source]
 	visible    atomic.Int64
 	compaction atomic.Int64
+	// retryCount counts the calls of RetryScans.
+	retryCount atomic.Int64
 	advanced   chan struct{}
 	compacted  chan struct{}
 	// catchUpQueue holds the streams that have work for a catch-up worker.
@@ -84,7 +86,7 @@ func isWaitingLess(a, b waitingWatch) bool {
 }
 
 // NewHub returns a Hub over store. It delivers nothing until Run and Advance are called.
-func NewHub(store *mvcc.Store) *Hub {
+func NewHub(store History) *Hub {
 	h := &Hub{
 		maxTotalWeight:   MaxWatchesPerNode,
 		advanced:         make(chan struct{}, 1),
@@ -116,12 +118,15 @@ func (h *Hub) Run(ctx context.Context) {
 // cloneQueuedChanges runs after each compaction, so that a stream that
 // is not polled does not keep the slabs that the store frees in memory.
 func (h *Hub) cloneQueuedChanges() {
-	h.mutex.Lock()
-	streams := slices.Collect(maps.Keys(h.streams))
-	h.mutex.Unlock()
-	for _, stream := range streams {
+	for _, stream := range h.listStreams() {
 		stream.cloneQueuedChanges()
 	}
+}
+
+func (h *Hub) listStreams() []*Stream {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return slices.Collect(maps.Keys(h.streams))
 }
 
 // runSteps calls step until it reports that there was no work, and then waits for wake.
@@ -151,7 +156,7 @@ func (h *Hub) Advance(visible, compaction kv.Revision) {
 
 // ReplaceStore switches to store, which may start or end elsewhere than the last one. Each revision of the last
 // one must be the same in store, uncertain, or inside a gap. Watches continue from their cursors after the next Advance.
-func (h *Hub) ReplaceStore(store *mvcc.Store) {
+func (h *Hub) ReplaceStore(store History) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.visible.Store(0)
@@ -159,7 +164,7 @@ func (h *Hub) ReplaceStore(store *mvcc.Store) {
 }
 
 // restart makes every watch wait at its cursor for a new source. The caller holds mutex.
-func (h *Hub) restart(store *mvcc.Store) {
+func (h *Hub) restart(store History) {
 	previous := h.source.Swap(&source{store: store})
 	dispatched := previous.getDispatched()
 	for stream := range h.streams {

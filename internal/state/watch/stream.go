@@ -58,6 +58,8 @@ type Stream struct {
 	unscanned list.List
 	// backlog holds the watches that need room in the queue.
 	backlog list.List
+	// unloaded holds the watches that wait for Hub.RetryScans.
+	unloaded list.List
 	// scheduled is true while the stream is in Hub.catchUpQueue or with a worker.
 	scheduled bool
 }

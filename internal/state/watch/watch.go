@@ -7,7 +7,7 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// watch is one attached watch. It is live, or in Hub.waiting, Stream.unscanned or Stream.backlog.
+// watch is one attached watch. It is live, or in Hub.waiting, Stream.unscanned, Stream.backlog or Stream.unloaded.
 type watch struct {
 	id     kv.WatchID
 	stream *Stream
@@ -34,7 +34,7 @@ type watch struct {
 	lastMatch kv.Revision
 	// outputIndex is the watch's element of Stream.outputs, or noOutput.
 	outputIndex int
-	// list and element place the watch in Stream.unscanned or Stream.backlog.
+	// list and element place the watch in one of the lists of Stream.
 	list    *list.List
 	element *list.Element
 }

@@ -51,11 +51,34 @@ func clipRange(key []byte, end *[]byte) error {
 	return nil
 }
 
-// IsReadOnly reports whether etcd answers request without a log entry. Such a request is sent without a fence, and the
-// epoch is confirmed afterwards.
+// IsReadOnly reports whether etcd answers request without a log entry. Such a request needs no fence.
 func IsReadOnly(request *pb.TxnRequest) bool {
 	isWrite := func(operation *pb.RequestOp) bool { return operation.GetRequestRange() == nil }
 	return !slices.ContainsFunc(request.Success, isWrite) && !slices.ContainsFunc(request.Failure, isWrite)
+}
+
+// InheritEpoch returns the epoch that side holds, as a gateway follows it. The target of a retired migration may be the
+// source of the next, and still has its last epoch.
+func InheritEpoch(side Side, epoch Epoch) Epoch {
+	if side == Source && epoch.Mode == ModeTransparent {
+		epoch.Primary = Source
+	}
+	return epoch
+}
+
+// WrapRead returns a linearizable transaction that executes the read-only request, and reads the epoch with it.
+func WrapRead(request *pb.TxnRequest) *pb.TxnRequest {
+	epochRead := stateRequest.Success[0]
+	return &pb.TxnRequest{Compare: request.Compare, Success: append(slices.Clip(request.Success), epochRead),
+		Failure: append(slices.Clip(request.Failure), epochRead)}
+}
+
+// UnwrapRead removes the epoch from side's response to WrapRead's transaction, and returns it.
+func UnwrapRead(side Side, response *pb.TxnResponse) (Epoch, error) {
+	count := len(response.Responses) - 1
+	state, err := ParseState(side, &pb.TxnResponse{Header: response.Header, Responses: response.Responses[count:]})
+	response.Responses = response.Responses[:count]
+	return InheritEpoch(side, state.Epoch), err
 }
 
 // Wrap returns a transaction that executes request only in epoch. In another epoch it has not succeeded, or fails
@@ -86,6 +109,8 @@ func addFence(epoch Epoch, request *pb.TxnRequest) *pb.TxnRequest {
 	fence := compareValue(epochKey, pb.Compare_EQUAL, epoch)
 	if epoch.Number == 0 {
 		fence = compareModRevision(epochKey, pb.Compare_EQUAL, 0)
+	} else if epoch.Mode == ModeTransparent {
+		fence = compareValue(epochKey, pb.Compare_LESS, epoch.Number+1) // InheritEpoch may have changed the value.
 	}
 	return &pb.TxnRequest{Compare: []*pb.Compare{fence}, Success: []*pb.RequestOp{newNested(request)}}
 }

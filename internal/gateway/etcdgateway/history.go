@@ -1,0 +1,191 @@
+package etcdgateway
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/state/mvcc"
+	"github.com/zorvanne/cutover/internal/state/watch"
+	"github.com/zorvanne/cutover/internal/wire/etcdapi"
+	"github.com/zorvanne/cutover/kv"
+)
+
+const (
+	// maxHistoryBytes bounds the events in memory, apart from the segments that still grow.
+	maxHistoryBytes = 128 << 20
+	// segmentsPerHistory and loadsPerHistory divide it into units of eviction, and of reading from the past.
+	segmentsPerHistory = 32
+	loadsPerHistory    = 4
+	// maxScanCount bounds the changes that one scan examines.
+	maxScanCount = 1 << 16
+)
+
+// segment holds the changes of clients' keys in the revisions (after, last].
+type segment struct {
+	after, last kv.Revision
+	// changes only grows, so a copy of the slice needs no lock.
+	changes []mvcc.Change
+	size    int
+	// isGrowing protects the segment from eviction, and promises revision last+1.
+	isGrowing bool
+	// useSerial is history.useCount at the last use.
+	useSerial int64
+}
+
+// history is a watch.History that caches parts of the site's history. One watch of the primary appends the current
+// revisions. A watch that needs others waits while they are loaded, for all watches at once.
+type history struct {
+	upstream upstream
+	hub      *watch.Hub
+	maxBytes int
+	// revision is the last that the current watch has appended.
+	revision atomic.Int64
+	// missSignals wakes the loader of each element of misses.
+	missSignals [2]chan struct{}
+
+	mutex    sync.Mutex
+	segments []*segment
+	useCount int64
+	// firstRevision is the lowest that may still be loaded. compaction is the last through this gateway.
+	firstRevision, compaction kv.Revision
+	// misses holds the lowest and the highest cursor that a scan has not found since their last load began, or 0.
+	misses [2]kv.Revision
+}
+
+func newHistory(source upstream) *history {
+	h := &history{upstream: source, maxBytes: maxHistoryBytes}
+	h.hub, h.missSignals = watch.NewHub(h), [2]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}
+	return h
+}
+
+// GetRevision implements watch.History.
+func (h *history) GetRevision() kv.Revision { return kv.Revision(h.revision.Load()) }
+
+// SkipGap implements watch.History. etcd's revisions have no gaps.
+func (h *history) SkipGap(revision kv.Revision) kv.Revision { return revision }
+
+// FindEventGapEnd implements watch.History.
+func (h *history) FindEventGapEnd(kv.Revision) kv.Revision { return 0 }
+
+// CheckGapEnd implements watch.History.
+func (h *history) CheckGapEnd(_, _ kv.Revision) error { return nil }
+
+// ScanChanges implements watch.History. A page ends with its segment.
+func (h *history) ScanChanges(buffer []mvcc.Change, keys kv.KeyRange, after, through kv.Revision, maxBytes int,
+) ([]mvcc.Change, kv.Revision, error) {
+	if after >= through {
+		return nil, after, nil
+	}
+	changes, last, err := h.useSegment(after)
+	if err != nil {
+		return nil, after, err
+	}
+	through = min(through, last)
+	start, size := sort.Search(len(changes), func(index int) bool { return changes[index].GetRevision() > after }), 0
+	for count, change := range changes[start:] {
+		if change.GetRevision() > through {
+			break
+		}
+		if keys.Contains(change.GetKey()) {
+			buffer, size = append(buffer, change), size+change.GetSize(false)
+		}
+		if size >= maxBytes || count >= maxScanCount {
+			through = change.GetRevision()
+		}
+	}
+	return buffer, through, nil
+}
+
+// useSegment returns the content of a segment with revision after+1, or else requests that revision.
+func (h *history) useSegment(after kv.Revision) (changes []mvcc.Change, last kv.Revision, err error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	switch found := h.findSegment(after); {
+	case found == nil && after+1 < h.firstRevision:
+		return nil, 0, kv.NewCompactedError(after+1, h.firstRevision)
+	case found == nil:
+		h.misses = [2]kv.Revision{min(cmp.Or(h.misses[0], after), after), max(h.misses[1], after)}
+		wakeup.SendSignal(h.missSignals[0])
+		wakeup.SendSignal(h.missSignals[1])
+	case found.last > after:
+		h.useCount++
+		found.useSerial = h.useCount
+		return found.changes, found.last, nil
+	}
+	return nil, 0, watch.ErrNotLoaded
+}
+
+// findSegment returns a segment that has revision after+1, or else one that promises it, or nil. It needs h.mutex.
+func (h *history) findSegment(after kv.Revision) (promising *segment) {
+	for _, candidate := range slices.Backward(h.segments) {
+		if candidate.after <= after && after < candidate.last {
+			return candidate
+		}
+		if candidate.isGrowing && candidate.last == after {
+			promising = candidate
+		}
+	}
+	return promising
+}
+
+// addSegment returns an empty, growing segment. It evicts those that were used longest ago. It needs h.mutex.
+func (h *history) addSegment(after kv.Revision) *segment {
+	totalSize := 0
+	slices.SortFunc(h.segments, func(a, b *segment) int { return cmp.Compare(b.useSerial, a.useSerial) })
+	h.segments = slices.DeleteFunc(h.segments, func(candidate *segment) bool {
+		// A small segment counts as a full one, which bounds their number.
+		totalSize += max(candidate.size, h.maxBytes/segmentsPerHistory)
+		return !candidate.isGrowing && (totalSize > h.maxBytes || candidate.last == candidate.after)
+	})
+	added := &segment{after: after, last: after, isGrowing: true}
+	h.segments = append(h.segments, added)
+	return added
+}
+
+// closeSegment ends the growth of a segment. It needs h.mutex.
+func (h *history) closeSegment(closed *segment) {
+	h.useCount++
+	closed.isGrowing, closed.useSerial = false, h.useCount
+}
+
+// appendRevisions continues the growing segment. It returns the one that grows next, and the size of revisions.
+func (h *history) appendRevisions(growing *segment, revisions []protocol.Revision) (_ *segment, totalSize int) {
+	for _, revision := range revisions {
+		// Only this goroutine changes the segment, and a reader uses no element past the length that it has seen.
+		changes, size := growing.changes, 0
+		for _, event := range revision.Events {
+			change := mvcc.NewChange(etcdapi.DecodeEvent(event))
+			changes, size = append(changes, change), size+change.GetEventSize(true)
+		}
+		totalSize += size
+		h.mutex.Lock()
+		growing.changes, growing.last, growing.size = changes, kv.Revision(revision.Number), growing.size+size
+		if growing.size >= h.maxBytes/segmentsPerHistory {
+			h.closeSegment(growing)
+			growing = h.addSegment(growing.last)
+		}
+		h.mutex.Unlock()
+	}
+	return growing, totalSize
+}
+
+// advanceRevision lets the hub deliver the revisions through last.
+func (h *history) advanceRevision(last kv.Revision) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.revision.Store(int64(last))
+	h.hub.Advance(last, h.compaction)
+}
+
+// recordCompaction refuses new watches before revision, as etcd does, even while those events are in memory.
+func (h *history) recordCompaction(revision kv.Revision) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.compaction = max(h.compaction, revision)
+	h.hub.Advance(h.GetRevision(), h.compaction)
+}

@@ -1,0 +1,143 @@
+package etcdgateway
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/zorvanne/cutover/internal/cluster/etcd"
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/wire/etcdapi"
+	"github.com/zorvanne/cutover/kv"
+)
+
+const (
+	// defaultTimeout is that of a request without a deadline. It leaves time to read millions of keys.
+	defaultTimeout = time.Minute
+	// renewalWorkerCount bounds the concurrent batches of renewals. An overdue lease delays its batch until it ends.
+	renewalWorkerCount = 8
+)
+
+// service is a kv.Service for package etcdapi only: it ignores request ids, so it cannot serve library clients.
+type service struct {
+	gateway  *etcd.Gateway
+	history  *history
+	renewals *etcd.Batcher[int64, []int64]
+	// failedCount and writes are for etcd.GatewayStatus.
+	failedCount atomic.Int64
+	writes      latencyTracker
+}
+
+// newService returns a service whose renewals end with ctx.
+func newService(ctx context.Context, gateway *etcd.Gateway) *service {
+	renew := func(leaseIDs []int64) ([]int64, error) {
+		ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
+		defer cancel()
+		return gateway.Renew(ctx, leaseIDs)
+	}
+	return &service{gateway: gateway, history: newHistory(gateway), renewals: etcd.NewBatcher(renewalWorkerCount, renew)}
+}
+
+// Open implements kv.Service.
+func (s *service) Open(kv.Hello) (kv.Session, error) { return newSession(s.history.hub), nil }
+
+// Do implements kv.Service.
+func (s *service) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, defaultTimeout)
+		defer cancel()
+	}
+	// A compaction is held on purpose while the standby is seeded, and the gateway's own probes read the revision.
+	isMeasured := request.Compact == nil && request.GetRevision == nil
+	if isMeasured && request.IsWrite() {
+		defer s.writes.endCall(s.writes.beginCall())
+	}
+	response, err := s.executeRequest(ctx, request)
+	if err != nil {
+		converted := convertError(err)
+		isUnanswered := converted.Code == kv.CodeUnavailable || converted.Code == kv.CodeUnknownOutcome
+		if isMeasured && isUnanswered {
+			s.failedCount.Add(1)
+		}
+		return nil, converted
+	}
+	if response.Revision == 0 {
+		response.Revision = kv.Revision(s.gateway.GetReleasedRevision())
+	}
+	return response, nil
+}
+
+// executeRequest leaves the response's revision 0 if any that is released will do.
+func (s *service) executeRequest(ctx context.Context, request *kv.Request) (*kv.Response, error) {
+	switch {
+	case request.GetRevision != nil:
+		revision, err := s.gateway.ReadRevision(ctx)
+		return &kv.Response{Revision: kv.Revision(revision)}, err
+	case request.Compact != nil:
+		err := s.gateway.Compact(ctx, int64(request.Compact.Revision))
+		if err == nil {
+			s.history.recordCompaction(request.Compact.Revision)
+		}
+		return &kv.Response{}, err
+	case request.Grant != nil:
+		lease, err := s.gateway.Grant(ctx, protocol.Lease{ID: int64(request.Grant.ID), TTL: request.Grant.TTLSeconds})
+		return &kv.Response{Leases: []kv.Lease{{ID: kv.LeaseID(lease.ID), TTLSeconds: lease.TTL}}}, err
+	case request.Revoke != nil:
+		return &kv.Response{}, s.gateway.Revoke(ctx, int64(request.Revoke.ID))
+	case request.Renew != nil:
+		return s.renewLeases(ctx, request.Renew.IDs)
+	case request.InspectLease != nil:
+		lease, err := s.gateway.InspectLease(ctx, int64(request.InspectLease.ID), request.InspectLease.WithKeys)
+		return &kv.Response{Leases: []kv.Lease{{ID: request.InspectLease.ID, TTLSeconds: lease.GetGrantedTTL(),
+			RemainingSeconds: lease.GetTTL(), Keys: lease.GetKeys()}}}, err
+	case request.ListLeases != nil:
+		leaseIDs, err := s.gateway.ListLeaseIDs(ctx)
+		response := &kv.Response{Leases: make([]kv.Lease, len(leaseIDs))}
+		for index, leaseID := range leaseIDs {
+			response.Leases[index].ID = kv.LeaseID(leaseID)
+		}
+		return response, err
+	}
+	response, err := s.gateway.Txn(ctx, etcdapi.EncodeOp(request.Op))
+	if err != nil {
+		return nil, err
+	}
+	return etcdapi.DecodeResponse(request.Op, response), nil
+}
+
+func (s *service) renewLeases(ctx context.Context, requested []kv.LeaseID) (*kv.Response, error) {
+	leaseIDs := make([]int64, len(requested))
+	for index, leaseID := range requested {
+		leaseIDs[index] = int64(leaseID)
+	}
+	ttls, firstIndex, err := s.renewals.Submit(ctx, leaseIDs...)
+	if err != nil {
+		return nil, err
+	}
+	response := &kv.Response{Leases: make([]kv.Lease, len(requested))}
+	for index, leaseID := range requested {
+		response.Leases[index] = kv.Lease{ID: leaseID, TTLSeconds: ttls[firstIndex+index]}
+	}
+	return response, nil
+}
+
+// convertError never passes on etcd's Unavailable, some of whose texts make clientv3 repeat a write or end a watch.
+func convertError(err error) *kv.Error {
+	code := kv.CodeUnavailable
+	switch known := etcdapi.DecodeError(err); {
+	case errors.Is(err, etcd.ErrUnknownOutcome):
+		code = kv.CodeUnknownOutcome
+	case known != nil:
+		return known
+	case errors.Is(err, protocol.ErrReservedKey) || status.Code(err) == codes.InvalidArgument:
+		code = kv.CodeInvalidRequest
+	case status.Code(err) == codes.ResourceExhausted:
+		code = kv.CodeReplyTooLarge // gRPC has refused a message for its size.
+	}
+	return &kv.Error{Code: code, Message: err.Error()}
+}
