@@ -66,7 +66,9 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		Site: etcd.Site{Clusters: [2]etcd.Cluster{config.Clients[0], config.Clients[1]}, Clock: etcd.SystemClock{}},
 	}}
 	if config.TLS != nil {
-		listener = tls.NewListener(listener, config.TLS)
+		negotiating := config.TLS.Clone()
+		negotiating.NextProtos = []string{"h2", "http/1.1"}
+		listener = tls.NewListener(listener, negotiating)
 	}
 	ctx, stopServing := s.connections.NewServeContext(ctx)
 	var tasks sync.WaitGroup

@@ -1,0 +1,47 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zorvanne/cutover/internal/cluster/etcd"
+	"github.com/zorvanne/cutover/internal/gateway/etcdgateway"
+	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/network/security"
+	"github.com/zorvanne/cutover/internal/plan"
+)
+
+// serveEtcdGateway serves in front of two unmodified etcd clusters. It uses only the plan's files of etcd's own PKI.
+func serveEtcdGateway(command *cobra.Command, options gatewayOptions, site plan.Site, own plan.Gateway) error {
+	if options.inheritedIdentity != "" {
+		return errors.New("--inherited-identity does not apply to version etcd; set gateway_tls in the plan")
+	}
+	tlsConfig, err := site.GatewayTLS.LoadServerConfig()
+	if err != nil {
+		return fmt.Errorf("gateway_tls: %w", err)
+	}
+	address := cmp.Or(options.listen, own.Address)
+	isInsecure, _ := command.Flags().GetBool(insecureFlag)
+	// The gateway's own certificate gives every client that it accepts full access to the members.
+	if site.GatewayTLS.CA == "" && !isInsecure && !security.IsLoopback(address) {
+		return fmt.Errorf("refusing to listen on %s without client certificates, because it is not a loopback address; "+
+			"set ca, cert and key in the plan's gateway_tls, or pass --insecure to accept anyone who can reach it", address)
+	}
+	connections, err := etcd.OpenSite(site, network.NewDialer(network.ClassLink))
+	if err != nil {
+		return err
+	}
+	defer connections.Close()
+	listener, err := network.ClassClient.Listen(address)
+	if err != nil {
+		return err
+	}
+	return etcdgateway.Serve(command.Context(), listener, etcdgateway.Config{
+		SiteName: site.Name, Own: own, Gateways: site.Gateways, Clients: connections.Clients, TLS: tlsConfig,
+		ProgressInterval: options.progressInterval,
+		Logger:           newServerLogger().With("site", site.Name, "gateway", options.name),
+	})
+}
