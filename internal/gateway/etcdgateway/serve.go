@@ -85,7 +85,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	tasks.Go(func() { s.connections.Run(ctx, etcdconn.Health{Service: backend, IsServing: s.isServing}) })
 	return wireserver.Serve(ctx, codec.V1, listener, wireserver.Backend{
 		EtcdClients: s.connections, Logger: config.Logger,
-		RegisterGRPC: func(registrar *grpc.Server) {
+		RegisterGRPC: func(registrar grpc.ServiceRegistrar) {
 			etcdapi.Register(registrar, backend, member)
 			etcd.RegisterGatewayStatus(registrar, s.getStatus)
 		},
