@@ -17,12 +17,14 @@ import (
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/flow/admission"
+	"github.com/zorvanne/cutover/internal/gateway/proxy"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wire/etcdapi"
 	"github.com/zorvanne/cutover/internal/wire/etcdconn"
+	"github.com/zorvanne/cutover/internal/wire/mux/muxserver"
 	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -108,12 +110,22 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer stopServing()
+	var libraryProxy muxserver.Proxy
+	if config.IsDedicated {
+		relay := proxy.Start(proxy.Config{Topology: getPlannedTopology(site, service.GetKeyspace()), Dial: config.Dial, Logger: config.Logger})
+		defer relay.Close()
+		var stopDrain context.CancelFunc
+		serveContext, stopDrain = extendUntilDrained(ctx, serveContext, relay)
+		defer stopDrain()
+		libraryProxy = relay
+	}
 	tasks.Go(func() { queue.Run(serveContext) })
 	tasks.Go(func() { wakeup.RunEvery(serveContext, siteStateInterval, updateSiteState) })
 	tasks.Go(func() { etcdClients.Run(serveContext, etcdconn.Health{Service: service, IsServing: service.IsServing}) })
 	return wireserver.Serve(serveContext, codec.V1, clientListener, wireserver.Backend{
 		Service:      admitted,
 		RegisterGRPC: func(server grpc.ServiceRegistrar) { etcdapi.Register(server, admitted, member) },
+		Proxy:        libraryProxy,
 		EtcdClients:  etcdClients,
 		Logger:       config.Logger,
 		Status: func(*replication.StatusRequest) *replication.Status {
