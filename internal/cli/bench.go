@@ -20,6 +20,7 @@ func newBenchCommand() *cobra.Command {
 	var reports reportPaths
 	var scenarioPath, planPath, matchPath, clientKind string
 	var coreCount uint16
+	var gatewayCount int
 	command := &cobra.Command{
 		Use:   "bench --scenario FILE",
 		Short: "Rehearse a migration under load and check every promise",
@@ -45,6 +46,9 @@ func newBenchCommand() *cobra.Command {
 					return fmt.Errorf("--client: %w", err)
 				}
 			}
+			if err := setGatewayCount(command, options.Scenario, gatewayCount); err != nil {
+				return err
+			}
 			if planPath != "" {
 				if options.Plan, err = plan.Load(planPath); err != nil {
 					return err
@@ -68,6 +72,10 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&options.Control, "control", false, "run the same load and events with a wait in place of each migration step")
 	flags.StringVar(&matchPath, "match-report", "", "with --control, make each step as long as in this report (default: 5 s)")
 	flags.Uint16Var(&coreCount, "cores", 0, "give the processes threads for this many cores, if other work shares the machine (default: all)")
+	flags.IntVar(&gatewayCount, gatewaysFlag, 0,
+		"start this many gateways at each site, and connect the clients only to them (default: as the scenario says)")
+	flags.IntVar(&options.GeneratorCoreCount, "generator-cores", 0,
+		"run the generators on the last this many cores, and the servers on the others (default: all share all cores)")
 	reports.addFlags(command)
 	flags.StringVar(&options.Directory, "dir", "", "keep the logs and the history in this empty directory (default: temporary, kept only on failure)")
 	flags.StringVar(&planPath, "plan", "", "run against the existing topology of this plan file, and really migrate it")
@@ -77,7 +85,21 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&options.TLS, "tls", false, "issue certificates and use mutual TLS on every connection")
 	flags.BoolVar(&options.Insecure, insecureFlag, false, "allow --listen beyond loopback without TLS")
 	flags.DurationVar(&options.ClockError, "clock-error", 0, "the most that the clocks of any two machines differ")
+	command.MarkFlagsMutuallyExclusive("plan", gatewaysFlag)
 	return command
+}
+
+const gatewaysFlag = "gateways"
+
+// setGatewayCount overrides the scenario's gateway_count if command has gatewaysFlag.
+func setGatewayCount(command *cobra.Command, load *scenario.Scenario, count int) error {
+	if !command.Flags().Changed(gatewaysFlag) {
+		return nil
+	}
+	if err := load.SetGatewayCount(count); err != nil {
+		return fmt.Errorf("--%s %w", gatewaysFlag, err)
+	}
+	return nil
 }
 
 // reportPaths holds the files that a run writes, or "" for those that it does not.

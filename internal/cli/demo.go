@@ -9,16 +9,20 @@ import (
 func newDemoCommand() *cobra.Command {
 	options := bench.Options{Scale: 1, Seed: 1}
 	var reports reportPaths
+	var gatewayCount int
 	command := &cobra.Command{
 		Use:   "demo",
 		Short: "Run a whole migration on this machine, in about a minute",
 		Long: "Starts 5 + 5 nodes, the bridges and the orchestrator, and puts four client groups under load.\n" +
 			"It then seeds, moves the groups, promotes, rolls back, migrates again and retires the source,\n" +
 			"and checks every promise against what the clients saw. It leaves nothing running.",
-		Example: "  cutover demo",
+		Example: "  cutover demo\n  cutover demo --gateways 2 --tls",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if options.Scenario, err = bench.LoadDemo(); err != nil {
+				return err
+			}
+			if err := setGatewayCount(command, options.Scenario, gatewayCount); err != nil {
 				return err
 			}
 			return runScenario(command, options, reports)
@@ -26,5 +30,7 @@ func newDemoCommand() *cobra.Command {
 	}
 	reports.addFlags(command)
 	command.Flags().StringVar(&options.Directory, "dir", "", "keep the logs and the history in this empty directory")
+	command.Flags().IntVar(&gatewayCount, gatewaysFlag, 0, "start this many gateways, and connect the clients only to them")
+	command.Flags().BoolVar(&options.TLS, "tls", false, "issue certificates and use mutual TLS on every connection")
 	return command
 }

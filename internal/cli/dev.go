@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/zorvanne/cutover/internal/harness/scenario"
 	"github.com/zorvanne/cutover/internal/harness/testbed"
 	"github.com/zorvanne/cutover/internal/plan"
 )
@@ -45,6 +46,9 @@ func newDevUpCommand() *cobra.Command {
 			if config.SiteCount < 1 {
 				return fmt.Errorf("--sites must be at least 1, got %d", config.SiteCount)
 			}
+			if config.GatewayCount < 0 || config.GatewayCount > scenario.MaxGatewayCount {
+				return fmt.Errorf("--gateways must be from 0 to %d, got %d", scenario.MaxGatewayCount, config.GatewayCount)
+			}
 			if err := checkExistingPlan(command, config); err != nil {
 				return err
 			}
@@ -59,6 +63,9 @@ func newDevUpCommand() *cobra.Command {
 			fmt.Fprintf(command.OutOrStdout(), "started %d processes\nsource  %s\ntarget  %s\ngroups  %s\nplan    %s\nlogs    %s\n",
 				startedCount, strings.Join(site.Source.Endpoints, ","), strings.Join(site.Target.Endpoints, ","), strings.Join(site.Groups, ","),
 				filepath.Join(config.Directory, testbed.PlanFile), filepath.Join(config.Directory, testbed.LogDirectory))
+			if len(site.Gateways) > 0 {
+				fmt.Fprintf(command.OutOrStdout(), "gateway %s\n", strings.Join(site.ListDedicatedGateways(), ","))
+			}
 			scheme := "http"
 			if migration.Certs != "" {
 				scheme = "https"
@@ -70,6 +77,7 @@ func newDevUpCommand() *cobra.Command {
 	command.Flags().StringVar(&config.Directory, "dir", "", "directory for the plan, logs and data")
 	command.Flags().BoolVar(&config.TLS, "tls", false, "use mutual TLS in a new topology, with certificates in DIR/certs")
 	command.Flags().IntVar(&config.SiteCount, "sites", 1, "number of sites in a new topology")
+	command.Flags().IntVar(&config.GatewayCount, gatewaysFlag, 0, "number of gateways at each site of a new topology")
 	command.Flags().StringSliceVar(&config.Groups, "groups", []string{"group_1", "group_2", "group_3", "group_4"}, "client groups of a new topology")
 	return command
 }
@@ -88,9 +96,10 @@ func checkExistingPlan(command *cobra.Command, config testbed.Config) error {
 		return err
 	}
 	flags, groups := command.Flags(), existing.Sites[0].Groups
-	if flags.Changed("sites") && config.SiteCount != len(existing.Sites) || flags.Changed("groups") && !slices.Equal(config.Groups, groups) {
-		return fmt.Errorf("%s holds a topology with --sites %d --groups %s; use another --dir for a different one",
-			config.Directory, len(existing.Sites), strings.Join(groups, ","))
+	if flags.Changed("sites") && config.SiteCount != len(existing.Sites) || flags.Changed("groups") && !slices.Equal(config.Groups, groups) ||
+		flags.Changed(gatewaysFlag) && config.GatewayCount != len(existing.Sites[0].Gateways) {
+		return fmt.Errorf("%s holds a topology with --sites %d --groups %s --gateways %d; use another --dir for a different one",
+			config.Directory, len(existing.Sites), strings.Join(groups, ","), len(existing.Sites[0].Gateways))
 	}
 	return nil
 }

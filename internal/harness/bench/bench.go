@@ -49,6 +49,8 @@ type Options struct {
 	// RemoteGeneratorCount generators connect to GeneratorAddress and replace the local ones.
 	RemoteGeneratorCount int
 	GeneratorAddress     string
+	// GeneratorCoreCount, unless 0, reserves that many cores for the local generators, which run on no others.
+	GeneratorCoreCount int
 	// TLS turns on mutual TLS in a new topology. An existing one has it if Plan.Certs is set.
 	TLS bool
 	// Insecure allows a GeneratorAddress beyond loopback without TLS.
@@ -80,6 +82,9 @@ type run struct {
 	sites      []*site
 	generators generatorPool
 
+	// serverCores and generatorCores are nil without Options.GeneratorCoreCount.
+	serverCores, generatorCores *unix.CPUSet
+
 	events      sync.WaitGroup
 	eventCount  int
 	armedEvents []armedEvent
@@ -103,6 +108,12 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
+	var serverCores, generatorCores *unix.CPUSet
+	if options.GeneratorCoreCount != 0 {
+		if serverCores, generatorCores, err = testbed.SplitCores(options.GeneratorCoreCount); err != nil {
+			return nil, fmt.Errorf("--generator-cores: %w", err)
+		}
+	}
 	if scaled.LimitsNetwork() {
 		if err := enableLoopback(ctx); err != nil {
 			return nil, err
@@ -116,6 +127,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	defer abort(nil)
 	r := &run{
 		options: options, scenario: scaled, directory: directory, abort: abort, policy: security.Policy{Insecure: options.Insecure},
+		serverCores: serverCores, generatorCores: generatorCores,
 		random: rand.New(rand.NewPCG(options.Seed, 0)), progress: newProgressPrinter(options.Progress),
 		report: Report{Version: reportVersion, Seed: options.Seed, Scale: options.Scale, Control: options.Control},
 	}
@@ -158,6 +170,9 @@ func (o *Options) validate() error {
 	if o.Scenario.LimitsNetwork() && (o.Plan != nil || o.RemoteGeneratorCount > 0) {
 		return errors.New("a limit_network event needs local servers and generators")
 	}
+	if o.GeneratorCoreCount != 0 && o.RemoteGeneratorCount > 0 {
+		return errors.New("--generator-cores needs local generators")
+	}
 	if o.HasExternalFaults && o.Plan == nil {
 		return errors.New("--external-faults needs --plan")
 	}
@@ -184,8 +199,11 @@ func (o *Options) validate() error {
 		return errors.New("the scenario has a plan block, but an existing topology takes its settings from its plan file")
 	}
 	for _, site := range o.Plan.Sites {
+		if o.Scenario.GatewayCount > 0 && len(site.Gateways) == 0 {
+			return fmt.Errorf("the scenario's clients use gateways, but site %s of the plan has no dedicated one", site.Name)
+		}
 		for _, name := range o.Scenario.GroupNames {
-			if routed := o.Scenario.GetRoutedGroup(name); !slices.Contains(site.ListGroups(), routed) {
+			if routed := o.Scenario.GetRoutedGroup(name, site); !slices.Contains(site.ListGroups(), routed) {
 				return fmt.Errorf("site %s of the plan has no group %q", site.Name, routed)
 			}
 		}

@@ -173,20 +173,22 @@ func (r *run) startEvent(ctx, eventCtx context.Context, e *event, processes test
 // injectFault applies the event to processes, and returns the function that ends it.
 func (e *event) injectFault(processes testbed.Processes) (end func() error, err error) {
 	class := fault.AllClasses
-	if e.Target == scenario.TargetClusterLink {
+	if e.HitsLink() {
 		class = fault.ClassLink
 	}
 	undo := func() {}
 	switch e.Action {
 	case scenario.EventKill:
 		undo = processes.Kill()
+	case scenario.EventStop:
+		undo = processes.Stop()
 	case scenario.EventPause:
 		undo = processes.Pause()
 	case scenario.EventPartition:
 		undo = processes.Partition(class)
 	case scenario.EventDelay:
 		delay := e.getDelay()
-		if class == fault.ClassLink {
+		if e.Target == scenario.TargetClusterLink {
 			// Traffic between the clusters crosses two of a bridge's connections.
 			delay /= 2
 		}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -37,7 +38,8 @@ func (r *run) startGenerators(ctx context.Context) (err error) {
 	if r.options.RemoteGeneratorCount > 0 {
 		err = r.acceptGenerators(ctx)
 	} else {
-		shares = workload.PlanShares(r.scenario, runtime.GOMAXPROCS(0)/len(r.sites))
+		// PlanShares gives the generators' threads about half of the cores.
+		shares = workload.PlanShares(r.scenario, cmp.Or(2*r.options.GeneratorCoreCount, runtime.GOMAXPROCS(0))/len(r.sites))
 		err = r.startLocalGenerators(shares)
 	}
 	if err != nil {
@@ -102,6 +104,11 @@ func (r *run) startLocalGenerators(shares []workload.Share) error {
 		}()
 		pool.children, pool.streams = append(pool.children, child), append(pool.streams, replies)
 		pool.controllers = append(pool.controllers, workload.NewController(name, child.Stdin, replies))
+		if r.generatorCores != nil {
+			if err := child.SetCores(r.generatorCores); err != nil {
+				return fmt.Errorf("set the CPU affinity of %s: %w", name, err)
+			}
+		}
 	}
 	return nil
 }

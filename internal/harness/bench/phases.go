@@ -58,6 +58,7 @@ func (r *run) startTopology(ctx context.Context) (err error) {
 		r.testbed, err = testbed.Start(testbed.Config{
 			Binary: r.options.Binary, Directory: r.directory, SiteCount: int(r.scenario.SiteCount),
 			Groups: r.scenario.GroupNames, Settings: r.scenario.Plan, TLS: r.options.TLS, DefersTarget: r.scenario.DefersTarget(),
+			GatewayCount: int(r.scenario.GatewayCount), EtcdGroups: workload.ListEtcdGroups(r.scenario), Cores: r.serverCores,
 		}, r.abort)
 		if err != nil {
 			return err
@@ -177,6 +178,9 @@ func (r *run) runLoad(ctx context.Context) error {
 	if limit := r.scenario.Limits.MaxLeaderChangeCount; limit != nil && r.report.LeaderChangeCount > int64(*limit) {
 		r.addViolation(ruleLeaderChanges, "%d leader changes exceed max_leader_change_count of %d", r.report.LeaderChangeCount, *limit)
 	}
+	if err := r.checkGatewayUse(ctx); err != nil {
+		return err
+	}
 	r.progress.beginPhase("waiting for outstanding requests")
 	r.manifest.LoadEnd = time.Now()
 	r.report.LoadDurationS = r.manifest.LoadEnd.Sub(r.manifest.LoadStart).Seconds()
@@ -187,6 +191,16 @@ func (r *run) runLoad(ctx context.Context) error {
 	lateness, err := r.generators.controllers.StopLoad(ctx)
 	r.report.GeneratorLateness = Lateness{
 		P50MS: float64(lateness.ValueAtQuantile(50)) / 1000, P99MS: float64(lateness.ValueAtQuantile(99)) / 1000, MaxMS: float64(lateness.Max()) / 1000,
+	}
+	return err
+}
+
+// checkGatewayUse fails the run if clients bypassed their gateways. They may while an event has failed all of those.
+func (r *run) checkGatewayUse(ctx context.Context) (err error) {
+	r.report.GatewayBypass, err = r.generators.controllers.CountBypass(ctx)
+	if bypass := r.report.GatewayBypass; bypass.ClientCount > 0 || bypass.DialCount > 0 && !r.scenario.CanFailAllGateways() {
+		r.addViolation(ruleGatewayBypass, "clients that should use gateways dialed other addresses %d times, and %d ended on a direct session",
+			bypass.DialCount, bypass.ClientCount)
 	}
 	return err
 }

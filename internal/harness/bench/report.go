@@ -12,6 +12,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/harness/history"
 	"github.com/zorvanne/cutover/internal/harness/testbed"
+	"github.com/zorvanne/cutover/internal/harness/workload"
 	"github.com/zorvanne/cutover/internal/orchestrator/dashboard"
 )
 
@@ -23,6 +24,7 @@ const (
 	ruleLeaderChanges history.Rule = "max_leader_change_count"
 	ruleFaultPoint    history.Rule = "fault_point_reached"
 	ruleFinalScan     history.Rule = "final_scan_completed"
+	ruleGatewayBypass history.Rule = "gateway_bypass"
 )
 
 // Report is the verdict and the figures of one run. Its JSON form is stable.
@@ -43,6 +45,7 @@ type Report struct {
 	CompactionCount   int64 `json:"compaction_count"`
 	// ShedRequestCount counts, by routed group, the copies of requests that a node or a gateway shed.
 	ShedRequestCount  map[string]int64            `json:"shed_request_count"`
+	GatewayBypass     workload.GatewayBypass      `json:"gateway_bypass"`
 	GeneratorLateness Lateness                    `json:"generator_lateness"`
 	Roles             map[testbed.Role]*RoleUsage `json:"roles"`
 	// MirrorLags, by direction, and Nodes are empty for an existing topology.

@@ -169,10 +169,11 @@ func (r *Report) writeResources(table io.Writer) {
 	if len(r.PacketsPerS) == 0 {
 		return
 	}
-	fmt.Fprintln(table, "\nSTEP: PACKETS/S\tSOURCE\tTARGET\tBRIDGE\tGENERATOR\tSTOLEN CPU")
+	fmt.Fprintln(table, "\nSTEP: PACKETS/S\tSOURCE\tTARGET\tBRIDGE\tGATEWAY\tGENERATOR\tSTOLEN CPU")
 	for _, step := range r.Steps {
 		rates := step.PacketsPerS
-		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.0f\t%.0f\t%.1f%%\n", joinWords(step.Action, step.Target),
-			rates[testbed.RoleSource], rates[testbed.RoleTarget], rates[testbed.RoleBridge], rates[testbed.RoleGenerator], 100*step.StolenCPUShare)
+		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.1f%%\n", joinWords(step.Action, step.Target),
+			rates[testbed.RoleSource], rates[testbed.RoleTarget], rates[testbed.RoleBridge], rates[testbed.RoleGateway],
+			rates[testbed.RoleGenerator], 100*step.StolenCPUShare)
 	}
 }

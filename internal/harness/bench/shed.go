@@ -39,11 +39,14 @@ func (c *shedCounter) recordView(view cluster.View) {
 // countShedRequests sums over the sites, once followStatus has ended.
 func (r *run) countShedRequests() map[string]int64 {
 	counts := map[string]int64{}
-	for _, name := range r.scenario.GroupNames {
-		routed := r.scenario.GetRoutedGroup(name)
-		counts[routed] = 0
-		for _, s := range r.sites {
-			counts[routed] += s.shedCounter.totals[routed]
+	for _, s := range r.sites {
+		totals := map[string]int64{}
+		for _, name := range r.scenario.GroupNames {
+			routed := r.scenario.GetRoutedGroup(name, s.Site)
+			totals[routed] = s.shedCounter.totals[routed]
+		}
+		for routed, total := range totals {
+			counts[routed] += total
 		}
 	}
 	return counts

@@ -143,7 +143,7 @@ func (r *run) issueStep(ctx context.Context, s *site, step scenario.Step) error 
 	command := core.Step{Action: stepActions[step.Action]}
 	destination, movesClients := destinations[step.Action]
 	if movesClients {
-		command.Group = r.scenario.GetRoutedGroup(step.Target)
+		command.Group = r.scenario.GetRoutedGroup(step.Target, s.Site)
 	}
 	if step.Action == scenario.StepRecover {
 		command.Primary = map[string]kv.ClusterName{scenario.TargetOldCluster: s.Site.Source.Name, scenario.TargetNewCluster: s.Site.Target.Name}[step.Target]
@@ -173,7 +173,7 @@ func (r *run) issueStep(ctx context.Context, s *site, step scenario.Step) error 
 	case movesClients:
 		return r.waitForClients(ctx, s, step.Target, destination)
 	case step.KeepProcesses:
-	case step.Action == scenario.StepRetire && r.testbed != nil && r.scenario.HasEtcdClients():
+	case step.Action == scenario.StepRetire && r.testbed != nil && r.scenario.HasDirectEtcdClients():
 		r.testbed.Select(s.index, testbed.RoleSource).Shutdown()
 	case step.Action == scenario.StepRetire && r.testbed != nil:
 		r.testbed.Select(s.index, testbed.RoleSource, testbed.RoleBridge).Terminate()

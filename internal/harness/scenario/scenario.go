@@ -15,6 +15,8 @@ import (
 // Scenario is a workload, a sequence of migration steps and the pass criteria.
 type Scenario struct {
 	SiteCount Count `yaml:"site_count"`
+	// GatewayCount is the number of dedicated gateways at each site.
+	GatewayCount Count `yaml:"gateway_count"`
 	// CompactionInterval is 0 for no periodic compaction.
 	CompactionInterval Seconds              `yaml:"compaction_interval_s"`
 	Keyspaces          map[string]*Keyspace `yaml:"keyspaces"`
@@ -45,6 +47,10 @@ type Keyspace struct {
 type Group struct {
 	Client      ClientKind `yaml:"client"`
 	ClientCount Count      `yaml:"client_count"`
+	// IsDirect makes the clients connect to the nodes, even if the site has dedicated gateways.
+	IsDirect bool `yaml:"direct"`
+	// RequestTimeout is the deadline of each arrival's read or write, or 0 for none.
+	RequestTimeout Seconds `yaml:"request_timeout_s"`
 	// ClientLifetime is the mean of an exponential distribution, or 0 for unlimited.
 	ClientLifetime Seconds     `yaml:"client_lifetime_s"`
 	Operations     []Operation `yaml:"operations"`
@@ -58,13 +64,14 @@ type ClientKind string
 // The client kinds.
 const (
 	ClientLibrary ClientKind = "library"
-	// ClientEtcd is stock clientv3, with the source's nodes and the gateways as endpoints.
+	// ClientEtcd is stock clientv3.
 	ClientEtcd ClientKind = "etcd"
 )
 
-// GetRoutedGroup returns the group whose route moves the clients of name, which may be AllGroups.
-func (s *Scenario) GetRoutedGroup(name string) string {
-	if group := s.Groups[name]; group != nil && group.Client == ClientEtcd {
+// GetRoutedGroup returns the group whose route at site moves the clients of name, which may be AllGroups.
+func (s *Scenario) GetRoutedGroup(name string, site plan.Site) string {
+	hasRule := slices.ContainsFunc(site.EtcdGroups, func(rule plan.EtcdGroup) bool { return rule.Group == name })
+	if group := s.Groups[name]; group != nil && group.Client == ClientEtcd && !hasRule {
 		return kv.GatewayGroup
 	}
 	return name
@@ -81,9 +88,11 @@ func (s *Scenario) SetClient(kind ClientKind) error {
 	return nil
 }
 
-// HasEtcdClients reports whether a group needs the gateways.
-func (s *Scenario) HasEtcdClients() bool {
-	return slices.ContainsFunc(s.GroupNames, func(name string) bool { return s.Groups[name].Client == ClientEtcd })
+// HasDirectEtcdClients reports whether stock clients use the source's addresses.
+func (s *Scenario) HasDirectEtcdClients() bool {
+	return slices.ContainsFunc(s.GroupNames, func(name string) bool {
+		return s.Groups[name].Client == ClientEtcd && (s.GatewayCount == 0 || s.Groups[name].IsDirect)
+	})
 }
 
 // OperationType names what an Operation sends.
@@ -177,14 +186,10 @@ func (s *Scenario) Scale(factor float64) (*Scenario, error) {
 	}
 	scaled.Groups = make(map[string]*Group, len(s.Groups))
 	for name, original := range s.Groups {
-		group := Group{
-			Client:         original.Client,
-			ClientCount:    original.ClientCount.scale(factor),
-			ClientLifetime: original.ClientLifetime,
-			Operations:     slices.Clone(original.Operations),
-			Watches:        slices.Clone(original.Watches),
-			Leases:         slices.Clone(original.Leases),
-		}
+		group := *original
+		group.ClientCount = original.ClientCount.scale(factor)
+		group.Operations = slices.Clone(original.Operations)
+		group.Watches, group.Leases = slices.Clone(original.Watches), slices.Clone(original.Leases)
 		for i := range group.Operations {
 			group.Operations[i].Rate *= factor
 		}

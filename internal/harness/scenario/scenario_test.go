@@ -9,6 +9,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -215,7 +216,7 @@ func TestSetClientReplacesEveryGroupsClient(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, name := range parsed.GroupNames {
-		if routed := parsed.GetRoutedGroup(name); routed != kv.GatewayGroup {
+		if routed := parsed.GetRoutedGroup(name, plan.Site{}); routed != kv.GatewayGroup {
 			t.Errorf("group %s follows the route of %s, expected %s", name, routed, kv.GatewayGroup)
 		}
 	}

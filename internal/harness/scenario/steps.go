@@ -61,6 +61,8 @@ const (
 	EventPartition EventAction = "partition"
 	EventDelay     EventAction = "delay"
 	EventCompact   EventAction = "compact"
+	// EventStop sends SIGTERM, and restarts the target once it has exited and the duration has passed.
+	EventStop EventAction = "stop"
 	// EventLimitCPU confines the processes of the target together to CoreCount cores.
 	EventLimitCPU EventAction = "limit_cpu"
 	// EventLimitNetwork makes the traffic of all clients share one link of MegabitsPerSecond.
@@ -92,13 +94,22 @@ const (
 	TargetOrchestratorCluster = "orchestrator_cluster"
 	TargetMirror              = "mirror"
 	TargetAllProcesses        = "all_processes"
+	TargetOneGateway          = "one_gateway"
+	TargetAllGateways         = "all_gateways"
 	TargetClusterLink         = "cluster_link"
+	// TargetGatewayLink is the traffic between one gateway and the nodes.
+	TargetGatewayLink = "gateway_link"
 )
 
 var processTargets = []string{
 	TargetOldLeader, TargetOldFollower, TargetOldCluster, TargetNewLeader, TargetNewFollower, TargetNewCluster,
-	TargetOrchestrator, TargetOrchestratorCluster, TargetMirror, TargetAllProcesses,
+	TargetOrchestrator, TargetOrchestratorCluster, TargetMirror, TargetAllProcesses, TargetOneGateway, TargetAllGateways,
 }
+
+var (
+	linkTargets    = []string{TargetClusterLink, TargetGatewayLink}
+	gatewayTargets = []string{TargetOneGateway, TargetAllGateways, TargetGatewayLink}
+)
 
 // Event is a fault or a change of load, scheduled relative to the start of its step.
 type Event struct {
@@ -120,9 +131,17 @@ type Event struct {
 	AtPointTarget string `yaml:"at_point_target"`
 }
 
-// HitsProcesses reports whether the event's target is a process or the cluster link.
+// HitsProcesses reports whether the event's target is a process or a link.
 func (e *Event) HitsProcesses() bool {
-	return e.Target == TargetClusterLink || slices.Contains(processTargets, e.Target)
+	return e.HitsLink() || slices.Contains(processTargets, e.Target)
+}
+
+// HitsLink reports whether the event's target is only some traffic of its processes.
+func (e *Event) HitsLink() bool { return slices.Contains(linkTargets, e.Target) }
+
+// HasEvent reports whether matches is true for any event of s.
+func (s *Scenario) HasEvent(matches func(Event) bool) bool {
+	return slices.ContainsFunc(s.Steps, func(step Step) bool { return slices.ContainsFunc(step.Events, matches) })
 }
 
 // GetOverloadMultiplier returns the highest rate multiplier of the bursts with overload on group, and whether there is one.
@@ -139,9 +158,7 @@ func (s *Scenario) GetOverloadMultiplier(group string) (multiplier float64, foun
 
 // LimitsNetwork reports whether s has an EventLimitNetwork.
 func (s *Scenario) LimitsNetwork() bool {
-	return slices.ContainsFunc(s.Steps, func(step Step) bool {
-		return slices.ContainsFunc(step.Events, func(event Event) bool { return event.Action == EventLimitNetwork })
-	})
+	return s.HasEvent(func(event Event) bool { return event.Action == EventLimitNetwork })
 }
 
 // Offset is a range of seconds. In a file it is a number or [min, max].

@@ -23,6 +23,8 @@ func (s *Scenario) validate(root cursor) {
 	siteCount := root.getField("site_count")
 	setDefault(siteCount, &s.SiteCount, 1)
 	siteCount.check(s.SiteCount >= 1 && s.SiteCount <= maxSiteCount, "must be from 1 to %d, got %d", maxSiteCount, s.SiteCount)
+	err := s.checkGatewayCount()
+	root.getField("gateway_count").check(err == nil, "%v", err)
 	root.getField("compaction_interval_s").checkNotNegative(float64(s.CompactionInterval))
 
 	keyspaces := root.getField("keyspaces")
@@ -42,7 +44,8 @@ func (s *Scenario) validate(root cursor) {
 	for _, name := range s.GroupNames {
 		if at := groups.getField(name); at.check(s.Groups[name] != nil, "has no fields") {
 			checkName(at, name)
-			at.check(name != AllGroups && name != kv.GatewayGroup && name != TargetClusterLink && !slices.Contains(processTargets, name), "has a name that is reserved for a target")
+			at.check(name != AllGroups && name != kv.GatewayGroup && !slices.Contains(slices.Concat(linkTargets, processTargets), name),
+				"has a name that is reserved for a target")
 			err := kv.ValidateGroupName(name)
 			at.check(err == nil || name == AllGroups, "has an invalid name: %v", err)
 			s.validateGroup(at, s.Groups[name])
@@ -57,7 +60,7 @@ func (s *Scenario) validate(root cursor) {
 	s.checkStartTarget(steps)
 	root.getField("plan").getField("promote_first").checkUnused(!s.Plan.PromoteFirst, "a scenario, whose steps set the order")
 	root.getField("plan").getField("bake_time").checkUnused(s.Plan.BakeTime == nil || *s.Plan.BakeTime == 0, "a scenario, which has wait steps instead")
-	err := s.Plan.Validate()
+	err = s.Plan.Validate()
 	root.getField("plan").check(err == nil, "is invalid: %v", err)
 	s.Limits.validate(root.getField("limits"))
 }
@@ -102,6 +105,9 @@ func (s *Scenario) validateGroup(at cursor, group *Group) {
 	at.getField("client_count").checkPositive(float64(group.ClientCount))
 	if lifetime := at.getField("client_lifetime_s"); lifetime.isPresent() {
 		lifetime.checkPositive(float64(group.ClientLifetime))
+	}
+	if timeout := at.getField("request_timeout_s"); timeout.isPresent() {
+		timeout.checkPositive(float64(group.RequestTimeout))
 	}
 	for i, item := range at.getField("operations").getItems() {
 		s.validateOperation(item, &group.Operations[i], group)
@@ -212,9 +218,11 @@ func (s *Scenario) listTargets(action EventAction) []string {
 	case EventKill, EventPause:
 		return slices.Concat(processTargets, s.GroupNames)
 	case EventPartition, EventDelay:
-		return slices.Concat(processTargets, s.GroupNames, []string{TargetClusterLink})
+		return slices.Concat(processTargets, s.GroupNames, linkTargets)
 	case EventRestoreOldDisk, EventCorruptDisk:
-		return slices.DeleteFunc(slices.Clone(processTargets), func(target string) bool { return target == TargetMirror })
+		return slices.DeleteFunc(slices.Clone(processTargets), func(target string) bool {
+			return target == TargetMirror || slices.Contains(gatewayTargets, target)
+		})
 	case EventBackup, EventRestoreBackup:
 		return []string{TargetOldCluster, TargetNewCluster, TargetOrchestratorCluster}
 	default:
@@ -224,7 +232,7 @@ func (s *Scenario) listTargets(action EventAction) []string {
 
 func (s *Scenario) validateEvent(at cursor, event *Event) {
 	action := event.Action
-	if !checkOneOf(at.getField("action"), action, EventBurst, EventKill, EventPause, EventPartition, EventDelay,
+	if !checkOneOf(at.getField("action"), action, EventBurst, EventKill, EventPause, EventPartition, EventDelay, EventStop,
 		EventLimitCPU, EventLimitNetwork, EventCompact, EventDestroy, EventWipe, EventRestoreOldDisk, EventCorruptDisk, EventBackup, EventRestoreBackup) {
 		return
 	}

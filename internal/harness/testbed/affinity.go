@@ -12,7 +12,7 @@ import (
 )
 
 // LimitCores confines all threads of the processes together to the last coreCount
-// of this process's cores, until lift is called. Of overlapping limits the lowest applies.
+// of their cores, until lift is called. Of overlapping limits the lowest applies.
 func (processes Processes) LimitCores(coreCount int) (lift func()) {
 	processes.updateAll(func(p *Process) {
 		p.coreLimits = append(p.coreLimits, coreCount)
@@ -34,17 +34,41 @@ func (p *Process) applyCoreLimit() {
 	}
 	var cores unix.CPUSet
 	err := unix.SchedGetaffinity(os.Getpid(), &cores)
+	if p.cores != nil {
+		cores = *p.cores
+	}
 	for core := 0; len(p.coreLimits) > 0 && cores.Count() > slices.Min(p.coreLimits); core++ {
 		cores.Clear(core)
 	}
 	if err == nil {
-		err = setAffinity(p.child.command.Process.Pid, &cores)
+		err = p.child.SetCores(&cores)
 	}
 	// A child that has ended is reported by start's goroutine.
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, unix.ESRCH) {
 		p.reportFailure(fmt.Errorf("set the CPU affinity of %s: %w", p.Name, err))
 	}
 }
+
+// SplitCores returns the last lastCount of this process's cores, and the others.
+func SplitCores(lastCount int) (others, last *unix.CPUSet, err error) {
+	others, last = new(unix.CPUSet), new(unix.CPUSet)
+	if err := unix.SchedGetaffinity(os.Getpid(), last); err != nil {
+		return nil, nil, err
+	}
+	if lastCount < 1 || lastCount >= last.Count() {
+		return nil, nil, fmt.Errorf("expected 1 to %d of the %d cores, got %d", last.Count()-1, last.Count(), lastCount)
+	}
+	for core := 0; last.Count() > lastCount; core++ {
+		if last.IsSet(core) {
+			last.Clear(core)
+			others.Set(core)
+		}
+	}
+	return others, last, nil
+}
+
+// SetCores confines all threads of the child to cores.
+func (c *Child) SetCores(cores *unix.CPUSet) error { return setAffinity(c.command.Process.Pid, cores) }
 
 // setAffinity repeats until it finds no new thread, because one may have inherited the previous affinity.
 func setAffinity(pid int, cores *unix.CPUSet) error {

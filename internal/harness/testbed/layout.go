@@ -41,6 +41,7 @@ const (
 	RoleSource       Role = "source"
 	RoleTarget       Role = "target"
 	RoleBridge       Role = "bridge"
+	RoleGateway      Role = "gateway"
 	RoleOrchestrator Role = "orchestrator"
 	RoleGenerator    Role = "generator"
 	// RoleHarness is the process that runs the testbed.
@@ -87,11 +88,11 @@ func createLayout(config Config) (*layout, error) {
 	}
 	l := &layout{directory: directory, plan: plan.Plan{Settings: config.Settings}, debugAddresses: map[string]string{}}
 	l.addressRoles, l.dialerRoles = map[netip.AddrPort]Role{}, map[netip.AddrPort]Role{}
-	processCount := orchestratorCount + config.SiteCount*(2*nodesPerCluster+bridgesPerSite)
+	processCount := orchestratorCount + config.SiteCount*(2*nodesPerCluster+bridgesPerSite+config.GatewayCount)
 	if err = l.ports.reserveAddresses(processCount*addressesPerProcess + config.SiteCount*bridgesPerSite); err == nil {
 		l.plan.Orchestrators = l.addRaftGroup("orchestrator", RoleOrchestrator, 0, orchestratorCount, "orchestrator")
 		for siteIndex := range config.SiteCount {
-			l.addSite(siteIndex, config.Groups)
+			l.addSite(siteIndex, config)
 		}
 		if config.TLS {
 			err = l.issueCertificates()
@@ -116,8 +117,12 @@ func (l *layout) takeAddress(role, dialer Role) string {
 	return address
 }
 
-func (l *layout) addSite(siteIndex int, groups []string) {
-	site := plan.Site{Name: fmt.Sprintf("site-%d", siteIndex+1), Groups: groups}
+func (l *layout) addSite(siteIndex int, config Config) {
+	site := plan.Site{Name: fmt.Sprintf("site-%d", siteIndex+1), Groups: config.Groups, EtcdGroups: config.EtcdGroups}
+	addPlannedServer := func(role Role, name string) {
+		l.addSpec(Spec{Name: site.Name + "-" + name, Role: role, SiteIndex: siteIndex},
+			string(role), "--plan", filepath.Join(l.directory, PlanFile), "--site", site.Name, "--name", name)
+	}
 	addCluster := func(role Role, version codec.Format) plan.Cluster {
 		endpoints := l.addRaftGroup(site.Name+"-"+string(role), role, siteIndex, nodesPerCluster,
 			"node", "--version", version.String(), "--cluster", string(role))
@@ -128,11 +133,17 @@ func (l *layout) addSite(siteIndex int, groups []string) {
 	for index := range bridgesPerSite {
 		bridge := plan.Bridge{
 			Name: fmt.Sprintf("bridge-%d", index+1), SourceRelay: l.takeAddress(RoleBridge, RoleSource), TargetRelay: l.takeAddress(RoleBridge, RoleTarget),
-			Gateway: l.takeAddress(RoleBridge, ""),
+		}
+		if config.GatewayCount == 0 {
+			bridge.Gateway = l.takeAddress(RoleBridge, "")
 		}
 		site.Bridges = append(site.Bridges, bridge)
-		l.addSpec(Spec{Name: site.Name + "-" + bridge.Name, Role: RoleBridge, SiteIndex: siteIndex},
-			"bridge", "--plan", filepath.Join(l.directory, PlanFile), "--site", site.Name, "--name", bridge.Name)
+		addPlannedServer(RoleBridge, bridge.Name)
+	}
+	for index := range config.GatewayCount {
+		gateway := plan.Gateway{Name: fmt.Sprintf("gateway-%d", index+1), Address: l.takeAddress(RoleGateway, "")}
+		site.Gateways = append(site.Gateways, gateway)
+		addPlannedServer(RoleGateway, gateway.Name)
 	}
 	etcdEndpoints := strings.Join(append(site.ListGateways(), site.Source.Endpoints...), ",")
 	for index := range l.specs {
@@ -167,7 +178,7 @@ func (l *layout) addSpec(spec Spec, arguments ...string) {
 	l.specs = append(l.specs, spec)
 }
 
-// issueCertificates gives each process its identity. A bridge finds its own through the plan.
+// issueCertificates gives each process its identity. A bridge or a gateway finds its own through the plan.
 func (l *layout) issueCertificates() error {
 	l.plan.Certs = CertsDirectory
 	root := filepath.Join(l.directory, CertsDirectory)

@@ -2,6 +2,7 @@ package testbed
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -69,7 +70,7 @@ func (m *Monitor) WaitUntilReady(ctx context.Context) error {
 	})
 }
 
-// WaitForSources is WaitUntilReady for the source nodes alone.
+// WaitForSources is WaitUntilReady for the source nodes and the dedicated gateways alone.
 func (m *Monitor) WaitForSources(ctx context.Context) error {
 	return waitUntilReady(ctx, m.checkSources)
 }
@@ -82,10 +83,15 @@ func waitUntilReady(ctx context.Context, check func(context.Context) error) erro
 }
 
 func (m *Monitor) checkSources(context.Context) error {
-	for _, site := range m.Sites {
+	for index, site := range m.Sites {
 		for _, node := range site.Source.GetView().Nodes {
 			if err := checkNode(node); err != nil {
 				return err
+			}
+		}
+		for _, gateway := range site.Gateways.GetView().Nodes[:len(m.plan.Sites[index].Gateways)] {
+			if gateway.Status == nil || gateway.Err != nil {
+				return errors.Join(fmt.Errorf("gateway %s does not answer", gateway.Address), gateway.Err)
 			}
 		}
 	}

@@ -61,7 +61,13 @@ func (c *PacketCounter) Count() (map[Role]float64, error) {
 	if len(dialed) > 0 {
 		owners := c.testbed.listDescriptorRoles()
 		for _, socket := range dialed {
-			addSocket(socket, owners[fmt.Sprintf("socket:[%d]", socket.Inode)])
+			role := owners[fmt.Sprintf("socket:[%d]", socket.Inode)]
+			// Only gateways also dial nodes, and they have too many descriptors to list.
+			if remote := roles[socket.Remote]; role == "" && (remote == RoleSource || remote == RoleTarget) &&
+				len(c.testbed.Plan.Sites[0].Gateways) > 0 {
+				role = RoleGateway
+			}
+			addSocket(socket, role)
 		}
 	}
 	c.sockets = current

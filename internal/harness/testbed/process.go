@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/zorvanne/cutover/internal/network/fault"
 )
 
@@ -19,6 +21,8 @@ type Process struct {
 	Spec
 	binary        string
 	reportFailure func(error)
+	// cores is nil for all cores of this process.
+	cores *unix.CPUSet
 
 	mutex sync.Mutex
 	// child is nil while the process is down.
@@ -49,8 +53,12 @@ func (p *Process) start() error {
 		<-child.Exited()
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		if p.child == child {
-			p.stop()
+		if p.child != child {
+			return
+		}
+		p.stop()
+		// A child that outlives the start of a kill is one that Stop has signalled.
+		if p.killCount == 0 || !child.command.ProcessState.Success() {
 			p.reportFailure(child.DescribeExit(p.Name))
 		}
 	}()
@@ -62,7 +70,7 @@ func (p *Process) start() error {
 			p.sendCommand(fault.Command{Point: point, Action: triggers[0].action})
 		}
 	}
-	if len(p.coreLimits) > 0 {
+	if len(p.coreLimits) > 0 || p.cores != nil {
 		p.applyCoreLimit()
 	}
 	if p.pauseCount > 0 {
@@ -132,11 +140,11 @@ func (p *Process) getUsageLocked() Usage {
 	return usage
 }
 
-// IsHealthy reports whether the process is running, and neither paused nor partitioned.
+// IsHealthy reports whether the process is running, and neither stopping, paused nor partitioned.
 func (p *Process) IsHealthy() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.child != nil && p.pauseCount == 0 && p.network[fault.AllClasses].partitionCount == 0
+	return p.child != nil && p.killCount+p.pauseCount == 0 && p.network[fault.AllClasses].partitionCount == 0
 }
 
 // IsTerminated reports whether the process is down for good.
@@ -204,6 +212,35 @@ func (processes Processes) Kill() (restart func()) {
 	})
 	return func() {
 		processes.updateAll(func(p *Process) {
+			p.killCount--
+			p.startUnlessDown()
+		})
+	}
+}
+
+// Stop sends SIGTERM, and does not wait. restart waits for the exits, and starts the processes again.
+// A process that exits with an error, or not within shutdownTimeout of restart, is reported as a failure.
+func (processes Processes) Stop() (restart func()) {
+	processes.updateAll(func(p *Process) {
+		p.killCount++
+		if p.child != nil {
+			p.child.peakMemoryBytes.Store(p.child.GetUsage().PeakMemoryBytes)
+			p.child.SendSignal(syscall.SIGTERM)
+		}
+	})
+	return func() {
+		processes.updateAll(func(p *Process) {
+			if child := p.child; child != nil && p.pauseCount == 0 {
+				select {
+				case <-child.Exited():
+					if !child.command.ProcessState.Success() {
+						p.reportFailure(child.DescribeExit(p.Name))
+					}
+				case <-time.After(shutdownTimeout):
+					p.reportFailure(fmt.Errorf("%s has not exited %v after SIGTERM", p.Name, shutdownTimeout))
+				}
+			}
+			p.stop()
 			p.killCount--
 			p.startUnlessDown()
 		})

@@ -16,8 +16,8 @@ import (
 const electionTimeout = 2 * time.Second
 
 // ResolveTarget returns the processes of the first site that an event target
-// names now. For cluster_link they are the bridges. The result is empty if all
-// candidates have been terminated.
+// names now. For cluster_link they are the bridges, and for gateway_link one gateway.
+// The result is empty if all candidates have been terminated.
 func (t *Testbed) ResolveTarget(ctx context.Context, monitor *Monitor, target string, random *rand.Rand) Processes {
 	source, destination, orchestrators := t.Select(0, RoleSource), t.Select(0, RoleTarget), t.Select(0, RoleOrchestrator)
 	findSourceLeader, findTargetLeader := newLeaderFinder(monitor.Sites[0].Source), newLeaderFinder(monitor.Sites[0].Target)
@@ -46,8 +46,13 @@ func (t *Testbed) ResolveTarget(ctx context.Context, monitor *Monitor, target st
 		selected = t.Select(0, RoleBridge).selectMirroringBridge(random, monitor.Sites[0].Source, monitor.Sites[0].Target)
 	case scenario.TargetClusterLink:
 		selected = t.Select(0, RoleBridge)
+	case scenario.TargetOneGateway, scenario.TargetGatewayLink:
+		selected = t.Select(0, RoleGateway).selectAny(random)
+	case scenario.TargetAllGateways:
+		selected = t.Select(0, RoleGateway)
 	case scenario.TargetAllProcesses:
-		selected = slices.DeleteFunc(t.Select(0, RoleSource, RoleTarget, RoleBridge, RoleOrchestrator), (*Process).IsDeferred)
+		all := t.Select(0, RoleSource, RoleTarget, RoleBridge, RoleGateway, RoleOrchestrator)
+		selected = slices.DeleteFunc(all, (*Process).IsDeferred)
 	}
 	return slices.DeleteFunc(selected, (*Process).IsTerminated)
 }

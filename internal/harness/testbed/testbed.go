@@ -9,12 +9,14 @@ import (
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/zorvanne/cutover/internal/network/fault"
 	"github.com/zorvanne/cutover/internal/plan"
 )
 
 // Config describes a topology: three orchestrators and, for each site, five
-// source nodes, five target nodes and two bridges.
+// source nodes, five target nodes, two bridges and GatewayCount gateways.
 type Config struct {
 	// Binary is the path of the cutover binary.
 	Binary string
@@ -23,9 +25,14 @@ type Config struct {
 	SiteCount int
 	Groups    []string
 	Settings  plan.Settings
+	// GatewayCount is the number of dedicated gateways at each site. With 0, the bridges run gateways.
+	GatewayCount int
+	EtcdGroups   []plan.EtcdGroup
+	// Cores, unless nil, holds the only cores that the processes run on.
+	Cores *unix.CPUSet
 	// TLS issues certificates into CertsDirectory, and makes every process use them.
 	TLS bool
-	// DefersTarget makes Start leave all processes but the sources to StartDeferred.
+	// DefersTarget makes Start leave all processes but the sources and the gateways to StartDeferred.
 	DefersTarget bool
 }
 
@@ -63,8 +70,9 @@ func startProcesses(config Config, reportFailure func(error)) (*Testbed, error) 
 	t := &Testbed{Plan: &layout.plan, layout: layout}
 	for _, spec := range layout.specs {
 		process := &Process{
-			Spec: spec, binary: config.Binary, reportFailure: reportFailure, isDeferred: config.DefersTarget && spec.Role != RoleSource,
-			network: map[fault.Class]networkFault{}, armedPoints: map[string][]*Trigger{},
+			Spec: spec, binary: config.Binary, reportFailure: reportFailure, cores: config.Cores,
+			isDeferred: config.DefersTarget && spec.Role != RoleSource && spec.Role != RoleGateway,
+			network:    map[fault.Class]networkFault{}, armedPoints: map[string][]*Trigger{},
 		}
 		t.Processes = append(t.Processes, process)
 		if process.isDeferred {

@@ -33,6 +33,8 @@ type actor struct {
 	driver    driver
 	// faults belongs to the slot and outlives the actor.
 	faults *faultState
+	// requestTimeout is 0 for no deadline.
+	requestTimeout time.Duration
 
 	// firstLease is nil while the lease that locks use is being granted.
 	firstLease atomic.Pointer[grantedLease]
@@ -48,11 +50,17 @@ func (r *siteRecorder) newActor(ctx context.Context, historyGroup string, faults
 	return a
 }
 
-// connect starts the library, which closes its connections when a.ctx ends. ctx bounds only this call.
+// connect starts the library as a client of the scenario's group, which closes its connections when a.ctx ends.
+// ctx bounds only this call.
 func (a *actor) connect(ctx context.Context, group string) error {
-	library, err := client.New(ctx, client.Config{
-		Clusters: a.clusters, Group: group, Credentials: a.credentials, Dial: a.faults.gate.WrapDialer(newHostDialer()), TraceRenewal: a.traceRenewal,
-	})
+	config := client.Config{
+		Gateways: a.listGateways(group), Direct: a.load.Groups[group].IsDirect, Group: a.load.GetRoutedGroup(group, a.site),
+		Credentials: a.credentials, Dial: a.newDialer(group), TraceRenewal: a.traceRenewal,
+	}
+	if len(config.Gateways) == 0 {
+		config.Clusters = a.clusters
+	}
+	library, err := client.New(ctx, config)
 	if err != nil {
 		return err
 	}
@@ -143,6 +151,20 @@ func (a *actor) recordCall(call *history.Invocation, send func(id history.Operat
 	return reply, err
 }
 
+// sendRequest gives the request of an arrival its deadline, which runs from the scheduled time like its latency.
+func (a *actor) sendRequest(call *history.Invocation, request *kv.Request) (*kv.Response, error) {
+	start := call.Scheduled
+	if call.Type == history.Swap {
+		start = time.Now()
+	}
+	if a.requestTimeout == 0 || start.IsZero() {
+		return a.driver.Do(a.ctx, request)
+	}
+	ctx, cancel := context.WithDeadline(a.ctx, start.Add(a.requestTimeout))
+	defer cancel()
+	return a.driver.Do(ctx, request)
+}
+
 // read sends a Get, Range or Page. from, if not nil, replaces the start of the scope.
 func (a *actor) read(call *history.Invocation, from []byte) (reply history.Reply, lastKey []byte, err error) {
 	reply, err = a.recordCall(call, func(_ history.OperationID, reply *history.Reply) error {
@@ -150,7 +172,7 @@ func (a *actor) read(call *history.Invocation, from []byte) (reply history.Reply
 		if from != nil {
 			request.Keys.Key = from
 		}
-		response, err := a.driver.Do(a.ctx, &kv.Request{Op: kv.Op{Range: &request}, Monotonic: call.Monotonic})
+		response, err := a.sendRequest(call, &kv.Request{Op: kv.Op{Range: &request}, Monotonic: call.Monotonic})
 		if err != nil {
 			return err
 		}
@@ -196,7 +218,7 @@ func (a *actor) sampleValueSizes(keys []history.Key, random *rand.Rand) []int {
 // write sends a Put, Delete or Swap. sizes has the value size of each key, except for a Delete.
 func (a *actor) write(call *history.Invocation, sizes []int) (history.Reply, error) {
 	return a.recordCall(call, func(id history.OperationID, reply *history.Reply) error {
-		response, err := a.driver.Do(a.ctx, buildWrite(a.shapes, id, call, sizes))
+		response, err := a.sendRequest(call, buildWrite(a.shapes, id, call, sizes))
 		if err != nil {
 			return err
 		}

@@ -165,6 +165,17 @@ func (controllers Controllers) CountMisplaced(ctx context.Context, groups []stri
 	return total, err
 }
 
+// CountBypass adds up the generators' counts.
+func (controllers Controllers) CountBypass(ctx context.Context) (GatewayBypass, error) {
+	replies, err := controllers.broadcast(ctx, command{Verb: verbCountBypass})
+	var total GatewayBypass
+	for _, answer := range replies {
+		total.DialCount += answer.Bypass.DialCount
+		total.ClientCount += answer.Bypass.ClientCount
+	}
+	return total, err
+}
+
 // StopLoad ends the arrivals, waits for outstanding requests, and returns how
 // many microseconds after their scheduled times the arrivals were sent.
 func (controllers Controllers) StopLoad(ctx context.Context) (*hdrhistogram.Histogram, error) {

@@ -16,8 +16,8 @@ type driver interface {
 	grantLease(ctx context.Context, ttl time.Duration) (*grantedLease, error)
 	// openWatch calls onReady when the watch has events or has ended.
 	openWatch(ctx context.Context, keys kv.KeyRange, start kv.Revision, onReady func()) (watchHandle, error)
-	// isMisplaced reports whether a cluster other than the one at clusterIndex serves the client.
-	isMisplaced(clusterIndex int) bool
+	// getStatus returns false if the client has no status.
+	getStatus() (client.Status, bool)
 }
 
 type grantedLease struct {
@@ -60,9 +60,7 @@ func (d libraryDriver) openWatch(ctx context.Context, keys kv.KeyRange, start kv
 	return libraryWatch{handle}, err
 }
 
-func (d libraryDriver) isMisplaced(clusterIndex int) bool {
-	return d.GetStatus().ClusterIndex != clusterIndex
-}
+func (d libraryDriver) getStatus() (client.Status, bool) { return d.GetStatus(), true }
 
 type libraryWatch struct{ *client.Watch }
 

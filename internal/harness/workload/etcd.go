@@ -18,6 +18,7 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 
+	"github.com/zorvanne/cutover/client"
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -42,13 +43,17 @@ type etcdDriver struct {
 	startProgress       sync.Once
 }
 
-// connectEtcd starts a clientv3 client of the source and the gateways, which closes when a.ctx ends.
-func (a *actor) connectEtcd() error {
-	dial := a.credentials.WrapDialer(a.faults.gate.WrapDialer(newHostDialer()))
+// connectEtcd starts a clientv3 client, which closes when a.ctx ends. It lists the dedicated gateways of group,
+// or else the source and all gateways.
+func (a *actor) connectEtcd(_ context.Context, group string) error {
+	dial, endpoints := a.credentials.WrapDialer(a.newDialer(group)), a.listGateways(group)
+	if len(endpoints) == 0 {
+		endpoints = slices.Concat(a.site.Source.Endpoints, a.site.ListGateways())
+	}
 	d := &etcdDriver{actor: a}
 	var err error
 	d.etcd, err = clientv3.New(clientv3.Config{
-		Endpoints: slices.Concat(a.site.Source.Endpoints, a.site.ListGateways()), Context: a.ctx, Logger: zap.NewNop(),
+		Endpoints: endpoints, Context: a.ctx, Logger: zap.NewNop(),
 		DialOptions: []grpc.DialOption{grpc.WithContextDialer(dial), grpc.WithChainStreamInterceptor(a.traceKeepalives)},
 	})
 	if err != nil {
@@ -60,8 +65,8 @@ func (a *actor) connectEtcd() error {
 	return nil
 }
 
-// isMisplaced is false: the client does not know which cluster is behind an endpoint.
-func (d *etcdDriver) isMisplaced(int) bool { return false }
+// getStatus returns false: the client does not know which node is behind an endpoint.
+func (d *etcdDriver) getStatus() (client.Status, bool) { return client.Status{}, false }
 
 // Do sends the operations that the workload uses. Every read is linearizable, because the client has no floor.
 func (d *etcdDriver) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {

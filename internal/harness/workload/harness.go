@@ -33,7 +33,7 @@ func ConnectHarness(ctx context.Context, load *scenario.Scenario, site plan.Site
 	a := newSiteRecorder(load, site, siteIndex, writer, credentials).newActor(ctx, "", &faultState{})
 	ctx, cancel := context.WithTimeout(ctx, harnessConnectTimeout)
 	defer cancel()
-	if err := a.connect(ctx, load.GetRoutedGroup(load.GroupNames[len(load.GroupNames)-1])); err != nil {
+	if err := a.connect(ctx, load.GroupNames[len(load.GroupNames)-1]); err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", site.Name, err)
 	}
 	return &Harness{actor: a}, nil

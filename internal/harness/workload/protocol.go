@@ -18,7 +18,7 @@ import (
 
 // The harness sends a generator one JSON command at a time, and each gets one reply.
 const (
-	protocolVersion   = 2
+	protocolVersion   = 3
 	historyChunkBytes = 4 << 20
 )
 
@@ -34,6 +34,7 @@ const (
 	verbTakeProgress     verb = "take_progress"
 	verbReadHost         verb = "read_host"
 	verbCountMisplaced   verb = "count_misplaced"
+	verbCountBypass      verb = "count_bypass"
 	verbStopLoad         verb = "stop_load"
 	verbDrainWatches     verb = "drain_watches"
 	verbClose            verb = "close"
@@ -56,6 +57,7 @@ type reply struct {
 	Progress       Progress               `json:",omitzero"`
 	Host           hoststat.Counters      `json:",omitzero"`
 	MisplacedCount int                    `json:",omitempty"`
+	Bypass         GatewayBypass          `json:",omitzero"`
 	Lateness       *hdrhistogram.Snapshot `json:",omitempty"`
 	HistoryName    string                 `json:",omitempty"`
 	HistoryData    []byte                 `json:",omitempty"`
@@ -135,6 +137,8 @@ func (s *server) execute(ctx context.Context, next *command, answer *reply) (err
 		answer.Host, err = hoststat.ReadCounters()
 	case verbCountMisplaced:
 		answer.MisplacedCount = s.shard.countMisplaced(next.Groups, next.ClusterIndex)
+	case verbCountBypass:
+		answer.Bypass = s.shard.countBypass()
 	case verbStopLoad:
 		s.shard.stopLoad()
 		answer.Lateness = s.shard.lateness.exportHistogram()

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/zorvanne/cutover/client"
 	"github.com/zorvanne/cutover/internal/harness/history"
@@ -26,6 +27,7 @@ const (
 // siteRecorder holds what all clients of one site in one process share.
 type siteRecorder struct {
 	writer      *history.Writer
+	load        *scenario.Scenario
 	site        plan.Site
 	siteIndex   int
 	clusters    []client.Cluster
@@ -35,10 +37,14 @@ type siteRecorder struct {
 	keyspaces []*keyspace
 	counters  counters
 	overload  overloadState
+	// bypassingDialCount counts the dials of other addresses by clients that should use only gateways.
+	bypassingDialCount atomic.Int64
 }
 
 func newSiteRecorder(load *scenario.Scenario, site plan.Site, siteIndex int, writer *history.Writer, credentials *client.Credentials) *siteRecorder {
-	r := &siteRecorder{writer: writer, site: site, siteIndex: siteIndex, credentials: credentials, shapes: ListKeyspaces(load)}
+	r := &siteRecorder{
+		writer: writer, load: load, site: site, siteIndex: siteIndex, credentials: credentials, shapes: ListKeyspaces(load),
+	}
 	for _, cluster := range []plan.Cluster{SourceIndex: site.Source, TargetIndex: site.Target} {
 		r.clusters = append(r.clusters, client.Cluster{Protocol: cluster.Version.String(), Endpoints: cluster.Endpoints, Name: cluster.Name})
 	}

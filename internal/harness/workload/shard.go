@@ -193,14 +193,40 @@ func (s *Shard) stopLoad() {
 
 // countMisplaced counts the reachable clients of the groups that the cluster at clusterIndex does not serve.
 func (s *Shard) countMisplaced(groups []string, clusterIndex int) int {
+	// A client that lists only gateways numbers the clusters as it discovers them.
+	return s.countClients(groups, func(status client.Status) bool {
+		return !slices.Contains(s.clusters[clusterIndex].Endpoints, status.Address)
+	})
+}
+
+// GatewayBypass counts the cases in which clients that should use only gateways did not.
+type GatewayBypass struct {
+	// DialCount counts their dials of other addresses.
+	DialCount int64 `json:"dial_count"`
+	// ClientCount counts those whose session was direct at the end of the load.
+	ClientCount int64 `json:"client_count"`
+}
+
+func (s *Shard) countBypass() GatewayBypass {
+	groups := slices.DeleteFunc(slices.Clone(s.load.GroupNames), func(name string) bool {
+		return len(s.listGateways(name)) == 0
+	})
+	count := s.countClients(groups, func(status client.Status) bool { return status.Address != "" && status.Gateway == "" })
+	return GatewayBypass{DialCount: s.bypassingDialCount.Load(), ClientCount: int64(count)}
+}
+
+// countClients counts the reachable library clients of groups whose status matches.
+func (s *Shard) countClients(groups []string, matches func(client.Status) bool) int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	count := 0
 	for _, name := range groups {
 		for _, slot := range s.groups[name].slots {
 			a := slot.current.Load()
-			isReachable := slot.isRunning() && slot.countFaults(history.FaultPartition) == 0 && a.isConnected()
-			if isReachable && a.driver.isMisplaced(clusterIndex) {
+			if !slot.isRunning() || slot.countFaults(history.FaultPartition) > 0 || !a.isConnected() {
+				continue
+			}
+			if status, hasStatus := a.driver.getStatus(); hasStatus && matches(status) {
 				count++
 			}
 		}

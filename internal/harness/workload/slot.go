@@ -59,11 +59,11 @@ type slot struct {
 
 // establishLeases connects a and grants the slot's leases.
 func (s *slot) establishLeases(a *actor, seed uint64) error {
-	connect := func() error { return a.connect(a.ctx, s.group.name) }
+	connect := a.connect
 	if s.group.isEtcd {
 		connect = a.connectEtcd
 	}
-	if err := connect(); err != nil {
+	if err := connect(a.ctx, s.group.name); err != nil {
 		return err
 	}
 	var tasks errgroup.Group
@@ -113,6 +113,7 @@ func (s *slot) crash() {
 // startActor fills the slot with an actor that has yet to connect, and that inherits the slot's faults.
 func (s *slot) startActor(ctx context.Context, recorder *siteRecorder) *actor {
 	a := recorder.newActor(ctx, s.group.name, &s.faults)
+	a.requestTimeout = recorder.load.Groups[s.group.name].RequestTimeout.Duration()
 	for _, event := range s.events {
 		if kind, isFault := clientFaults[event.Action]; isFault {
 			a.writer.BeginFault(a.id, kind)
