@@ -23,11 +23,12 @@ const (
 	maxWaitMS       = 2000
 	// maxExpiryDelayMS allows for the stall of one fault, and the deferral that its late renewals cause.
 	maxExpiryDelayMS = 6000
+	gatewayCount     = 3
 )
 
 // committedNames lists the scenario files that inject faults. The others measure speed.
 var committedNames = []string{
-	"all-processes-killed", "disk-loss", "fault-points", "herd-paced", "herd-unpaced",
+	"all-processes-killed", "disk-loss", "fault-points", "gateway-faults", "herd-paced", "herd-unpaced",
 	"mirror-lag", "retention-limit", "source-lost", "split-ownership", "target-destroyed",
 }
 
@@ -69,20 +70,34 @@ func ListCases(scenarioDirectory string, scale float64, seed uint64) ([]Case, er
 		return nil, err
 	}
 	random := rand.New(rand.NewPCG(seed, 0))
+	direct, err := generateCases("matrix", caseBuilder{scale: scale}, load, listFaults, random)
+	if err != nil {
+		return nil, err
+	}
+	behindGateways, err := generateCases("gateway", caseBuilder{scale: scale, gatewayCount: gatewayCount}, load,
+		listGatewayFaults, random)
+	return slices.Concat(cases, direct, behindGateways), err
+}
+
+// generateCases returns cases that together hold every fault of listPhaseFaults. Each starts from a copy of template.
+func generateCases(namePrefix string, template caseBuilder, load []byte, listPhaseFaults func(Phase) []Fault,
+	random *rand.Rand,
+) (cases []Case, err error) {
 	faultsByPhase, caseCount := map[Phase][]Fault{}, 0
 	for _, phase := range phases {
-		faults := listFaults(phase)
+		faults := listPhaseFaults(phase)
 		random.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
 		faultsByPhase[phase], caseCount = faults, max(caseCount, len(faults))
 	}
 	for index := range caseCount {
-		builder := caseBuilder{scale: scale}
+		builder := template
 		builder.addMigration(func(phase Phase) Fault { return faultsByPhase[phase][index%len(faultsByPhase[phase])] })
 		content, err := builder.encodeScenario(load)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", loadFile, err)
 		}
-		cases = append(cases, Case{Name: fmt.Sprintf("matrix-%03d", index+1), Seed: random.Uint64(), Scenario: content, Faults: builder.faults})
+		name := fmt.Sprintf("%s-%03d", namePrefix, index+1)
+		cases = append(cases, Case{Name: name, Seed: random.Uint64(), Scenario: content, Faults: builder.faults})
 	}
 	return cases, nil
 }
@@ -103,9 +118,10 @@ func readCommittedCases(directory string, seed uint64) ([]Case, error) {
 type fields = map[string]any
 
 type caseBuilder struct {
-	scale  float64
-	steps  []fields
-	faults []ScheduledFault
+	scale        float64
+	gatewayCount int
+	steps        []fields
+	faults       []ScheduledFault
 }
 
 // addMigration adds a migration, a rollback and a second migration, with one fault in each phase.
@@ -149,6 +165,7 @@ func (b *caseBuilder) addFaultyStep(step fields, fault Fault, maxOffsetSeconds f
 // encodeScenario returns a scenario file with the steps, and the keyspaces and groups of the scenario file load.
 func (b *caseBuilder) encodeScenario(load []byte) ([]byte, error) {
 	var file struct {
+		GatewayCount       int       `yaml:"gateway_count,omitempty"`
 		CompactionInterval int       `yaml:"compaction_interval_s"`
 		Keyspaces          yaml.Node `yaml:"keyspaces"`
 		Groups             yaml.Node `yaml:"groups"`
@@ -158,7 +175,7 @@ func (b *caseBuilder) encodeScenario(load []byte) ([]byte, error) {
 	if err := yaml.Unmarshal(load, &file); err != nil {
 		return nil, err
 	}
-	file.CompactionInterval, file.Steps = 30, b.steps
+	file.GatewayCount, file.CompactionInterval, file.Steps = b.gatewayCount, 30, b.steps
 	file.Limits = fields{
 		"max_write_latency_ms": maxWaitMS, "max_read_latency_ms": maxWaitMS, "max_staleness_ms": maxWaitMS, "max_fault_latency_ms": maxWaitMS,
 		"max_lease_expiry_delay_ms": maxExpiryDelayMS, "max_compacted_watch_count": 0,

@@ -31,6 +31,15 @@ func TestCasesAreValidAndCoverEveryFaultOnEveryRoleInEveryPhase(t *testing.T) {
 		}
 	}
 	for _, phase := range []matrix.Phase{"seed", "move", "promote", "sync", "rollback", "retire"} {
+		for action, targets := range map[string][]string{
+			"kill": {"one_gateway"}, "pause": {"one_gateway"}, "stop": {"one_gateway"}, "partition": {"one_gateway", "gateway_link"},
+		} {
+			for _, target := range targets {
+				if !covered[cell{phase, action, target, true}] || !covered[cell{phase, action, target, false}] {
+					t.Errorf("%s of %s in phase %s is missing at a point or at a random time", action, target, phase)
+				}
+			}
+		}
 		for _, target := range []string{"old_leader", "old_follower", "new_leader", "new_follower", "mirror", "orchestrator"} {
 			for _, action := range []string{"kill", "pause", "partition"} {
 				if !covered[cell{phase, action, target, true}] || !covered[cell{phase, action, target, false}] {

@@ -114,6 +114,26 @@ func listHandoverPoints(transition string, from, to []string) []point {
 	}
 }
 
+// listGatewayFaults returns the cells of one phase for clients behind gateways: each fault of a gateway at a random
+// time and at the phase's first shared point, and each fault of a node, whose failure a gateway must pass on.
+func listGatewayFaults(phase Phase) []Fault {
+	faults := []Fault{{Phase: phase, Action: scenario.EventPartition, Target: scenario.TargetGatewayLink}}
+	for _, action := range append(slices.Clip(actions), scenario.EventStop) {
+		faults = append(faults, Fault{Phase: phase, Action: action, Target: scenario.TargetOneGateway})
+	}
+	shared := pointsByPhase[phase][slices.IndexFunc(pointsByPhase[phase], func(p point) bool { return p.hitsAllRoles })]
+	for _, fault := range faults {
+		fault.Point, fault.PointTarget = shared.name, shared.reachedBy[0]
+		faults = append(faults, fault)
+	}
+	for _, role := range []string{oldLeader, oldFollower, newLeader, newFollower} {
+		for _, action := range actions {
+			faults = append(faults, Fault{Phase: phase, Action: action, Target: role})
+		}
+	}
+	return faults
+}
+
 // listFaults returns every cell of one phase.
 func listFaults(phase Phase) []Fault {
 	var faults []Fault

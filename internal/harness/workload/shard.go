@@ -193,10 +193,7 @@ func (s *Shard) stopLoad() {
 
 // countMisplaced counts the reachable clients of the groups that the cluster at clusterIndex does not serve.
 func (s *Shard) countMisplaced(groups []string, clusterIndex int) int {
-	// A client that lists only gateways numbers the clusters as it discovers them.
-	return s.countClients(groups, func(status client.Status) bool {
-		return !slices.Contains(s.clusters[clusterIndex].Endpoints, status.Address)
-	})
+	return s.countClients(groups, func(status client.Status) bool { return status.Cluster != s.clusters[clusterIndex].Name })
 }
 
 // GatewayBypass counts the cases in which clients that should use only gateways did not.
