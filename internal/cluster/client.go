@@ -50,7 +50,8 @@ type Client struct {
 	// PlannedRelays, if set before any call, is the Confirmation.PlannedRelays of a bridge that relays calls to this cluster.
 	PlannedRelays string
 
-	nodes []*wire.EndpointClient
+	address Address
+	nodes   []*wire.EndpointClient
 	// order lists the nodes by preference. Its writer holds mutex.
 	order atomic.Pointer[[]peer]
 
@@ -70,7 +71,7 @@ type peer struct {
 
 // New returns a client. It connects on first use, and Run closes it.
 func New(address Address, dial network.DialFunc) *Client {
-	c := &Client{PollInterval: pollInterval, roundTrips: make([]time.Duration, len(address.Endpoints)), minRoundTrips: make([]time.Duration, len(address.Endpoints))}
+	c := &Client{PollInterval: pollInterval, address: address, roundTrips: make([]time.Duration, len(address.Endpoints)), minRoundTrips: make([]time.Duration, len(address.Endpoints))}
 	var order []peer
 	for index, endpoint := range address.Endpoints {
 		c.nodes = append(c.nodes, wire.NewEndpointClient(address.Format, endpoint, c.recordDials(index, dial)))

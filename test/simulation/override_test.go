@@ -68,6 +68,8 @@ func TestSeedNumberDoesNotReturnAfterEveryGroupForgotIt(t *testing.T) {
 			s.replaceDisks(s.target, backup{})
 			s.replaceDisks(s.source, old)
 			s.orchestrator.replaceLog("wiped", core.State{})
+			// A bridge that still held a status of the erased target would fence the source.
+			s.closeConnections(s.target)
 			s.restorePower()
 			s.RunFor(3 * time.Second)
 		}

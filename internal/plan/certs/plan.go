@@ -133,3 +133,17 @@ func NewDialer(credentials *security.Credentials, dial network.DialFunc, migrati
 func NewSiteDialer(credentials *security.Credentials, dial network.DialFunc, site plan.Site) network.DialFunc {
 	return NewDialer(credentials, dial, &plan.Plan{Sites: []plan.Site{site}})
 }
+
+// NewDiscoveryDialer is NewSiteDialer for a gateway. At an address that the plan lacks, which a topology
+// may have named, it accepts any node of the site.
+func NewDiscoveryDialer(credentials *security.Credentials, dial network.DialFunc, site plan.Site) network.DialFunc {
+	planned := slices.Concat(site.Source.Endpoints, site.Target.Endpoints, site.ListGateways())
+	dialPlanned := NewSiteDialer(credentials, dial, site)
+	dialDiscovered := credentials.WrapDialer(dial, security.Identity{Role: security.RoleNode, Site: site.Name})
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		if slices.Contains(planned, address) {
+			return dialPlanned(ctx, address)
+		}
+		return dialDiscovered(ctx, address)
+	}
+}
