@@ -27,6 +27,7 @@ func MarkPeer(conn net.Conn) {
 	setMinRetransmissionTimeout(conn, peerRetransmissionTimeout)
 	if c := findRawConnection(conn); c != nil {
 		c.isPeer.Store(true)
+		c.monitorInput()
 	}
 }
 

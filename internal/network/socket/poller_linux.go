@@ -3,8 +3,8 @@ package socket
 import (
 	"errors"
 	"os"
-	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -15,7 +15,7 @@ import (
 const (
 	// pollInterval separates two polls while sockets keep becoming ready.
 	pollInterval = time.Millisecond
-	// maxPollEvents bounds the readers that one poll resumes, and so the wait of a Raft step behind them.
+	// maxPollEvents is the size of one poll.
 	maxPollEvents = 256
 	// maxEmptyPollCount is the number of polls without an event after which the poller blocks.
 	maxEmptyPollCount = 4
@@ -39,6 +39,9 @@ type poller struct {
 	sockets []*polledSocket
 }
 
+// runningPoller is nil until getPoller has succeeded.
+var runningPoller atomic.Pointer[poller]
+
 // getPoller returns the process's poller, whose goroutine runs until the process ends.
 var getPoller = sync.OnceValues(func() (*poller, error) {
 	socketSet, socketErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
@@ -51,6 +54,7 @@ var getPoller = sync.OnceValues(func() (*poller, error) {
 		return nil, err
 	}
 	p := &poller{socketSet: socketSet, peerSet: peerSet, wakeSet: os.NewFile(uintptr(wakeSet), "epoll")}
+	runningPoller.Store(p)
 	go p.run()
 	go p.watchPeers()
 	return p, nil
@@ -100,20 +104,35 @@ func (p *poller) removeSocket(set, descriptor int) {
 func (p *poller) run() {
 	events := make([]unix.EpollEvent, maxPollEvents)
 	for emptyCount := 0; ; {
-		count := p.dispatchEvents(p.socketSet, events)
-		// The goroutine that became runnable last runs first.
-		p.dispatchEvents(p.peerSet, events)
-		if emptyCount++; count > 0 {
+		emptyCount++
+		if p.drainSet(p.socketSet, events) > 0 {
 			emptyCount = 0
 		}
-		switch {
-		case count == len(events):
-			runtime.Gosched()
-		case emptyCount < maxEmptyPollCount:
+		// The goroutine that became runnable last runs first.
+		p.drainSet(p.peerSet, events)
+		if emptyCount < maxEmptyPollCount {
 			time.Sleep(pollInterval)
-		default:
+		} else {
 			p.waitForEvent(events[:1])
 		}
+	}
+}
+
+// drainSet dispatches all events of set, and returns their number. A yield between two polls would limit
+// the process to maxPollEvents reads in each pass of its run queue, while its sends have no limit.
+func (p *poller) drainSet(set int, events []unix.EpollEvent) (totalCount int) {
+	for count := len(events); count == len(events); totalCount += count {
+		count = p.dispatchEvents(set, events)
+	}
+	return totalCount
+}
+
+// dispatchPolledInput wakes the readers of all polled sockets that have input.
+func dispatchPolledInput() {
+	if p := runningPoller.Load(); p != nil {
+		var events [maxPollEvents]unix.EpollEvent
+		p.drainSet(p.socketSet, events[:])
+		p.drainSet(p.peerSet, events[:])
 	}
 }
 
@@ -121,9 +140,7 @@ func (p *poller) watchPeers() {
 	events := make([]unix.EpollEvent, maxPollEvents)
 	raw, _ := os.NewFile(uintptr(p.peerSet), "epoll").SyscallConn()
 	_ = raw.Read(func(uintptr) bool {
-		for count := len(events); count == len(events); {
-			count = p.dispatchEvents(p.peerSet, events)
-		}
+		p.drainSet(p.peerSet, events)
 		return false
 	})
 }

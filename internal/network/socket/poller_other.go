@@ -5,3 +5,5 @@ package socket
 import "errors"
 
 func (*polledSocket) open(uintptr, bool) error { return errors.ErrUnsupported }
+
+func dispatchPolledInput() {}

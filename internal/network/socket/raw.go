@@ -47,6 +47,8 @@ type rawConnection struct {
 	mutex                       sync.Mutex
 	isClient, isClosed          bool
 	readDeadline, writeDeadline *time.Time
+	// releaseMonitor is the result of MonitorInput, or nil.
+	releaseMonitor func()
 }
 
 // transfer passes its arguments in fields, so that a call allocates no closure.
@@ -81,12 +83,22 @@ func WrapRaw(conn net.Conn) net.Conn {
 // with theirs, behind the process's other connections. A wrapper of a WrapRaw result needs a NetConn method, as tls.Conn has.
 func MarkClient(conn net.Conn) {
 	if c := findRawConnection(conn); c != nil {
+		c.monitorInput()
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if !c.isClient && !c.isClosed {
 			c.isClient = true
 			c.shouldPoll.Store(clientConnectionCount.Add(1) > maxUnpolledCount)
 		}
+	}
+}
+
+// monitorInput calls MonitorInput for as long as c is open.
+func (c *rawConnection) monitorInput() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.releaseMonitor == nil && !c.isClosed {
+		c.releaseMonitor = MonitorInput()
 	}
 }
 
@@ -220,7 +232,11 @@ func (c *rawConnection) Close() error {
 	if c.isClient && !c.isClosed {
 		clientConnectionCount.Add(-1)
 	}
-	if c.isClosed = true; c.polled != nil {
+	if c.releaseMonitor != nil && !c.isClosed {
+		c.releaseMonitor()
+	}
+	c.isClosed = true
+	if c.polled != nil {
 		return c.polled.close()
 	}
 	return c.Conn.Close()
