@@ -222,7 +222,7 @@ func (k *call) sendAttempt(ctx context.Context, s *session, now time.Time) (_ *k
 	c.mutex.Unlock()
 	response, err := s.connection.DoUntil(ctx, rerouted, &k.request)
 	endedAt := time.Now()
-	needsPing := err != nil && k.request.Renew != nil && errors.Is(ctx.Err(), context.DeadlineExceeded)
+	needsPing := err != nil && k.request.Renew != nil && hasRenewalTimedOut(ctx)
 	if needsPing {
 		s.connection.SendPing()
 	}

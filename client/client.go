@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/client/internal/route"
+	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -27,6 +28,8 @@ type Client struct {
 	// goroutines counts the goroutines that read and write sessions, and renew leases.
 	goroutines sync.WaitGroup
 	renewals   kv.RenewalSequencer
+	// releaseMonitor is the result of socket.MonitorInput.
+	releaseMonitor func()
 
 	// mutex guards the fields below, and the client's sessions, calls, watches and leases.
 	// It is never held during I/O or a user's callback.
@@ -108,7 +111,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 		watches:  map[*Watch]struct{}{},
 		leases:   map[kv.LeaseID]*Lease{},
 	}
-	c.open = c.config.dialNode
+	c.open, c.releaseMonitor = c.config.dialNode, socket.MonitorInput()
 
 	var err error
 	c.mutex.Lock()
@@ -146,6 +149,7 @@ func (c *Client) Close() {
 		var ended []*Watch
 		c.closed = true
 		c.stepTimer.Stop()
+		c.releaseMonitor()
 		if c.renewTimer != nil {
 			c.renewTimer.Stop()
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/bootclock"
 	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -150,6 +151,12 @@ func (c *Client) executeCallerRenewal(ctx context.Context, request *kv.Request) 
 	return response, nil
 }
 
+// hasRenewalTimedOut reports whether the deadline of a renewal's ctx has passed although this process has had time to
+// read the reply. Otherwise the renewal is only repeated: pings, dials and held requests would lengthen the run queue.
+func hasRenewalTimedOut(ctx context.Context) bool {
+	return errors.Is(ctx.Err(), context.DeadlineExceeded) && socket.GetInputLag() < minRenewalTimeout/4
+}
+
 func (c *Client) renewLeases() {
 	wakeup.GrowStack()
 	due, timeout := c.takeDueLeases(time.Now())
@@ -169,6 +176,7 @@ func (c *Client) renewLeases() {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), max(timeout, minRenewalTimeout))
 	response, err := c.executeCall(ctx, c.newRenewalRequest(due, ids), getTimeUntilLapse(due))
+	hasTimedOut := err != nil && hasRenewalTimedOut(ctx)
 	cancel()
 	if err == nil && len(response.Leases) != len(ids) {
 		err = kv.NewError(kv.CodeUnavailable, "reply to a renewal of %d leases describes %d", len(ids), len(response.Leases))
@@ -195,7 +203,7 @@ func (c *Client) renewLeases() {
 	defer c.mutex.Unlock()
 	// A node that is not Serving explains the timeout, and may still answer monotonic reads at their full rate.
 	active := c.router.GetActive()
-	isStalled := errors.Is(err, context.DeadlineExceeded) && (active == nil || active.Notice.Serving)
+	isStalled := hasTimedOut && (active == nil || active.Notice.Serving)
 	if !isStalled {
 		c.endRenewalStall()
 	}

@@ -55,7 +55,7 @@ func (*heartbeatConnection) Close()                                         {}
 func startHeartbeatClient(t *testing.T, ttlSeconds int64) *Client {
 	c := &Client{
 		config: Config{Clusters: []Cluster{{Endpoints: make([]string, 3)}}}, router: route.New([]int{3}, 1), leases: map[kv.LeaseID]*Lease{},
-		watches: map[*Watch]struct{}{},
+		watches: map[*Watch]struct{}{}, releaseMonitor: func() {},
 		open: func(context.Context, route.Target, kv.Hello, func()) (connection, error) {
 			return &heartbeatConnection{ttlSeconds: ttlSeconds}, nil
 		},

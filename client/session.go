@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/client/internal/route"
+	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -80,6 +81,7 @@ func (c *Client) stepRouter(now time.Time) {
 	if c.closed {
 		return
 	}
+	c.router.HandleInputLag(socket.GetInputLag())
 	c.reportArrivals(now)
 	c.reportGatewayArrivals()
 	c.reportCaughtUp()

@@ -109,7 +109,7 @@ type Router struct {
 
 	electionTimeout, returnDelay, stallTimeout time.Duration
 	stallDoublings                             int
-	deferral                                   deferral
+	inputLag                                   time.Duration
 	renewalRoute                               renewalRoute
 	idleDialAt                                 time.Time
 	// activeServedAt is the last time at which the active session was seen fit for requests.
@@ -121,7 +121,6 @@ type Router struct {
 	now time.Time
 	// deadline is the earliest future time that the current Step has compared with now.
 	deadline time.Time
-	stepAt   time.Time
 	actions  []Action
 }
 
@@ -216,7 +215,6 @@ func (r *Router) HandleClose(now time.Time, id SessionID) {
 // a zero time means never. The actions are valid until the next call on r.
 func (r *Router) Step(now time.Time) (actions []Action, stepAt time.Time) {
 	r.now, r.deadline = now, time.Time{}
-	r.deferral.recordStep(now, r.stepAt)
 	r.detectFailures()
 	r.maintainPath()
 	r.followTopology()
@@ -234,19 +232,7 @@ func (r *Router) Step(now time.Time) (actions []Action, stepAt time.Time) {
 	}
 	r.sendReports()
 	actions, r.actions = r.actions, r.actions[:0]
-	r.stepAt = r.deadline
-	return actions, r.stepAt
-}
-
-// hasPassed compares deadline with now. A deadline in the future schedules the next Step.
-func (r *Router) hasPassed(deadline time.Time) bool {
-	if deadline = r.deferral.adjustDeadline(deadline); !r.now.Before(deadline) {
-		return true
-	}
-	if r.deadline.IsZero() || deadline.Before(r.deadline) {
-		r.deadline = deadline
-	}
-	return false
+	return actions, r.deadline
 }
 
 // getAssignedCluster returns the index of the cluster that the client should use, or anyCluster.
@@ -295,7 +281,7 @@ func (r *Router) sendReports() {
 	for _, s := range r.sessions {
 		report := kv.Report{Active: r.isAttached(s), Epoch: r.assignment.Epoch}
 		if report.Active == s.report.Active &&
-			(!report.Active || (report == s.report && !s.noticePending && !r.hasPassed(s.reportedAt.Add(reportInterval)))) {
+			(!report.Active || (report == s.report && !s.noticePending && !r.hasElapsed(s.reportedAt.Add(reportInterval)))) {
 			continue
 		}
 		s.report, s.reportedAt, s.noticePending = report, r.now, false

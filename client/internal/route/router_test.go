@@ -246,7 +246,10 @@ func TestPauseOfTheClientIsNotSilence(t *testing.T) {
 	result := runFleet(t, true, func(s *simulation) time.Duration {
 		s.now = s.now.Add(45 * time.Second)
 		// The timer runs before the socket is read.
+		s.router.HandleInputLag(45 * time.Second)
 		s.stepRouter()
+		s.runFor(10 * tickInterval)
+		s.router.HandleInputLag(0)
 		s.runFor(5 * time.Second)
 		return 0
 	})
@@ -281,18 +284,13 @@ func TestGrowingOverloadAddsLittleLoad(t *testing.T) {
 	}
 }
 
-func TestClientThatStaysLateDefersItsTimeoutsForALimitedTime(t *testing.T) {
+func TestLateClientLeavesAFailedNodeOnceItHasReadItsInput(t *testing.T) {
+	const inputLag = 3 * time.Second
 	s := startSimulation(t, 1, true)
+	s.router.HandleInputLag(inputLag)
 	s.getActiveNode().paused = true
-	startedAt := s.now
-	for s.attachCount == 0 && s.now.Sub(startedAt) < time.Minute {
-		s.now = s.stepAt.Add(3 * lateStepThreshold)
-		s.stepRouter()
-		s.advanceTick()
-	}
-	if elapsed := s.now.Sub(startedAt); elapsed < maxDeferralChain || elapsed > 3*maxDeferralChain {
-		t.Errorf("the watches moved after %v, expected %v to %v", elapsed, maxDeferralChain, 3*maxDeferralChain)
-	}
+	elapsed := s.runUntil(inputLag+SilenceTimeout+5*tickInterval, "the client dials", func() bool { return s.dialCount > 0 })
+	s.requireTrue(elapsed >= inputLag, "the client dialed after %v, expected at least %v", elapsed, inputLag)
 }
 
 func TestNewClientDoesNotWaitForAClusterThatIsNotServing(t *testing.T) {

@@ -1,0 +1,31 @@
+package route
+
+import "time"
+
+// minRecheckDelay bounds the steps of a client that waits for its process to read its input.
+const minRecheckDelay = 20 * time.Millisecond
+
+// HandleInputLag records the result of socket.GetInputLag. It precedes each Step.
+func (r *Router) HandleInputLag(lag time.Duration) { r.inputLag = lag }
+
+// hasPassed reports whether the process has read its input up to deadline, and otherwise schedules a Step. The message
+// that a deadline waits for may be in a socket buffer, and acting on the deadline would make the process later still.
+func (r *Router) hasPassed(deadline time.Time) bool {
+	if !r.hasElapsed(deadline) {
+		return false
+	}
+	remaining := r.inputLag - r.now.Sub(deadline)
+	// The lag can end at once, so the next look comes after half of the time.
+	return remaining <= 0 || r.hasElapsed(r.now.Add(min(max(remaining/2, minRecheckDelay), probeDelay)))
+}
+
+// hasElapsed compares deadline with now. A deadline in the future schedules the next Step.
+func (r *Router) hasElapsed(deadline time.Time) bool {
+	if !r.now.Before(deadline) {
+		return true
+	}
+	if r.deadline.IsZero() || deadline.Before(r.deadline) {
+		r.deadline = deadline
+	}
+	return false
+}
