@@ -258,6 +258,11 @@ func (c *Client) Forward(ctx context.Context, request *replication.ForwardReques
 	return callOnce(ctx, c, replication.Endpoint.Forward, request)
 }
 
+// ForwardWrites implements replication.Relay.
+func (c *Client) ForwardWrites(ctx context.Context, batch *replication.WriteBatch) (*replication.WriteResults, error) {
+	return callOnce(ctx, c, replication.Endpoint.ForwardWrites, batch)
+}
+
 // Execute is replication.Endpoint's Execute on any node.
 func (c *Client) Execute(ctx context.Context, command *replication.Command) (*replication.Status, error) {
 	return callAny(ctx, c.listExecutors(command), hedge.DefaultDelay, replication.Endpoint.Execute, command)

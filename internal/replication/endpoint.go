@@ -15,6 +15,8 @@ type Relay interface {
 	// Forward executes a client's request if this cluster is the primary. It waits if
 	// the cluster is behind the sender's epoch, and returns kv.CodeRefused otherwise.
 	Forward(ctx context.Context, request *ForwardRequest) (*kv.Response, error)
+	// ForwardWrites is Forward for several writes. An error is that of them all.
+	ForwardWrites(ctx context.Context, batch *WriteBatch) (*WriteResults, error)
 }
 
 // Controller is the part of a node that the orchestrator calls.

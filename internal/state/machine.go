@@ -16,7 +16,7 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// Command is one command in a cluster's log. Exactly one of its pointers and revisions is set, except that
+// Command is one command in a cluster's log. Exactly one of its pointers, slices and revisions is set, except that
 // Upgrade may accompany a Restart, an Init or a Takeover. A build that is too old for it refuses the whole command.
 type Command struct {
 	// Token lets the proposing node find the caller that waits for the Result.
@@ -41,6 +41,8 @@ type Command struct {
 	// UnixMicroseconds is the proposer's clock, for a Control or Restart command. It only makes identifiers and jumps unique.
 	UnixMicroseconds int64    `field:"10"`
 	Upgrade          *Upgrade `field:"11"`
+	// Writes takes the place of Request for several writes, from feature version 4 on.
+	Writes []*kv.Request `field:"30"`
 
 	// isUnversioned marks a command from a log of release v0.1.0, whose replay must give the result that it had then.
 	isUnversioned bool
@@ -49,6 +51,8 @@ type Command struct {
 // Result is the outcome of a Command.
 type Result struct {
 	Response *kv.Response
+	// Writes answers Command.Writes, unless Error is set.
+	Writes *replication.WriteResults
 	// Error has kv.CodeRefused if the command does not fit the cluster's role or epoch.
 	Error *kv.Error
 	// The result may leave the cluster only once Sequence is released in the copy from Origin.
@@ -125,6 +129,8 @@ func (m *Machine) Apply(command *Command) Result {
 	switch {
 	case command.Request != nil:
 		result.Response, result.Error = m.applyRequest(command)
+	case len(command.Writes) > 0:
+		result.Writes, result.Error = m.applyWrites(command)
 	case command.Mirror != nil:
 		result.Error = m.applyMirror(command.Mirror)
 	case command.Tick != nil:

@@ -80,6 +80,8 @@ type Node struct {
 	renewals      *batcher[kv.LeaseRenewal, *kv.Response]
 	confirmations *batcher[struct{}, *replication.Confirmation]
 	relays        relaySet
+	relayedWrites *batcher[*relayedWrite, struct{}]
+	relayCalls    sync.WaitGroup
 	intake        mirrorIntake
 	readers       readerArbiter
 	seed          seedStage
@@ -123,6 +125,7 @@ func Open(config Config) (*Node, error) {
 	n.proposals.nextToken = rand.Uint64()
 	n.renewals = newBatcher(renewalInterval, maxRenewalRounds, n.renewBatch)
 	n.confirmations = newBatcher(confirmInterval, maxConfirmRounds, n.confirmWithPeer)
+	n.relayedWrites = newBatcher(relayInterval, maxRelayRounds, n.relayRound)
 	n.relays.dial = config.DialRelay
 	n.admission = admission.NewQueue()
 	n.load.Store(new(admission.NodeLoad))
@@ -150,7 +153,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.raft.Run(ctx) })
 	for _, task := range []func(context.Context){
-		n.hub.Run, n.admission.Run, n.runLoadMeasurements, n.renewals.run, n.confirmations.run,
+		n.hub.Run, n.admission.Run, n.runLoadMeasurements, n.renewals.run, n.confirmations.run, n.relayedWrites.run,
 		n.runStandaloneResume, n.runLeaseClock, n.runAcknowledgements, n.runProbes, n.runUpgrades, n.runCompaction, n.runTrimming, n.runHealthChecks, n.runHeadroomMeter, n.sessions.runSweeps,
 	} {
 		group.Go(func() error {
@@ -159,6 +162,7 @@ func (n *Node) Run(ctx context.Context) error {
 		})
 	}
 	err := group.Wait()
+	n.relayCalls.Wait()
 	n.relays.setAddresses(nil)
 	n.seed.close()
 	return err

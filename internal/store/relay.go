@@ -124,13 +124,21 @@ func (s *relaySet) confirm(ctx context.Context, v *view, logger *slog.Logger) (*
 // forward sends request to the other cluster once. It returns errRoleChanged if the caller should route again:
 // that cluster is not the primary, this one's role changed, or the path failed. No other layer repeats a forwarded request.
 func (n *Node) forward(ctx context.Context, v *view, request *kv.Request) (*kv.Response, error) {
+	if canRelayInBatch(v, request) {
+		return n.relayInBatch(ctx, v, request)
+	}
+	return callRelay(ctx, n, v, addressedRelay.Forward, serving.NewForward(v.View, request))
+}
+
+// callRelay calls method at the preferred relay of n, with the errors of forward.
+func callRelay[Q, R any](ctx context.Context, n *Node, v *view, method func(addressedRelay, context.Context, *Q) (*R, error), request *Q) (*R, error) {
 	relays := n.relays.getRelays()
 	if len(relays) == 0 {
 		return nil, kv.NewError(kv.CodeUnavailable, "cluster %s has no bridge to forward the request to", v.Name)
 	}
 	roleContext, cancel := withRole(ctx, v)
 	defer cancel()
-	response, err := hedge.CallPeer(roleContext, relays[0], addressedRelay.Forward, serving.NewForward(v.View, request))
+	response, err := hedge.CallPeer(roleContext, relays[0], method, request)
 	switch {
 	case errors.Is(err, kv.ErrUnavailable):
 		// One confirmation finds a working path for all waiting requests.

@@ -12,6 +12,7 @@ import (
 	"github.com/zorvanne/cutover/internal/flow/headroom"
 	"github.com/zorvanne/cutover/internal/network/fault"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/state"
 	"github.com/zorvanne/cutover/internal/store/serving"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -70,26 +71,35 @@ func (n *Node) stampFloor(ctx context.Context, request *kv.Request) error {
 }
 
 func (n *Node) writeLocally(ctx context.Context, v *view, request *kv.Request) (*kv.Response, error) {
-	result, err := n.commit(ctx, n.newWriteCommand(v.View, request), v.role.Done())
+	result, err := n.commitWrite(ctx, v, n.newWriteCommand(v.View, request))
 	if err != nil {
 		return nil, err
-	}
-	if result.Error != nil && result.Error.Code == kv.CodeRefused {
-		return nil, errRoleChanged
-	}
-	if v.Local.Gated {
-		fault.Reach(PointAwaitingRelease)
-	}
-	if err := n.waitUntilReleased(ctx, result); err != nil {
-		return nil, err
-	}
-	if result.Error != nil {
-		return nil, result.Error
 	}
 	if err := n.current.Load().checkReplyIsCertain(request, result.Response); err != nil {
 		return nil, err
 	}
 	return result.Response, nil
+}
+
+// commitWrite commits command on the primary of v, and returns its result or its error once that is released.
+func (n *Node) commitWrite(ctx context.Context, v *view, command state.Command) (state.Result, error) {
+	result, err := n.commit(ctx, command, v.role.Done())
+	if err != nil {
+		return state.Result{}, err
+	}
+	if result.Error != nil && result.Error.Code == kv.CodeRefused {
+		return state.Result{}, errRoleChanged
+	}
+	if v.Local.Gated {
+		fault.Reach(PointAwaitingRelease)
+	}
+	if err := n.waitUntilReleased(ctx, result); err != nil {
+		return state.Result{}, err
+	}
+	if result.Error != nil {
+		return state.Result{}, result.Error
+	}
+	return result, nil
 }
 
 // pendingList numbers writes and tracks those in progress. The zero value is ready to use.

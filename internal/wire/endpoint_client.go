@@ -70,6 +70,11 @@ func (c *EndpointClient) Forward(ctx context.Context, request *replication.Forwa
 	return callEndpoint[kv.Response](ctx, c, method, request)
 }
 
+// ForwardWrites implements replication.Relay.
+func (c *EndpointClient) ForwardWrites(ctx context.Context, batch *replication.WriteBatch) (*replication.WriteResults, error) {
+	return callEndpoint[replication.WriteResults](ctx, c, mux.MethodForwardWrites, batch)
+}
+
 // Confirm implements replication.Relay.
 func (c *EndpointClient) Confirm(ctx context.Context, request *replication.Empty) (*replication.Confirmation, error) {
 	return callEndpoint[replication.Confirmation](ctx, c, mux.MethodConfirm, request)

@@ -87,6 +87,8 @@ func TestEveryEndpointMethod(t *testing.T) {
 		renewal := &kv.Request{Renew: &kv.RenewRequest{IDs: []kv.LeaseID{5}}}
 		checkMethod(t, format, "Confirm", empty, &replication.Confirmation{SeedID: 2}, (*client).Confirm)
 		checkMethod(t, format, "Forward", &replication.ForwardRequest{Epoch: 3, Request: newPut([]byte("v"))}, &kv.Response{Revision: 6}, (*client).Forward)
+		checkMethod(t, format, "ForwardWrites", &replication.WriteBatch{Epoch: 3, Writes: []*kv.Request{newPut([]byte("v"))}},
+			&replication.WriteResults{Results: []replication.WriteResult{{Response: &kv.Response{Revision: 6}}}}, (*client).ForwardWrites)
 		checkMethod(t, format, "Forward", &replication.ForwardRequest{Request: renewal}, &kv.Response{Revision: 7}, (*client).Forward)
 		checkMethod(t, format, "GetStatus", &replication.StatusRequest{PeerSilence: 1}, status, (*client).GetStatus)
 		checkMethod(t, format, "Execute", &replication.Command{Route: &replication.RouteUpdate{Group: "g"}}, status, (*client).Execute)

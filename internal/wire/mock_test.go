@@ -93,6 +93,10 @@ func callMock[Response any](ctx context.Context, e mockEndpoint, method string, 
 	return typed, err
 }
 
+func (e mockEndpoint) ForwardWrites(ctx context.Context, batch *replication.WriteBatch) (*replication.WriteResults, error) {
+	return callMock[replication.WriteResults](ctx, e, "ForwardWrites", batch)
+}
+
 func (e mockEndpoint) Forward(ctx context.Context, request *replication.ForwardRequest) (*kv.Response, error) {
 	return callMock[kv.Response](ctx, e, "Forward", request)
 }

@@ -45,8 +45,9 @@ func bindCall[Request, Response any](call func(*wire.EndpointClient, context.Con
 func TestEachRoleReachesOnlyItsMethods(t *testing.T) {
 	type client = wire.EndpointClient
 	calls := map[string]func(context.Context, *client) error{
-		"Forward": bindCall((*client).Forward, &replication.ForwardRequest{Request: newPut(nil)}),
-		"Confirm": bindCall((*client).Confirm, nil), "GetStatus": bindCall((*client).GetStatus, nil),
+		"Forward":       bindCall((*client).Forward, &replication.ForwardRequest{Request: newPut(nil)}),
+		"ForwardWrites": bindCall((*client).ForwardWrites, nil),
+		"Confirm":       bindCall((*client).Confirm, nil), "GetStatus": bindCall((*client).GetStatus, nil),
 		"Execute": bindCall((*client).Execute, nil), "ReadChanges": bindCall((*client).ReadChanges, nil),
 		"Init":         bindCall((*client).Execute, &replication.Command{Init: &replication.InitCommand{Keyspace: 1}}),
 		"ApplyChanges": bindCall((*client).ApplyChanges, nil), "Acknowledge": bindCall((*client).Acknowledge, nil),
@@ -56,11 +57,11 @@ func TestEachRoleReachesOnlyItsMethods(t *testing.T) {
 	permitted := map[string]string{
 		"client/east/app": "session",
 		"gateway/east/g1": "GetStatus ReadBackup session",
-		"node/east/old":   "Confirm Forward GetStatus session",
+		"node/east/old":   "Confirm Forward ForwardWrites GetStatus session",
 		"orchestrator":    "Execute GetStatus Scan",
 		"operator/alice":  "GetStatus Init ReadBackup Restore",
 		"monitor/alerts":  "GetStatus",
-		"bridge/east/b1":  "Acknowledge ApplyChanges Confirm Execute Forward GetStatus Init ReadBackup ReadChanges ReadSeed Restore Scan StageSeed session",
+		"bridge/east/b1":  "Acknowledge ApplyChanges Confirm Execute Forward ForwardWrites GetStatus Init ReadBackup ReadChanges ReadSeed Restore Scan StageSeed session",
 	}
 	runForFormats(t, func(t *testing.T, format codec.Format) {
 		for identity, expected := range permitted {

@@ -94,22 +94,30 @@ func (c *Call) doRead(ctx context.Context, request *kv.Request, do DoFunc) (*kv.
 
 // doWrite cannot know the reply's size before the write takes effect, so it waits between that and the encoding.
 func (c *Call) doWrite(ctx context.Context, request *kv.Request, do DoFunc) (*kv.Response, error) {
-	response, err := do(upstream.NewContext(ctx, &c.upstreamBytes), request)
+	response, err := do(c.NewWriteContext(ctx), request)
 	if err != nil || response == nil {
 		return nil, err
 	}
-	size := int64(response.Result.GetSize())
-	if size <= SmallReplyBytes {
-		return response, nil
-	}
-	// The keys and values of a local reply are the store's.
-	heldBytes := c.upstreamBytes.Load() + countKeys(&response.Result)*kv.KeyValueOverheadBytes
-	c.account.Charge(Requests, heldBytes)
-	c.requestBytes += heldBytes
-	if err := c.reserveReply(ctx, size); err != nil {
-		return nil, err
+	if size := response.Result.GetSize(); size > SmallReplyBytes {
+		if err := c.ReserveWriteReply(ctx, size, countKeys(&response.Result)); err != nil {
+			return nil, err
+		}
 	}
 	return response, nil
+}
+
+// NewWriteContext returns the context of a write that may be forwarded, for ReserveWriteReply.
+func (c *Call) NewWriteContext(ctx context.Context) context.Context {
+	return upstream.NewContext(ctx, &c.upstreamBytes)
+}
+
+// ReserveWriteReply waits for room for a write's reply of size bytes and keyCount keys, and charges what it holds meanwhile.
+func (c *Call) ReserveWriteReply(ctx context.Context, size int, keyCount int64) error {
+	// The keys and values of a local reply are the store's.
+	heldBytes := c.upstreamBytes.Load() + keyCount*kv.KeyValueOverheadBytes
+	c.account.Charge(Requests, heldBytes)
+	c.requestBytes += heldBytes
+	return c.reserveReply(ctx, int64(size))
 }
 
 func countKeys(result *kv.OpResult) (keyCount int64) {

@@ -28,6 +28,7 @@ const (
 	MethodDeclare
 	// MethodOverride is MethodExecute for a Transition with a LongestTTL. v0.2.0 would drop that field, and refuses this method.
 	MethodOverride
+	MethodForwardWrites
 	// MethodCount exceeds every method.
 	MethodCount
 )
@@ -58,24 +59,25 @@ type methodSpecification struct {
 }
 
 var methods = [MethodCount]methodSpecification{
-	MethodDo:           {"Do", sessionLimits, false},
-	MethodRenew:        {"Renew", sessionLimits, true},
-	MethodForward:      {"Forward", forwardLimits, false},
-	MethodForwardRenew: {"ForwardRenew", forwardLimits, true},
-	MethodConfirm:      {"Confirm", controlLimits, true},
-	MethodGetStatus:    {"GetStatus", controlLimits, true},
-	MethodExecute:      {"Execute", controlLimits, true},
-	MethodReadChanges:  {"ReadChanges", controlLimits, false},
-	MethodApplyChanges: {"ApplyChanges", bulkLimits, false},
-	MethodAcknowledge:  {"Acknowledge", controlLimits, true},
-	MethodReadSeed:     {"ReadSeed", forwardLimits, false},
-	MethodStageSeed:    {"StageSeed", bulkLimits, false},
-	MethodScan:         {"Scan", controlLimits, false},
-	MethodInit:         {"Init", controlLimits, true},
-	MethodDeclare:      {"Declare", controlLimits, true},
-	MethodOverride:     {"Override", controlLimits, true},
-	MethodReadBackup:   {"ReadBackup", controlLimits, false},
-	MethodRestore:      {"Restore", bulkLimits, false},
+	MethodDo:            {"Do", sessionLimits, false},
+	MethodRenew:         {"Renew", sessionLimits, true},
+	MethodForward:       {"Forward", forwardLimits, false},
+	MethodForwardRenew:  {"ForwardRenew", forwardLimits, true},
+	MethodForwardWrites: {"ForwardWrites", forwardLimits, false},
+	MethodConfirm:       {"Confirm", controlLimits, true},
+	MethodGetStatus:     {"GetStatus", controlLimits, true},
+	MethodExecute:       {"Execute", controlLimits, true},
+	MethodReadChanges:   {"ReadChanges", controlLimits, false},
+	MethodApplyChanges:  {"ApplyChanges", bulkLimits, false},
+	MethodAcknowledge:   {"Acknowledge", controlLimits, true},
+	MethodReadSeed:      {"ReadSeed", forwardLimits, false},
+	MethodStageSeed:     {"StageSeed", bulkLimits, false},
+	MethodScan:          {"Scan", controlLimits, false},
+	MethodInit:          {"Init", controlLimits, true},
+	MethodDeclare:       {"Declare", controlLimits, true},
+	MethodOverride:      {"Override", controlLimits, true},
+	MethodReadBackup:    {"ReadBackup", controlLimits, false},
+	MethodRestore:       {"Restore", bulkLimits, false},
 }
 
 // IsKnown reports whether m is a method of this build. The other methods of Method require that.
@@ -98,7 +100,7 @@ func (m Method) NeedsSession() bool { return m == MethodDo || m == MethodRenew }
 
 // IsBudgeted is false for the replication calls, so that no client can delay them. Their callers bound their number.
 func (m Method) IsBudgeted() bool {
-	return m.NeedsSession() || m == MethodForward || m == MethodForwardRenew
+	return m.NeedsSession() || m == MethodForward || m == MethodForwardRenew || m == MethodForwardWrites
 }
 
 // IsUrgent is true for renewals and the replication calls, which start before any queued request.

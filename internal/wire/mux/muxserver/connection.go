@@ -117,7 +117,7 @@ func (c *connection) getMessageLimit(header mux.Header) (uint64, error) {
 // Clients, orchestrators and operators pass nothing on.
 func (c *connection) checkBridgeVersion(method mux.Method) error {
 	switch method {
-	case mux.MethodForward, mux.MethodForwardRenew, mux.MethodConfirm, mux.MethodReadChanges, mux.MethodApplyChanges,
+	case mux.MethodForward, mux.MethodForwardRenew, mux.MethodForwardWrites, mux.MethodConfirm, mux.MethodReadChanges, mux.MethodApplyChanges,
 		mux.MethodAcknowledge, mux.MethodReadSeed, mux.MethodStageSeed:
 		if getRequiredVersion := c.server.backend.GetRequiredVersion; getRequiredVersion != nil {
 			return mux.CheckVersion("the calling bridge", c.root.clientVersion, getRequiredVersion())
