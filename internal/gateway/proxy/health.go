@@ -5,6 +5,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/flow/admission"
+	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -45,7 +46,7 @@ func (p *Proxy) runChecks() {
 // updateState also sweeps the backlog of each link.
 func (p *Proxy) updateState(load admission.NodeLoad) {
 	now, isCutOff := time.Now(), true
-	readUntil := now
+	readUntil := now.Add(-socket.GetInputLag())
 	var backlog admission.GroupLoad
 	for _, known := range *p.nodes.Load() {
 		if connected, err := known.getLink(); err == nil {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/flow/peak"
+	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -67,7 +68,7 @@ func (m *Multiplexer) runPings() {
 		case <-ticker.C:
 		}
 		now := time.Now()
-		readUntil := now
+		readUntil := now.Add(-socket.GetInputLag())
 		if silence := m.detector.checkServer(now, readUntil, c.root.GetLastArrival(), c.root.GetLastPong()); silence > 0 {
 			c.root.fail(kv.NewError(kv.CodeUnavailable, "connection to %s has been silent for %s", c.address, silence.Round(time.Millisecond)))
 		}
