@@ -55,7 +55,7 @@ linters:
         cluster:
           list-mode: lax
           files: ["**/internal/cluster/**", "!$test", "!**/clienttest/**"]
-          allow: [github.com/zorvanne/cutover/internal/cluster, github.com/zorvanne/cutover/kv, github.com/zorvanne/cutover/internal/base, github.com/zorvanne/cutover/internal/flow, github.com/zorvanne/cutover/internal/replication, github.com/zorvanne/cutover/internal/network, github.com/zorvanne/cutover/internal/wire]
+          allow: [github.com/zorvanne/cutover/internal/cluster, github.com/zorvanne/cutover/internal/plan, github.com/zorvanne/cutover/kv, github.com/zorvanne/cutover/internal/base, github.com/zorvanne/cutover/internal/flow, github.com/zorvanne/cutover/internal/replication, github.com/zorvanne/cutover/internal/network, github.com/zorvanne/cutover/internal/wire]
           deny: [{pkg: github.com/zorvanne/cutover/, desc: see the import rules in docs/architecture.md}]
         metrics:
           list-mode: lax

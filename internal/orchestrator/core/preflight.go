@@ -111,6 +111,8 @@ func (f *siteFacts) listChecks() (checks []Check, firstFailure *refusal) {
 	addGate("disk", f.checkDiskSpace(), "a seed needs %s on each node of cluster %s", FormatBytes(f.getRequiredDiskBytes()), f.standby.Name)
 	if f.hasCurrentCopy() {
 		addGate("mirror", f.checkMirror(), "lag is %s, and each cluster reaches the other", roundDuration(f.getLag()))
+	} else if shortage := forecastRetention(f.primary.latest, *f.settings.RetentionBytes).describeShortage(); shortage != "" {
+		addWarning("retention", "%s", shortage)
 	}
 	if failed := f.checkGateways(); failed != nil {
 		addWarning("gateways", "%s", failed.reason)

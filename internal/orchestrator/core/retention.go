@@ -1,6 +1,7 @@
 package core
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/plan"
@@ -51,4 +52,17 @@ func forecastRetention(primary *replication.Status, plannedBytes int64) retentio
 		forecast.duration = divide(forecast.limitBytes, rate)
 	}
 	return forecast
+}
+
+// describeShortage returns "" if f is sufficient.
+func (f retentionForecast) describeShortage() string {
+	if f.isSufficient() {
+		return ""
+	}
+	remedy := "raise retention_bytes"
+	if f.isLimitedByMemory {
+		remedy = "give the primary's nodes more memory, of which they retain an eighth"
+	}
+	return fmt.Sprintf("the primary retains %s, which is %s of its writes, and a seed over 1 Gbit/s takes about %s; %s",
+		FormatBytes(f.limitBytes), f.duration.Round(time.Second), f.seedDuration.Round(time.Second), remedy)
 }

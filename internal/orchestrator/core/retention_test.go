@@ -1,6 +1,8 @@
 package core
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,5 +38,20 @@ func TestSeedOpensItsLinkWithFiveMinutesOfWrites(t *testing.T) {
 	s.runSteps("seed")
 	if actual := s.source.control.Link.RetentionBytes; actual != 300*35<<20 {
 		t.Errorf("the link retains %d bytes, expected %d", actual, 300*35<<20)
+	}
+}
+
+func TestPreflightWarnsOfTooLittleRetention(t *testing.T) {
+	for limitBytes, isWarned := range map[int64]bool{1 << 30: true, 16 << 30: false} {
+		s := newSimulation(t, 1)
+		s.source.modifyStatus = func(status *replication.Status) {
+			status.DataBytes = 5 << 30
+			status.Retention = replication.Retention{ChangeBytesPerSecond: 32 << 20, NodeLimitBytes: limitBytes}
+		}
+		s.pollNodes(s.now, 0, true)
+		report := fmt.Sprint(RunPreflight(s.Site, s.plan.Settings, s.views, Step{Action: ActionPreflight}))
+		if strings.Contains(report, "which is 32s of its writes, and a seed over 1 Gbit/s takes about 2m8s; give") != isWarned {
+			t.Errorf("with a limit of %d bytes the report is %s", limitBytes, report)
+		}
 	}
 }
