@@ -110,6 +110,9 @@ func serveStandaloneGateway(command *cobra.Command, options gatewayOptions) erro
 	if err != nil {
 		return err
 	}
+	if site.IsEtcd() {
+		return serveEtcdGateway(command, options, site, own)
+	}
 	policy, err := loadPolicy(command, certsRoot, append([]security.Identity{identity}, certs.ListGatewayPatterns(site.Name)...)...)
 	if err != nil {
 		return err

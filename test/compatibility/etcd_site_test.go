@@ -16,13 +16,17 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.yaml.in/yaml/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/plan"
@@ -136,7 +140,28 @@ func (s *etcdSite) startSourceAndGateways(memberFlags ...string) *clientv3.Clien
 func (s *etcdSite) newClient(endpoints ...string) *clientv3.Client {
 	config, err := s.GatewayTLS.LoadClientConfig()
 	testsupport.RequireNoError(s.t, err)
-	return newEtcdClient(s.t, clientv3.Config{Endpoints: endpoints, TLS: config})
+	return newEtcdClient(s.t, clientv3.Config{Endpoints: endpoints, TLS: config,
+		DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(interceptTxn)}})
+}
+
+// interceptTxn removes a documented difference: etcd overlooks a put inside an open-ended delete, and a gateway does not.
+func interceptTxn(ctx context.Context, method string, request, response any, connection *grpc.ClientConn,
+	invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+) error {
+	if transaction, isTxn := request.(*pb.TxnRequest); isTxn {
+		request = closeDeletes(proto.CloneOf(transaction))
+	}
+	return invoke(ctx, method, request, response, connection, options...)
+}
+
+func closeDeletes(request *pb.TxnRequest) *pb.TxnRequest {
+	for _, operation := range slices.Concat(request.GetSuccess(), request.GetFailure()) {
+		closeDeletes(operation.GetRequestTxn())
+		if deletion := operation.GetRequestDeleteRange(); string(deletion.GetRangeEnd()) == "\x00" {
+			deletion.RangeEnd = []byte("\xff\xff\xff")
+		}
+	}
+	return request
 }
 
 func (s *etcdSite) waitForEndpoints(endpoints ...string) {

@@ -34,7 +34,11 @@ func findKey[Key, Value comparable](table map[Key]Value, value Value) (key Key) 
 // EncodeOp returns op, which must be valid, as a transaction. Any other operation is the only one of its first branch.
 func EncodeOp(op kv.Op) *pb.TxnRequest {
 	if op.Txn == nil {
-		return &pb.TxnRequest{Success: []*pb.RequestOp{encodeNestedOp(op)}}
+		encoded := encodeNestedOp(op)
+		if read := encoded.GetRequestRange(); read != nil {
+			read.Revision = max(read.Revision, 0) // Only inside a transaction does etcd take a negative one as compacted.
+		}
+		return &pb.TxnRequest{Success: []*pb.RequestOp{encoded}}
 	}
 	return &pb.TxnRequest{
 		Compare: convertSlice(op.Txn.If, encodeCompare),
