@@ -24,7 +24,7 @@ import (
 func TestEtcdGatewayDifferential(t *testing.T) {
 	t.Parallel()
 	reference, s := newEtcdSite(t, 1), newEtcdSite(t, 1)
-	reference.startMember(0, 0, false)
+	reference.startMember(0, 0, false, "--max-txn-ops", "128")
 	clients := [2]*clientv3.Client{reference.newClient(reference.Source.Endpoints...), s.startSourceAndGateways()}
 	reference.waitForEndpoints(reference.Source.Endpoints...)
 	d := &differential{generator: generator{random: rand.New(rand.NewPCG(*seed, 0)), head: 1}, t: t, clients: clients,

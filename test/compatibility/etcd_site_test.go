@@ -115,11 +115,11 @@ func (s *etcdSite) startMember(side, index int, isPublic bool, flags ...string) 
 	if isPublic {
 		urls += ",https://" + s.Gateways[index].Address
 	}
-	flags = append(flags, "--listen-client-urls", urls, "--advertise-client-urls", urls,
+	defaults := append(s.listMemberFlags(side, index), "--listen-client-urls", urls, "--advertise-client-urls", urls,
 		"--listen-peer-urls", "http://"+cluster.Peers[index], "--max-txn-ops", "130",
 		"--cert-file", files.Cert, "--key-file", files.Key, "--trusted-ca-file", files.CA, "--client-cert-auth")
 	binary := []string{*sourceEtcd, findTool(s.t, "etcd")}[side]
-	s.members[side][index] = startProgram(s.t, binary, append(flags, s.listMemberFlags(side, index)...)...)
+	s.members[side][index] = startProgram(s.t, binary, append(defaults, flags...)...)
 }
 
 func (s *etcdSite) startGateway(index int) {
