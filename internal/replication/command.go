@@ -32,6 +32,9 @@ type Command struct {
 	Topology *Topology `field:"40"`
 	// Declaration goes to each node that has Status.MissingMembers. It is not logged.
 	Declaration *Declaration `field:"33"`
+	// Prepare and CloseLink are for an adapter. CloseLink gives up the standby of this seed, in async mode.
+	Prepare   *PrepareCommand `field:"56"`
+	CloseLink SeedID          `field:"62"`
 	// MinRevision may accompany Resume or Transition. It is the lowest revision that the jump must reach, whatever the node's clock.
 	MinRevision kv.Revision `field:"12"`
 	// Ballot may accompany any command. By itself it only yields a status that follows every earlier command.

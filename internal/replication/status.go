@@ -120,6 +120,9 @@ type Status struct {
 	// ReachesOnlyTarget is set by a gateway whose bridge gets answers from the target and from no node of the source.
 	ReachesOnlyTarget bool `field:"63" json:"-"`
 
+	// Adapter is zero for a node of v1 or v2.
+	Adapter AdapterStatus `field:"56" json:"adapter,omitzero"`
+
 	// MirroringBridge names the bridge that is reading this node's changes, if there is one.
 	MirroringBridge string `field:"30" json:"mirroring_bridge"`
 	// ConnectedPeers names the other nodes of this cluster that have answered this node within the last second.

@@ -1,0 +1,61 @@
+package replication
+
+import (
+	"github.com/zorvanne/cutover/kv"
+)
+
+// The types here are for clusters without a replication service, which an adapter in the caller's process drives.
+
+// Preparation says how far a primary has departed from its Configuration, toward sync mode or a handover.
+type Preparation uint8
+
+// The preparations, in their order.
+const (
+	PreparationNone Preparation = iota
+	// PreparationPartial is a preparation, or the cleanup after a transition, that has not finished.
+	PreparationPartial
+	// PreparationSync means that writes wait for the standby, which holds every released write and renewal.
+	PreparationSync
+	// PreparationHandover is PreparationSync in which a handover takes only a round trip.
+	PreparationHandover
+)
+
+// PrepareCommand brings the primary of Epoch to Level. It does not change the Configuration, so it needs no decision.
+type PrepareCommand struct {
+	Epoch Epoch `field:"1"`
+	// Level is not PreparationPartial.
+	Level Preparation `field:"2"`
+}
+
+// StrayWrites describes the revisions in which a standby changed keys that the primary did not, other than by the end
+// of a lease.
+type StrayWrites struct {
+	// First and Last are 0 if there are none.
+	First kv.Revision `field:"1" json:"first"`
+	Last  kv.Revision `field:"2" json:"last"`
+	// Keys holds some of their keys, quoted.
+	Keys []string `field:"3" json:"keys,omitempty"`
+	// IsIncomplete is true until the standby's history has been read to its end.
+	IsIncomplete bool `field:"4" json:"is_incomplete,omitempty"`
+}
+
+// AdapterStatus is the part of a Status that only an adapter sets.
+type AdapterStatus struct {
+	Preparation Preparation `field:"1" json:"preparation"`
+	// SnapshotRevision is that of the snapshot from which the standby must be restored, or 0 until it has been saved.
+	SnapshotRevision kv.Revision `field:"2" json:"snapshot_revision,omitempty"`
+	Strays           StrayWrites `field:"3" json:"strays,omitzero"`
+	// HoldsCompactions is true while the primary keeps its history for a standby, even one that cannot follow.
+	HoldsCompactions bool `field:"5" json:"holds_compactions,omitempty"`
+	// GatewayProblem says why the gateways could not serve from this cluster, or is empty.
+	GatewayProblem string `field:"4" json:"gateway_problem,omitempty"`
+}
+
+// Finding is the result of one check of an inspection.
+type Finding struct {
+	Name    string
+	Message string
+	// Remedy is set if the check has failed.
+	Remedy    string
+	IsWarning bool
+}
