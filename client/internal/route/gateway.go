@@ -38,8 +38,8 @@ type gatewayConnection struct {
 	// isConnected is true once the host has accepted the connection, and isOpen once state is set.
 	isConnected, isOpen bool
 	// isTrial is true until the connection first becomes current.
-	isTrial, isSilent   bool
-	dialedAt, arrivedAt time.Time
+	isTrial, isSilent             bool
+	dialedAt, arrivedAt, pingedAt time.Time
 }
 
 // isLive accepts nil, as does isHealthy.
@@ -54,9 +54,10 @@ type gatewayRoute struct {
 	isDisabled bool
 	endpoints  endpointSet
 	// order holds ids of endpoints by preference. Those from currentCount on are no longer listed, and a last resort.
-	order        []int
-	currentCount int
-	connections  []*gatewayConnection
+	// The first aliasCount are configured addresses that no topology has listed.
+	order                    []int
+	currentCount, aliasCount int
+	connections              []*gatewayConnection
 	// If isInUse, the path is current, and there is none while that is nil.
 	// Otherwise it is direct, and current is kept only until that has provided a Serving session.
 	isInUse    bool
@@ -74,6 +75,7 @@ type gatewayRoute struct {
 func (g *gatewayRoute) updateOrder() {
 	isAliased := !slices.ContainsFunc(g.endpoints.all, func(e endpoint) bool { return e.isConfigured && e.wasListed })
 	g.order = g.endpoints.appendIDs(g.order[:0], func(e endpoint) bool { return isAliased && e.isConfigured })
+	g.aliasCount = len(g.order)
 	g.order = g.endpoints.appendIDs(g.order, func(e endpoint) bool { return e.isCurrent() && !(isAliased && e.isConfigured) })
 	g.currentCount = len(g.order)
 	g.order = g.endpoints.appendIDs(g.order, func(e endpoint) bool { return !e.isCurrent() })
@@ -196,7 +198,7 @@ func (r *Router) detectSilentGateways() {
 	for _, c := range r.gateways.connections {
 		margin := max(r.getMargin(r.active), min(2*c.state.Delay, kv.MaxSilenceTimeout))
 		c.isSilent = isDegraded && c.isOpen &&
-			r.hasPassed(c.arrivedAt.Add(c.state.HeartbeatInterval+responseTimeout+margin))
+			(r.hasPassed(c.arrivedAt.Add(c.state.HeartbeatInterval+responseTimeout+margin)) || r.pingGateway(c, margin))
 		for _, s := range r.sessions {
 			if c.isSilent && s.Gateway == c.id && s.open && !s.silent {
 				s.silent, s.silentAt = true, r.now
@@ -206,12 +208,30 @@ func (r *Router) detectSilentGateways() {
 	}
 }
 
+// pingGateway tells whether c or the node behind it has left the active session's probe unanswered, since heartbeats
+// show only that one direction of c works. It reports whether the ping has timed out.
+func (r *Router) pingGateway(c *gatewayConnection, margin time.Duration) (hasTimedOut bool) {
+	s := r.active
+	if s == nil || s.Gateway != c.id || !s.isProbed {
+		return false
+	}
+	if c.pingedAt.Before(s.probedAt) {
+		c.pingedAt = r.now
+		r.emitAction(Ping, s)
+	}
+	return r.hasPassed(c.pingedAt.Add(responseTimeout+margin)) && !s.pingedAt.IsZero()
+}
+
 // adoptTrial takes a gateway that is cut off only in place of one that has failed, because all of them may be.
 func (r *Router) adoptTrial() {
 	g := &r.gateways
 	for _, c := range g.connections {
 		if c.isTrial && (c.isHealthy() || c.isLive() && g.isInUse && !g.current.isLive() && !g.unservedAt.IsZero()) {
 			r.setPath(c)
+			if g.search.isRunning() {
+				g.search.dialedAt, g.search.hasFailed = r.now, false
+				r.scheduleDirectPath()
+			}
 			return
 		}
 	}
@@ -229,7 +249,9 @@ func (r *Router) returnToActivePath() {
 	}) {
 		return
 	}
-	if g.search.isRunning() || !g.hasPath() || r.hasPassed(g.switchedAt.Add(probationTimeout+r.getMargin(active))) {
+	// A direct session is never better than a healthy gateway that has yet to be tried.
+	hasRecovered := g.search.isRunning() && (previous != nil || !g.current.isHealthy())
+	if hasRecovered || !g.hasPath() || r.hasPassed(g.switchedAt.Add(probationTimeout+r.getMargin(active))) {
 		r.setPath(previous)
 	}
 }

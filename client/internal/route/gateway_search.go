@@ -12,14 +12,18 @@ const (
 	openTimeout     = 700 * time.Millisecond
 	// maxCutOffJitter spreads the first dials of the clients of gateways that are cut off, which all of them may be.
 	maxCutOffJitter = 300 * time.Millisecond
-	// A client turns to the nodes at once if every gateway has failed. Otherwise it waits for directDelay, and the
-	// clients of one node take directSpacing each, which is about the CPU time of that node's handshake.
-	directDelay     = 400 * time.Millisecond
+	// A client turns to the nodes at once if every gateway has failed. Otherwise the gateways get what the write bound
+	// allows: directTimeout less the time that the failure took to detect, and at least directDelay. The clients of one
+	// node then take directSpacing each, which is about the CPU time of that node's handshake.
+	directTimeout = 1500 * time.Millisecond
+	directDelay   = 400 * time.Millisecond
+	// cutOffDelay is the time that a gateway takes to detect silent nodes.
+	cutOffDelay     = 400 * time.Millisecond
 	directSpacing   = 250 * time.Microsecond
 	maxDirectSpread = 16 * time.Second
 	// maxDirectDoublings bounds the backoff between two returns to the nodes while a gateway is live.
 	maxDirectDoublings = 6
-	// drainedDirectDelay replaces directDelay while the client is served, by a gateway that is shutting down.
+	// drainedDirectDelay replaces directTimeout while the client is served, by a gateway that is shutting down.
 	drainedDirectDelay = 3 * time.Second
 	// assumedSessionCount is the kv.Notice.SessionCount of a node that has not given one.
 	assumedSessionCount = 8000
@@ -107,10 +111,19 @@ func (r *Router) searchPath() {
 
 func (r *Router) scheduleDirectPath() {
 	g := &r.gateways
-	delay := directDelay << min(g.search.directCount, maxDirectDoublings)
-	if g.current != nil && g.current.state.ShouldLeave {
-		delay = max(delay, drainedDirectDelay)
+	delay := directTimeout
+	switch c := g.current; {
+	case c == nil:
+	case c.isSilent:
+		delay -= SilenceTimeout
+	case c.state.ShouldLeave:
+		delay = drainedDirectDelay
+	case c.state.IsCutOff && len(g.order) > 1:
+		delay -= cutOffDelay
+	case c.state.IsCutOff:
+		delay = directDelay
 	}
+	delay = max(delay, directDelay<<min(g.search.directCount, maxDirectDoublings))
 	g.search.directAt = r.now.Add(delay + r.drawJitter(r.getSpread(directSpacing, maxDirectSpread)))
 	r.hasPassed(g.search.directAt)
 }
@@ -149,11 +162,15 @@ func (r *Router) getNextGatewayDialTime() time.Time {
 		return search.dialedAt
 	case pending != nil && !pending.isConnected && search.dialCount <= lostDialCount:
 		delay = connectTimeout
-	case pending != nil:
+	case pending != nil && pending.isConnected:
 		delay = min(minDialInterval<<doublings, maxPendingBackoff)
 	case g.current.isLive():
 		// If the nodes are down, every client of the site gets here, and each dial costs a gateway a handshake.
-		if delay = min(minDialInterval<<doublings, maxBackgroundBackoff); search.dialCount > 1 {
+		delay = min(minDialInterval<<doublings, maxBackgroundBackoff)
+		if g.current.isHealthy() {
+			delay = max(delay, unservedTimeout)
+		}
+		if search.dialCount > 1 {
 			delay += r.getSpread(directSpacing, maxDirectSpread)
 		}
 	default:
@@ -162,24 +179,35 @@ func (r *Router) getNextGatewayDialTime() time.Time {
 	return search.dialedAt.Add(time.Duration((0.75 + search.jitter/2) * float64(delay)))
 }
 
+// dialIfUnconnected gives a gateway with a silent connection another once the others have had one,
+// because the fault may be that of the network.
+func (r *Router) dialIfUnconnected(endpoint int) (hasDialed bool) {
+	g, search := &r.gateways, &r.gateways.search
+	if slices.ContainsFunc(g.connections, func(c *gatewayConnection) bool {
+		return c.endpoint == endpoint && (!c.isSilent || search.dialCount < len(g.order)-1)
+	}) {
+		return false
+	}
+	pending := slices.DeleteFunc(slices.Clone(g.connections), func(c *gatewayConnection) bool { return c.isOpen })
+	if len(pending) >= maxPendingGateways {
+		r.closeGateway(pending[0])
+	}
+	search.failed = slices.DeleteFunc(search.failed, func(other int) bool { return other == endpoint })
+	r.dialGateway(endpoint)
+	return true
+}
+
 func (r *Router) dialNextGateway() {
 	g, search := &r.gateways, &r.gateways.search
 	for range g.order {
-		endpoint := g.order[search.next%len(g.order)]
 		search.next++
-		// A silent connection may be the fault of the network, so its gateway gets another after the others have.
-		if slices.ContainsFunc(g.connections, func(c *gatewayConnection) bool {
-			return c.endpoint == endpoint && (!c.isSilent || search.dialCount < len(g.order)-1)
-		}) {
-			continue
+		if r.dialIfUnconnected(g.order[(search.next-1)%len(g.order)]) {
+			break
 		}
-		pending := slices.DeleteFunc(slices.Clone(g.connections), func(c *gatewayConnection) bool { return c.isOpen })
-		if len(pending) >= maxPendingGateways {
-			r.closeGateway(pending[0])
-		}
-		search.failed = slices.DeleteFunc(search.failed, func(other int) bool { return other == endpoint })
-		r.dialGateway(endpoint)
-		break
+	}
+	// Behind a NAT, no number of listed gateways may delay the return to an alias.
+	if g.aliasCount > 0 && g.aliasCount < len(g.order) && search.dialCount > lostDialCount && !g.current.isLive() {
+		r.dialIfUnconnected(g.order[search.dialCount%g.aliasCount])
 	}
 	search.dialCount++
 	search.dialedAt, search.jitter, search.hasFailed = r.now, r.random.Float64(), false

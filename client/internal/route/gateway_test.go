@@ -114,14 +114,14 @@ func TestSlowSurvivorSendsClientsToTheNodesAtALimitedRate(t *testing.T) {
 		m.startClient([]string{"g:0", "g:1"})
 		m.runFor(2 * time.Second)
 		for address, g := range m.gateways {
-			g.isDead, g.handshakeDelay = address == m.getActiveGateway(), 1500*time.Millisecond
+			g.isDead, g.handshakeDelay = address == m.getActiveGateway(), 2600*time.Millisecond
 		}
-		m.runFor(2 * time.Second)
+		m.runFor(3 * time.Second)
 		directCount += min(len(m.directDials), 1)
 		m.runFor(2 * time.Second)
 		m.requireTrue(m.getActiveGateway() != "", "the client has stayed direct")
 	}
-	// A node takes 4,000 clients a second, and 1.1 s pass from directDelay to the handshake's end.
+	// A node takes 4,000 clients a second, and 1.1 s pass from directTimeout to the handshake's end.
 	if expected := clientCount * 4400 / sessionCount; directCount > expected*3/2 {
 		t.Errorf("%d of %d clients dialed a node, expected about %d", directCount, clientCount, expected)
 	}

@@ -43,6 +43,10 @@ type modelGateway struct {
 	handshakeDelay time.Duration
 }
 
+func (g *modelGateway) canReceive() bool {
+	return !g.isDead && !g.isPaused && !g.isUnreachable && !g.isOneWay
+}
+
 type modelConnection struct {
 	id               GatewayID
 	address          string
@@ -51,13 +55,13 @@ type modelConnection struct {
 }
 
 type modelSession struct {
-	id                              SessionID
-	target                          Target
-	via                             *modelConnection
-	cursor                          kv.TopologyCursor
-	notice                          *kv.Notice
-	isAttached, isProbed, isLagging bool
-	sentAt                          time.Time
+	id                                        SessionID
+	target                                    Target
+	via                                       *modelConnection
+	cursor                                    kv.TopologyCursor
+	notice                                    *kv.Notice
+	isAttached, isProbed, isPinged, isLagging bool
+	sentAt                                    time.Time
 }
 
 // siteModel runs one Router against clusters and gateways that have addresses, in ticks of tickInterval.
@@ -89,9 +93,8 @@ type siteModel struct {
 }
 
 type modelCounts struct {
-	// directDials holds the address and directDialTimes the time of each dial of a node.
+	// directDials holds the address of each dial of a node.
 	directDials                   []string
-	directDialTimes               []time.Time
 	gatewayDialCount, attachCount int
 	maxLatency                    time.Duration
 }
@@ -324,7 +327,7 @@ func (m *siteModel) findNode(s *modelSession) (c *modelCluster, isRefused bool) 
 	}
 	m.requireTrue(!strings.HasPrefix(s.target.Address, aliasPrefix), "a gateway was asked for %s", s.target.Address)
 	switch g := m.getGateway(s.via.address); {
-	case g.isDead || g.isPaused || g.isUnreachable || g.isOneWay:
+	case !g.canReceive():
 		return nil, false
 	case c != nil && !g.cutOffAt.IsZero() && c.name != g.reachedCluster:
 		return nil, m.hasNoticedCutOff(g)
@@ -332,12 +335,20 @@ func (m *siteModel) findNode(s *modelSession) (c *modelCluster, isRefused bool) 
 	return c, c == nil
 }
 
+func (m *siteModel) failSession(s *modelSession) {
+	m.sessions = slices.DeleteFunc(m.sessions, func(other *modelSession) bool { return other == s })
+	m.router.HandleClose(m.now, s.id)
+	m.stepRouter()
+}
+
 func (m *siteModel) advanceSession(s *modelSession) {
 	c, isRefused := m.findNode(s)
+	if s.isPinged && (c != nil || s.via != nil && m.getGateway(s.via.address).canReceive()) {
+		s.isPinged = false
+		m.router.HandlePong(s.id, m.now)
+	}
 	if isRefused {
-		m.sessions = slices.DeleteFunc(m.sessions, func(other *modelSession) bool { return other == s })
-		m.router.HandleClose(m.now, s.id)
-		m.stepRouter()
+		m.failSession(s)
 	}
 	if c == nil {
 		return
@@ -346,9 +357,7 @@ func (m *siteModel) advanceSession(s *modelSession) {
 	notice := *cmp.Or(c.staleNotice, &m.notice)
 	notice.Cluster, notice.Serving, notice.Keyspace = c.name, !c.isLeaderless, cmp.Or(notice.Keyspace, modelKeyspace)
 	if m.router.IsForeign(notice) {
-		m.sessions = slices.DeleteFunc(m.sessions, func(other *modelSession) bool { return other == s })
-		m.router.HandleClose(m.now, s.id)
-		m.stepRouter()
+		m.failSession(s)
 		return
 	}
 	interval := IdleInterval
@@ -442,7 +451,7 @@ func (m *siteModel) executeAction(action Action) {
 			s.via = m.connections[index]
 			m.requireTrue(s.via.state.Topology != nil, "action %+v names a gateway that is not open", action)
 		} else {
-			m.directDials, m.directDialTimes = append(m.directDials, s.target.Address), append(m.directDialTimes, m.now)
+			m.directDials = append(m.directDials, s.target.Address)
 		}
 		m.sessions = append(m.sessions, s)
 	case Close:
@@ -456,6 +465,9 @@ func (m *siteModel) executeAction(action Action) {
 		s.isAttached = false
 	case Probe:
 		s.isProbed = true
+	case Ping:
+		m.router.HandlePing(m.now, s.id)
+		s.isPinged = true
 	case Reroute:
 		if m.requestSession == s.id {
 			m.router.ReleaseSession(m.now, s.id, m.sentAt)
