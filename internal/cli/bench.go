@@ -49,6 +49,10 @@ func newBenchCommand() *cobra.Command {
 			if err := setGatewayCount(command, options.Scenario, gatewayCount); err != nil {
 				return err
 			}
+			startsEtcd := options.Scenario.IsStockEtcd && planPath == ""
+			if err := checkEtcdProgramFlags(command, startsEtcd, "a scenario with stock_etcd, and no --plan"); err != nil {
+				return err
+			}
 			if planPath != "" {
 				if options.Plan, err = plan.Load(planPath); err != nil {
 					return err
@@ -76,6 +80,7 @@ func newBenchCommand() *cobra.Command {
 		"start this many gateways at each site, and connect the clients only to them (default: as the scenario says)")
 	flags.IntVar(&options.GeneratorCoreCount, "generator-cores", 0,
 		"run the generators on the last this many cores, and the servers on the others (default: all share all cores)")
+	addEtcdProgramFlags(command, &options.Etcd)
 	reports.addFlags(command)
 	flags.StringVar(&options.Directory, "dir", "", "keep the logs and the history in this empty directory (default: temporary, kept only on failure)")
 	flags.StringVar(&planPath, "plan", "", "run against the existing topology of this plan file, and really migrate it")

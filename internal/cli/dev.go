@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log"
 	"os"
 	"path/filepath"
 	"slices"
@@ -24,19 +25,25 @@ func newDevCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newDevUpCommand(), newDevDownCommand())
+	command.AddCommand(newDevUpCommand(), newDevDownCommand(), newDevOperateCommand())
 	return command
 }
+
+const defaultEtcdGatewayCount = 2
 
 var errDirectoryRequired = errors.New("--dir is required")
 
 func newDevUpCommand() *cobra.Command {
 	var config testbed.Config
+	var programs testbed.EtcdPrograms
+	var usesEtcd bool
 	command := &cobra.Command{
 		Use:   "up --dir DIR",
 		Short: "Start 5 + 5 nodes, 2 bridges and 3 orchestrators on loopback",
 		Long: "Starts a topology in the background and writes DIR/plan.yaml and DIR/endpoints.json.\n" +
-			"If DIR already holds one, starts those of its processes that are not running, with their data.",
+			"If DIR already holds one, starts those of its processes that are not running, with their data.\n" +
+			"With --etcd the clusters are 3 + 3 members of unmodified etcd, and a background process\n" +
+			"restores and starts the target when a seed asks for it.",
 		Example: "  cutover dev up --dir /var/tmp/site\n  cutover run --plan /var/tmp/site/plan.yaml",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
@@ -46,8 +53,18 @@ func newDevUpCommand() *cobra.Command {
 			if config.SiteCount < 1 {
 				return fmt.Errorf("--sites must be at least 1, got %d", config.SiteCount)
 			}
-			if config.GatewayCount < 0 || config.GatewayCount > scenario.MaxGatewayCount {
-				return fmt.Errorf("--gateways must be from 0 to %d, got %d", scenario.MaxGatewayCount, config.GatewayCount)
+			if err := checkEtcdProgramFlags(command, usesEtcd, "--etcd"); err != nil {
+				return err
+			}
+			minGatewayCount := 0
+			if usesEtcd {
+				config.Etcd, minGatewayCount = &programs, 1
+			}
+			if usesEtcd && !command.Flags().Changed(gatewaysFlag) {
+				config.GatewayCount = defaultEtcdGatewayCount
+			}
+			if config.GatewayCount < minGatewayCount || config.GatewayCount > scenario.MaxGatewayCount {
+				return fmt.Errorf("--gateways must be from %d to %d, got %d", minGatewayCount, scenario.MaxGatewayCount, config.GatewayCount)
 			}
 			if err := checkExistingPlan(command, config); err != nil {
 				return err
@@ -77,8 +94,11 @@ func newDevUpCommand() *cobra.Command {
 	command.Flags().StringVar(&config.Directory, "dir", "", "directory for the plan, logs and data")
 	command.Flags().BoolVar(&config.TLS, "tls", false, "use mutual TLS in a new topology, with certificates in DIR/certs")
 	command.Flags().IntVar(&config.SiteCount, "sites", 1, "number of sites in a new topology")
-	command.Flags().IntVar(&config.GatewayCount, gatewaysFlag, 0, "number of gateways at each site of a new topology")
+	command.Flags().IntVar(&config.GatewayCount, gatewaysFlag, 0, "number of gateways at each site of a new topology (with --etcd, default 2)")
 	command.Flags().StringSliceVar(&config.Groups, "groups", []string{"group_1", "group_2", "group_3", "group_4"}, "client groups of a new topology")
+	command.Flags().BoolVar(&usesEtcd, "etcd", false, "use two unmodified etcd clusters in a new topology")
+	addEtcdProgramFlags(command, &programs)
+	command.MarkFlagsMutuallyExclusive("etcd", "groups")
 	return command
 }
 
@@ -94,6 +114,9 @@ func checkExistingPlan(command *cobra.Command, config testbed.Config) error {
 	existing, err := plan.Load(path)
 	if err != nil {
 		return err
+	}
+	if config.Etcd != nil && !existing.Sites[0].IsEtcd() {
+		return fmt.Errorf("%s holds a topology without --etcd; use another --dir for one with it", config.Directory)
 	}
 	flags, groups := command.Flags(), existing.Sites[0].Groups
 	if flags.Changed("sites") && config.SiteCount != len(existing.Sites) || flags.Changed("groups") && !slices.Equal(config.Groups, groups) ||
@@ -121,6 +144,29 @@ func newDevDownCommand() *cobra.Command {
 			}
 			fmt.Fprintf(command.OutOrStdout(), "stopped %d processes\n", stoppedCount)
 			return nil
+		},
+	}
+	command.Flags().StringVar(&directory, "dir", "", "directory that was given to dev up")
+	return command
+}
+
+func newDevOperateCommand() *cobra.Command {
+	var directory string
+	command := &cobra.Command{
+		Use:     "operate --dir DIR",
+		Short:   "Restore and start the etcd clusters of dev up whenever a seed asks for it",
+		Example: "  cutover dev operate --dir /var/tmp/site",
+		Hidden:  true,
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if directory == "" {
+				return errDirectoryRequired
+			}
+			binary, err := os.Executable()
+			if err != nil {
+				return err
+			}
+			return testbed.OperateBackground(command.Context(), binary, directory, log.Printf)
 		},
 	}
 	command.Flags().StringVar(&directory, "dir", "", "directory that was given to dev up")

@@ -39,6 +39,8 @@ type Options struct {
 	ControlReport *Report
 	// Binary is the path of the cutover binary.
 	Binary string
+	// Etcd applies to a scenario with stock_etcd.
+	Etcd testbed.EtcdPrograms
 	// Directory keeps the logs and the history. If it is empty, a temporary
 	// directory is used, and removed if the run passes.
 	Directory string
@@ -202,8 +204,12 @@ func (o *Options) validate() error {
 		if o.Scenario.GatewayCount > 0 && len(site.Gateways) == 0 {
 			return fmt.Errorf("the scenario's clients use gateways, but site %s of the plan has no dedicated one", site.Name)
 		}
+		if site.IsEtcd() != o.Scenario.IsStockEtcd {
+			return fmt.Errorf("site %s of the plan has version %s, but the scenario's stock_etcd is %t",
+				site.Name, site.Source.Version, o.Scenario.IsStockEtcd)
+		}
 		for _, name := range o.Scenario.GroupNames {
-			if routed := o.Scenario.GetRoutedGroup(name, site); !slices.Contains(site.ListGroups(), routed) {
+			if routed := o.Scenario.GetRoutedGroup(name, site); !site.IsEtcd() && !slices.Contains(site.ListGroups(), routed) {
 				return fmt.Errorf("site %s of the plan has no group %q", site.Name, routed)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/harness/testbed"
 	"github.com/zorvanne/cutover/internal/metrics"
 	"github.com/zorvanne/cutover/internal/replication"
 )
@@ -53,8 +54,8 @@ func (t *catchUpTracker) recordSample(offset, lag time.Duration, sequence replic
 func (r *run) recordCatchUps(ctx context.Context, s *site) {
 	var tracker catchUpTracker
 	for wakeup.Sleep(ctx, statusInterval) {
-		primary, hasSource := s.SiteMonitor.Source.GetView().GetLeader()
-		standby, hasTarget := s.SiteMonitor.Target.GetView().GetLeader()
+		primary, hasSource := s.GetView(testbed.RoleSource).GetLeader()
+		standby, hasTarget := s.GetView(testbed.RoleTarget).GetLeader()
 		if !hasSource || !hasTarget {
 			continue
 		}

@@ -34,7 +34,12 @@ func (r *run) compactSites(ctx context.Context, sites []*site, age time.Duration
 	var requests sync.WaitGroup
 	for _, s := range sites {
 		revision := s.getRevisionAt(time.Now().Add(-age))
-		for _, member := range s.listClusters() {
+		clusters := s.listClusters()
+		members := clusters[:]
+		if s.IsEtcd() {
+			members = members[:1] // A gateway compacts both clusters.
+		}
+		for _, member := range members {
 			requests.Go(func() {
 				if compacted, err := member.compact(ctx, revision); compacted {
 					s.compactionCount.Add(1)
@@ -51,17 +56,20 @@ func (r *run) compactSites(ctx context.Context, sites []*site, age time.Duration
 // no data, or the other cluster's request came first.
 func (c siteCluster) compact(ctx context.Context, revision kv.Revision) (bool, error) {
 	node, found := c.findNode(0)
-	if !found || revision == 0 {
+	if !found && c.etcd == nil || revision == 0 {
 		return false, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, compactionTimeout)
 	defer cancel()
-	connection, err := c.dialNode(ctx, node)
-	if err != nil {
-		return false, err
+	send, closeConnection := c.site.harness.Send, func() {}
+	var err error
+	if c.etcd == nil {
+		if send, closeConnection, err = c.dialNode(ctx, node); err != nil {
+			return false, err
+		}
 	}
-	defer connection.Close()
-	_, err = connection.Do(ctx, &kv.Request{Compact: &kv.CompactRequest{Revision: revision}})
+	defer closeConnection()
+	_, err = send(ctx, &kv.Request{Compact: &kv.CompactRequest{Revision: revision}})
 	if errors.Is(err, kv.ErrCompacted) {
 		return false, nil
 	}

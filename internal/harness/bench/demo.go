@@ -1,7 +1,7 @@
 package bench
 
 import (
-	_ "embed" // for demo.yaml
+	_ "embed" // for the scenario files
 
 	"github.com/zorvanne/cutover/internal/harness/scenario"
 )
@@ -9,5 +9,11 @@ import (
 //go:embed demo.yaml
 var demoFile []byte
 
+//go:embed demo_etcd.yaml
+var etcdDemoFile []byte
+
 // LoadDemo returns the scenario that `cutover demo` runs.
 func LoadDemo() (*scenario.Scenario, error) { return scenario.Parse(demoFile) }
+
+// LoadEtcdDemo returns the scenario that `cutover demo --etcd` runs.
+func LoadEtcdDemo() (*scenario.Scenario, error) { return scenario.Parse(etcdDemoFile) }

@@ -56,7 +56,7 @@ func (r *run) sampleNodeMemory(ctx context.Context) []NodeMemory {
 }
 
 func (r *run) takeMemorySample(member siteCluster, index int, process *testbed.Process) (MemorySample, bool) {
-	node, residentBytes := member.client.GetView().Nodes[index], process.GetUsage().ResidentBytes
+	node, residentBytes := member.getView().Nodes[index], process.GetUsage().ResidentBytes
 	if !node.IsFresh() || residentBytes == 0 {
 		return MemorySample{}, false
 	}

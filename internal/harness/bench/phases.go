@@ -34,6 +34,9 @@ func (r *run) execute(ctx context.Context) error {
 		return err
 	}
 	for _, s := range r.sites {
+		if err := s.startEtcdReaders(ctx, &background); err != nil {
+			return err
+		}
 		background.Go(func() { s.followStatus(ctx, r.getRevisionRetention()) })
 	}
 	background.Go(func() { r.printProgress(ctx) })
@@ -55,12 +58,15 @@ func (r *run) startTopology(ctx context.Context) (err error) {
 				return err
 			}
 		}
-		r.testbed, err = testbed.Start(testbed.Config{
+		config := testbed.Config{
 			Binary: r.options.Binary, Directory: r.directory, SiteCount: int(r.scenario.SiteCount),
 			Groups: r.scenario.GroupNames, Settings: r.scenario.Plan, TLS: r.options.TLS, DefersTarget: r.scenario.DefersTarget(),
 			GatewayCount: int(r.scenario.GatewayCount), EtcdGroups: workload.ListEtcdGroups(r.scenario), Cores: r.serverCores,
-		}, r.abort)
-		if err != nil {
+		}
+		if r.scenario.IsStockEtcd {
+			config.Etcd, config.ProxiesEtcd, config.Log = &r.options.Etcd, r.scenario.HasNodeNetworkFault(), r.progress.printLine
+		}
+		if r.testbed, err = testbed.Start(config, r.abort); err != nil {
 			return err
 		}
 		r.plan = r.testbed.Plan
@@ -228,6 +234,9 @@ func (r *run) finishHistory(ctx context.Context) error {
 	}
 	for _, s := range r.sites {
 		r.report.CompactionCount += s.compactionCount.Load()
+		if s.IsEtcd() {
+			r.judgeEtcdHistories(s)
+		}
 	}
 	r.writer.AlignManifest(&r.manifest)
 	return r.generators.completeHistories(ctx, r.getHistoryDirectory())

@@ -43,6 +43,8 @@ type Report struct {
 	// LeaderChangeCount counts the elections that any cluster completed during the load.
 	LeaderChangeCount int64 `json:"leader_change_count"`
 	CompactionCount   int64 `json:"compaction_count"`
+	// ComparedRevisionCount counts the revisions that direct watches found equal on both of two etcd clusters.
+	ComparedRevisionCount int64 `json:"compared_revision_count,omitempty"`
 	// ShedRequestCount counts, by routed group, the copies of requests that a node or a gateway shed.
 	ShedRequestCount  map[string]int64            `json:"shed_request_count"`
 	GatewayBypass     workload.GatewayBypass      `json:"gateway_bypass"`
@@ -139,6 +141,9 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	r.writeMirrorFigures(table)
 	fmt.Fprintf(table, "\ngenerator lateness p99 %.1f ms, max %.1f ms; %d leader changes; %d compactions\n",
 		r.GeneratorLateness.P99MS, r.GeneratorLateness.MaxMS, r.LeaderChangeCount, r.CompactionCount)
+	if r.ComparedRevisionCount > 0 {
+		fmt.Fprintf(table, "%d revisions are equal on both etcd clusters\n", r.ComparedRevisionCount)
+	}
 	r.writeShedRequests(table)
 	fmt.Fprintln(table)
 	if err := table.Flush(); err != nil {

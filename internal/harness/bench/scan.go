@@ -77,15 +77,20 @@ func (s *site) scanCluster(ctx context.Context, member siteCluster, scan history
 	}
 	dialCtx, cancel := context.WithTimeout(ctx, scanPageTimeout)
 	defer cancel()
-	connection, err := member.dialNode(dialCtx, node)
+	send, closeConnection, err := member.dialNode(dialCtx, node)
 	if err != nil {
 		return err
 	}
-	defer connection.Close()
+	defer closeConnection()
+	if member.etcd != nil {
+		if err := member.etcd.waitForRevision(ctx, scan.Revision); err != nil {
+			return err
+		}
+	}
 	scan.Cluster = member.Name
 	return s.harness.Scan(scan, func(request *kv.Request) (*kv.Response, error) {
 		ctx, cancel := context.WithTimeout(ctx, scanPageTimeout)
 		defer cancel()
-		return connection.Do(ctx, request)
+		return send(ctx, request)
 	})
 }

@@ -34,6 +34,8 @@ type site struct {
 	dial              network.DialFunc
 	harness           *workload.Harness
 	generators        workload.Controllers
+	// etcdReaders is parallel to listClusters, and holds nil unless the clusters are etcd.
+	etcdReaders [2]*etcdReader
 
 	leaderChangeCount, compactionCount atomic.Int64
 
@@ -67,25 +69,28 @@ type revisionSample struct {
 // siteCluster is one of a site's two clusters.
 type siteCluster struct {
 	plan.Cluster
-	client *cluster.Client
-	role   testbed.Role
-	dial   network.DialFunc
+	role testbed.Role
+	site *site
+	// etcd is nil for v1 and v2.
+	etcd *etcdReader
 }
 
 func (s *site) listClusters() [2]siteCluster {
 	return [2]siteCluster{
-		workload.SourceIndex: {s.Site.Source, s.SiteMonitor.Source, testbed.RoleSource, s.dial},
-		workload.TargetIndex: {s.Site.Target, s.SiteMonitor.Target, testbed.RoleTarget, s.dial},
+		workload.SourceIndex: {s.Site.Source, testbed.RoleSource, s, s.etcdReaders[workload.SourceIndex]},
+		workload.TargetIndex: {s.Site.Target, testbed.RoleTarget, s, s.etcdReaders[workload.TargetIndex]},
 	}
 }
+
+func (c siteCluster) getView() cluster.View { return c.site.GetView(c.role) }
 
 // followStatus counts leader changes and shed requests, and keeps the revisions of the last retention.
 func (s *site) followStatus(ctx context.Context, retention time.Duration) {
 	var terms [2]uint64
 	for wakeup.Sleep(ctx, statusInterval) {
-		s.shedCounter.recordView(s.SiteMonitor.Gateways.GetView())
+		s.shedCounter.recordView(s.GetView(testbed.RoleGateway))
 		for i, member := range s.listClusters() {
-			view := member.client.GetView()
+			view := member.getView()
 			s.shedCounter.recordView(view)
 			if leader, found := view.GetLeader(); found && leader.Term > terms[i] {
 				if terms[i] != 0 {
@@ -122,7 +127,7 @@ func (s *site) getRevisionAt(at time.Time) kv.Revision {
 func (s *site) findPrimary() (*replication.Status, error) {
 	var primary *replication.Status
 	for _, member := range s.listClusters() {
-		leader, found := member.client.GetView().GetLeader()
+		leader, found := member.getView().GetLeader()
 		if found && leader.Control.IsPrimary(member.Name) && (primary == nil || leader.Control.Configuration.Epoch > primary.Control.Configuration.Epoch) {
 			primary = leader
 		}
@@ -136,7 +141,7 @@ func (s *site) findPrimary() (*replication.Status, error) {
 // findNode returns a serving node that has reached revision, a follower if there is one.
 func (c siteCluster) findNode(revision kv.Revision) (cluster.NodeView, bool) {
 	var selected cluster.NodeView
-	for _, node := range c.client.GetView().Nodes {
+	for _, node := range c.getView().Nodes {
 		isUsable := node.IsFresh() && node.Status.Serving && node.Status.Control.Phase == replication.PhaseReady && node.Status.Released.Revision >= revision
 		if isUsable && (selected.Status == nil || selected.Status.IsLeader) {
 			selected = node
@@ -145,7 +150,20 @@ func (c siteCluster) findNode(revision kv.Revision) (cluster.NodeView, bool) {
 	return selected, selected.Status != nil
 }
 
+type sendFunc func(context.Context, *kv.Request) (*kv.Response, error)
+
 // dialNode opens a connection that stays on one node, unlike the client library.
-func (c siteCluster) dialNode(ctx context.Context, node cluster.NodeView) (*wire.Connection, error) {
-	return wire.DialSession(ctx, c.Version, node.Address, kv.Hello{Client: kv.ClientID(time.Now().UnixNano())}, c.dial)
+func (c siteCluster) dialNode(ctx context.Context, node cluster.NodeView) (send sendFunc, closeConnection func(), err error) {
+	if c.etcd != nil {
+		member := c.etcd.members[slices.Index(c.Endpoints, node.Address)]
+		return func(ctx context.Context, request *kv.Request) (*kv.Response, error) {
+			return workload.SendToEtcd(ctx, member, request)
+		}, func() {}, nil
+	}
+	hello := kv.Hello{Client: kv.ClientID(time.Now().UnixNano())}
+	connection, err := wire.DialSession(ctx, c.Version, node.Address, hello, c.site.dial)
+	if err != nil {
+		return nil, nil, err
+	}
+	return connection.Do, func() { connection.Close() }, nil
 }

@@ -53,6 +53,8 @@ type site struct {
 	// The model holds the revisions from start to head that are in spans.
 	start, head kv.Revision
 	spans       []revisionSpan
+	// reserved holds Site.ReservedRevisions.
+	reserved intervalSet[kv.Revision]
 	// lastLoadRevision is the highest revision of a write that was sent before LoadEnd
 	// and acknowledged within DrainTimeout of it.
 	lastLoadRevision kv.Revision
@@ -128,9 +130,14 @@ func newRun(directory string, manifest *Manifest) *run {
 				faults = append(faults, period{convertTime(event.Start), convertTime(event.End) + restartTime})
 			}
 		}
+		var reserved []interval[kv.Revision]
+		for _, bounds := range described.ReservedRevisions {
+			reserved = append(reserved, interval[kv.Revision]{bounds[0], bounds[1]})
+		}
 		r.sites = append(r.sites, &site{
 			violationLog: r.newViolationLog(), index: index, name: cmp.Or(described.Name, fmt.Sprintf("site-%d", index+1)),
 			start: max(described.StartRevision, 1), faultWindows: mergeIntervals(windows), doubleFaults: findOverlaps(faults),
+			reserved: mergeIntervals(reserved),
 		})
 	}
 	for index := range manifest.ShardCount {

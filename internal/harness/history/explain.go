@@ -124,8 +124,11 @@ func (e *explainer) getSubject(revision kv.Revision, keys ...Key) subject {
 }
 
 func (e *explainer) explainRevision(revision kv.Revision) {
-	e.unclaimedCount++
 	items := e.seen[revision]
+	if len(items) == 0 && e.reserved.overlaps(interval[kv.Revision]{revision, revision}) {
+		return
+	}
+	e.unclaimedCount++
 	switch index := slices.IndexFunc(items, func(item Item) bool { return item.Version != 0 }); {
 	case index >= 0:
 		e.explainPut(revision, items[index])

@@ -48,6 +48,9 @@ type Site struct {
 	// StartRevision is the revision before the first recorded write, at which the
 	// keyspaces were empty. 0 means 1, the revision of an empty store.
 	StartRevision kv.Revision `json:"start_revision"`
+	// ReservedRevisions holds, as inclusive ranges, the revisions in which an unmodified etcd cluster
+	// changed only reserved keys, according to a watch of the cluster itself. Clients see no event in them.
+	ReservedRevisions [][2]kv.Revision `json:"reserved_revisions,omitempty"`
 }
 
 // Step is one step of the scenario, over all sites.
@@ -136,6 +139,9 @@ func loadManifest(directory string) (*Manifest, error) {
 // maxLoadDuration bounds the memory of the per-second timeline.
 const maxLoadDuration = 30 * 24 * time.Hour
 
+// maxReservedRevision keeps the sum of the ranges' lengths far from overflow.
+const maxReservedRevision = 1 << 40
+
 func (m *Manifest) validate() error {
 	switch err := checkFormatVersion(m.Version); {
 	case err != nil:
@@ -150,6 +156,13 @@ func (m *Manifest) validate() error {
 		return fmt.Errorf("clock_error_ns is negative: %d", m.ClockError)
 	case m.LoadEnd.Before(m.LoadStart) || m.LoadEnd.Sub(m.LoadStart) > maxLoadDuration:
 		return fmt.Errorf("load_end is %v after load_start; expected 0 to %v", m.LoadEnd.Sub(m.LoadStart), maxLoadDuration)
+	}
+	for _, site := range m.Sites {
+		for _, bounds := range site.ReservedRevisions {
+			if bounds[0] < 1 || bounds[1] < bounds[0] || bounds[1] > maxReservedRevision {
+				return fmt.Errorf("reserved_revisions has the range %v; expected 1 <= first <= last <= %d", bounds, maxReservedRevision)
+			}
+		}
 	}
 	for _, keyspace := range m.Keyspaces {
 		if keyspace.PrefixCount == 0 {

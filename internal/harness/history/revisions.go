@@ -58,6 +58,9 @@ func (s *site) claimRevisions() {
 		highest = max(highest, part.highestRevision)
 		part.highestRevision = 0
 	}
+	for _, reserved := range s.reserved {
+		possibleCount += int(reserved.end - reserved.start + 1)
+	}
 	s.findSpans(highest, 2*possibleCount)
 	lastIndex, _ := s.findRevisionIndex(s.head + 1)
 	s.revisions = make([]revisionFacts, lastIndex+1)

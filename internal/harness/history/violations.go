@@ -20,6 +20,7 @@ const (
 	RuleWriteResult          Rule = "write_result"
 	RuleReadResult           Rule = "read_result"
 	RuleScanResult           Rule = "scan_result"
+	RuleHistoryMismatch      Rule = "history_mismatch"
 	RuleAnomaly              Rule = "anomaly"
 	RuleDuplicateWrite       Rule = "duplicate_write"
 	RuleRevisionRegression   Rule = "revision_regression"
@@ -59,6 +60,7 @@ var ruleClasses = map[Rule]struct {
 	RuleWriteResult:          {"P1", 1},
 	RuleReadResult:           {"P1", 1},
 	RuleScanResult:           {"P1", 1},
+	RuleHistoryMismatch:      {"P1", 1},
 	RuleAnomaly:              {"P1", 1},
 	RuleDuplicateWrite:       {"P6", 1},
 	RuleRevisionRegression:   {"P2", 2},
@@ -132,7 +134,10 @@ func (l *violationLog) addViolation(rule Rule, about subject, format string, arg
 func (r *run) setVerdict(result *Result) {
 	result.ViolationCounts, result.Violations = map[Rule]int{}, []Violation{}
 	all := slices.Clone(r.Violations)
-	for _, violation := range all {
+	for index, violation := range all {
+		if class, found := ruleClasses[violation.Rule]; found {
+			all[index].Promise, all[index].Invariant = class.promise, class.invariant
+		}
 		result.ViolationCounts[violation.Rule]++
 	}
 	for _, log := range r.logs {

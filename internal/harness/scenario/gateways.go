@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -17,6 +18,9 @@ func (s *Scenario) SetGatewayCount(count int) error {
 func (s *Scenario) checkGatewayCount() error {
 	if s.GatewayCount < 0 || s.GatewayCount > MaxGatewayCount {
 		return fmt.Errorf("must be from 0 to %d, got %d", MaxGatewayCount, s.GatewayCount)
+	}
+	if s.GatewayCount == 0 && s.IsStockEtcd {
+		return errors.New("must be at least 1 with stock_etcd")
 	}
 	if s.GatewayCount == 0 && s.HasEvent(func(event Event) bool {
 		return slices.Contains(gatewayTargets, event.Target) || slices.Contains(gatewayTargets, event.AtPointTarget)

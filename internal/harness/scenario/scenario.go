@@ -15,6 +15,8 @@ import (
 // Scenario is a workload, a sequence of migration steps and the pass criteria.
 type Scenario struct {
 	SiteCount Count `yaml:"site_count"`
+	// IsStockEtcd makes both clusters unmodified etcd.
+	IsStockEtcd bool `yaml:"stock_etcd"`
 	// GatewayCount is the number of dedicated gateways at each site.
 	GatewayCount Count `yaml:"gateway_count"`
 	// CompactionInterval is 0 for no periodic compaction.
@@ -81,6 +83,9 @@ func (s *Scenario) GetRoutedGroup(name string, site plan.Site) string {
 func (s *Scenario) SetClient(kind ClientKind) error {
 	if kind != ClientLibrary && kind != ClientEtcd {
 		return fmt.Errorf("the client must be %s or %s, got %q", ClientLibrary, ClientEtcd, kind)
+	}
+	if s.IsStockEtcd && kind != ClientEtcd {
+		return fmt.Errorf("the client must be %s, because the scenario sets stock_etcd", ClientEtcd)
 	}
 	for _, group := range s.Groups {
 		group.Client = kind

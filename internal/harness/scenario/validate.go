@@ -58,6 +58,9 @@ func (s *Scenario) validate(root cursor) {
 	}
 	s.checkBackups(steps)
 	s.checkStartTarget(steps)
+	if s.IsStockEtcd {
+		s.checkStockEtcd(root)
+	}
 	root.getField("plan").getField("promote_first").checkUnused(!s.Plan.PromoteFirst, "a scenario, whose steps set the order")
 	root.getField("plan").getField("bake_time").checkUnused(s.Plan.BakeTime == nil || *s.Plan.BakeTime == 0, "a scenario, which has wait steps instead")
 	err = s.Plan.Validate()
@@ -98,7 +101,11 @@ func (s *Scenario) checkKeyspace(at cursor, name string, selectsKey bool) {
 }
 
 func (s *Scenario) validateGroup(at cursor, group *Group) {
-	setDefault(at.getField("client"), &group.Client, ClientLibrary)
+	if s.IsStockEtcd {
+		setDefault(at.getField("client"), &group.Client, ClientEtcd)
+	} else {
+		setDefault(at.getField("client"), &group.Client, ClientLibrary)
+	}
 	if field := at.getField("client"); field.isPresent() {
 		checkOneOf(field, group.Client, ClientLibrary, ClientEtcd)
 	}

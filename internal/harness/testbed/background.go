@@ -106,6 +106,12 @@ func StartInBackground(ctx context.Context, config Config) (migration *plan.Plan
 		for _, spec := range layout.specs {
 			state.Processes = append(state.Processes, backgroundProcess{Spec: spec})
 		}
+		if config.Etcd != nil {
+			state.Processes = append(state.Processes, backgroundProcess{Spec: Spec{
+				Name: "operator", Role: RoleHarness, Arguments: []string{"dev", "operate", "--dir", layout.directory},
+				LogPath: layout.getLogPath("operator"),
+			}})
+		}
 	} else if err != nil {
 		return nil, 0, err
 	}
@@ -126,7 +132,8 @@ func StartInBackground(ctx context.Context, config Config) (migration *plan.Plan
 		}
 	}()
 	for i := range state.Processes {
-		if process := &state.Processes[i]; !process.isRunning() {
+		process := &state.Processes[i]
+		if !process.isRunning() && (process.PID != 0 || !process.awaitsSnapshot()) {
 			process.removeRoleFlag()
 			if err := process.start(config.Binary, cancel); err != nil {
 				return nil, 0, err
@@ -168,6 +175,9 @@ func (p *backgroundProcess) start(binary string, reportExit func(error)) error {
 		return err
 	}
 	defer log.Close()
+	if p.Etcd != nil {
+		binary = p.Etcd.Binary
+	}
 	command := exec.Command(binary, p.Arguments...)
 	command.Stdout, command.Stderr, command.Env = log, log, getEnvironment()
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}

@@ -94,6 +94,12 @@ func (c *Child) Kill() {
 	<-c.exited
 }
 
+// hasStoppedCleanly reports whether a child that has ended exited with 0 or, as etcd does, by raising SIGTERM again.
+func (c *Child) hasStoppedCleanly() bool {
+	state := c.command.ProcessState
+	return state.Success() || state.Sys().(syscall.WaitStatus).Signal() == syscall.SIGTERM
+}
+
 // DescribeExit returns the exit status and the end of the log of a child that has ended.
 func (c *Child) DescribeExit(name string) error {
 	return describeExit(name, c.command.ProcessState, c.logPath)

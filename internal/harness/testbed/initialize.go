@@ -22,6 +22,9 @@ func initializeSources(ctx context.Context, migration *plan.Plan) error {
 	attemptCtx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
 	for _, site := range migration.Sites {
+		if site.IsEtcd() {
+			continue
+		}
 		_, err := cluster.Initialize(attemptCtx, cluster.Address{Format: site.Source.Version, Endpoints: site.Source.Endpoints}, dial)
 		if ctx.Err() != nil {
 			return context.Cause(ctx)

@@ -58,6 +58,8 @@ type Spec struct {
 	Arguments     []string `json:"arguments"`
 	DataDirectory string   `json:"data_directory,omitempty"`
 	LogPath       string   `json:"log_path"`
+	// Etcd is nil for a process of the cutover binary.
+	Etcd *EtcdMember `json:"etcd,omitempty"`
 }
 
 // layout assigns addresses and paths to the processes of a topology.
@@ -78,6 +80,13 @@ func createLayout(config Config) (*layout, error) {
 	directory, err := filepath.Abs(config.Directory)
 	if err != nil {
 		return nil, err
+	}
+	if config.Etcd != nil {
+		programs, err := config.Etcd.findPaths()
+		if err != nil {
+			return nil, err
+		}
+		config.Etcd, config.Groups, config.EtcdGroups = &programs, nil, nil
 	}
 	if err := os.MkdirAll(filepath.Join(directory, LogDirectory), 0o700); err != nil {
 		return nil, err
@@ -124,6 +133,9 @@ func (l *layout) addSite(siteIndex int, config Config) {
 			string(role), "--plan", filepath.Join(l.directory, PlanFile), "--site", site.Name, "--name", name)
 	}
 	addCluster := func(role Role, version codec.Format) plan.Cluster {
+		if config.Etcd != nil {
+			return l.addEtcdCluster(site.Name, siteIndex, role, config)
+		}
 		endpoints := l.addRaftGroup(site.Name+"-"+string(role), role, siteIndex, nodesPerCluster,
 			"node", "--version", version.String(), "--cluster", string(role))
 		return plan.Cluster{Name: kv.ClusterName(role), Version: version, Endpoints: endpoints}
@@ -131,8 +143,9 @@ func (l *layout) addSite(siteIndex int, config Config) {
 	site.Source = addCluster(RoleSource, codec.V1)
 	site.Target = addCluster(RoleTarget, codec.V2)
 	for index := range bridgesPerSite {
-		bridge := plan.Bridge{
-			Name: fmt.Sprintf("bridge-%d", index+1), SourceRelay: l.takeAddress(RoleBridge, RoleSource), TargetRelay: l.takeAddress(RoleBridge, RoleTarget),
+		bridge := plan.Bridge{Name: fmt.Sprintf("bridge-%d", index+1)}
+		if config.Etcd == nil {
+			bridge.SourceRelay, bridge.TargetRelay = l.takeAddress(RoleBridge, RoleSource), l.takeAddress(RoleBridge, RoleTarget)
 		}
 		if config.GatewayCount == 0 {
 			bridge.Gateway = l.takeAddress(RoleBridge, "")
@@ -145,9 +158,13 @@ func (l *layout) addSite(siteIndex int, config Config) {
 		site.Gateways = append(site.Gateways, gateway)
 		addPlannedServer(RoleGateway, gateway.Name)
 	}
+	if config.Etcd != nil && config.TLS {
+		// The plan has one certificate for all gateways, and they share their host.
+		site.GatewayTLS = l.listTLSFiles(certs.GetGateway(site.Name, site.Gateways[0].Name))
+	}
 	etcdEndpoints := strings.Join(append(site.ListGateways(), site.Source.Endpoints...), ",")
 	for index := range l.specs {
-		if spec := &l.specs[index]; spec.Role == RoleSource && spec.SiteIndex == siteIndex {
+		if spec := &l.specs[index]; spec.Role == RoleSource && spec.SiteIndex == siteIndex && spec.Etcd == nil {
 			spec.Arguments = append(spec.Arguments, "--etcd-endpoints", etcdEndpoints)
 		}
 	}
@@ -173,9 +190,13 @@ func (l *layout) addRaftGroup(namePrefix string, role Role, siteIndex, count int
 
 func (l *layout) addSpec(spec Spec, arguments ...string) {
 	l.debugAddresses[spec.Name] = l.takeAddress(spec.Role, "")
-	spec.LogPath = filepath.Join(l.directory, LogDirectory, spec.Name+".log")
+	spec.LogPath = l.getLogPath(spec.Name)
 	spec.Arguments = append(append([]string{"serve"}, arguments...), "--debug-listen", l.debugAddresses[spec.Name])
 	l.specs = append(l.specs, spec)
+}
+
+func (l *layout) getLogPath(name string) string {
+	return filepath.Join(l.directory, LogDirectory, name+".log")
 }
 
 // issueCertificates gives each process its identity. A bridge or a gateway finds its own through the plan.
@@ -188,7 +209,7 @@ func (l *layout) issueCertificates() error {
 		identities := map[Role]security.Identity{
 			RoleOrchestrator: certs.Orchestrator, RoleSource: certs.GetNode(site.Name, site.Source), RoleTarget: certs.GetNode(site.Name, site.Target),
 		}
-		if identity, found := identities[spec.Role]; found {
+		if identity, found := identities[spec.Role]; found && spec.Etcd == nil {
 			spec.Arguments = append(spec.Arguments, "--identity", certs.GetDirectory(root, identity))
 		}
 	}

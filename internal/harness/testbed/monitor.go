@@ -12,6 +12,7 @@ import (
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/orchestrator"
+	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/plan/certs"
 )
@@ -32,8 +33,16 @@ type Monitor struct {
 	pollers sync.WaitGroup
 }
 
-// SiteMonitor holds the clients of one site's clusters and gateways.
-type SiteMonitor struct{ Source, Target, Gateways *cluster.Client }
+// SiteMonitor holds the clients of one site's clusters and gateways. They are nil for etcd clusters.
+type SiteMonitor struct {
+	Source, Target, Gateways *cluster.Client
+	pollers                  map[Role]poller
+}
+
+type poller interface{ GetView() cluster.View }
+
+// GetView returns the latest statuses of RoleSource, RoleTarget or RoleGateway, whatever the site's version.
+func (s SiteMonitor) GetView(role Role) cluster.View { return s.pollers[role].GetView() }
 
 // StartMonitor polls every node of migration until Close. credentials are an operator's, or nil for plaintext.
 func StartMonitor(migration *plan.Plan, credentials *security.Credentials) *Monitor {
@@ -46,8 +55,20 @@ func StartMonitor(migration *plan.Plan, credentials *security.Credentials) *Moni
 		return client
 	}
 	for _, site := range migration.Sites {
-		gateways := plan.Cluster{Version: codec.V1, Endpoints: site.ListGateways()}
-		m.Sites = append(m.Sites, SiteMonitor{Source: startClient(site.Source), Target: startClient(site.Target), Gateways: startClient(gateways)})
+		var s SiteMonitor
+		if site.IsEtcd() {
+			observer := orchestrator.NewObserver(site, dial)
+			m.pollers.Go(func() { observer.Run(ctx) })
+			s.pollers = map[Role]poller{
+				RoleSource: observer.GetCluster(core.RoleSource), RoleTarget: observer.GetCluster(core.RoleTarget),
+				RoleGateway: observer.GetCluster(core.RoleGateway),
+			}
+		} else {
+			s.Source, s.Target = startClient(site.Source), startClient(site.Target)
+			s.Gateways = startClient(plan.Cluster{Version: codec.V1, Endpoints: site.ListGateways()})
+			s.pollers = map[Role]poller{RoleSource: s.Source, RoleTarget: s.Target, RoleGateway: s.Gateways}
+		}
+		m.Sites = append(m.Sites, s)
 	}
 	return m
 }
@@ -84,12 +105,12 @@ func waitUntilReady(ctx context.Context, check func(context.Context) error) erro
 
 func (m *Monitor) checkSources(context.Context) error {
 	for index, site := range m.Sites {
-		for _, node := range site.Source.GetView().Nodes {
+		for _, node := range site.GetView(RoleSource).Nodes {
 			if err := checkNode(node); err != nil {
 				return err
 			}
 		}
-		for _, gateway := range site.Gateways.GetView().Nodes[:len(m.plan.Sites[index].Gateways)] {
+		for _, gateway := range site.GetView(RoleGateway).Nodes[:len(m.plan.Sites[index].Gateways)] {
 			if gateway.Status == nil || gateway.Err != nil {
 				return errors.Join(fmt.Errorf("gateway %s does not answer", gateway.Address), gateway.Err)
 			}
@@ -105,6 +126,9 @@ func ExpectAll(int, Role, int) bool { return true }
 // and bridge answers for which isExpected is true. index is its position in the plan's list.
 func (m *Monitor) CheckTargets(ctx context.Context, isExpected func(siteIndex int, role Role, index int) bool) error {
 	for siteIndex, site := range m.plan.Sites {
+		if site.IsEtcd() {
+			continue // Its target starts in the seed, and its bridges do not listen.
+		}
 		view := m.Sites[siteIndex].Target.GetView()
 		for index, node := range view.Nodes {
 			if err := checkNode(node); err != nil && isExpected(siteIndex, RoleTarget, index) {

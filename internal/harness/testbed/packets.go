@@ -61,10 +61,9 @@ func (c *PacketCounter) Count() (map[Role]float64, error) {
 	if len(dialed) > 0 {
 		owners := c.testbed.listDescriptorRoles()
 		for _, socket := range dialed {
-			role := owners[fmt.Sprintf("socket:[%d]", socket.Inode)]
-			// Only gateways also dial nodes, and they have too many descriptors to list.
-			if remote := roles[socket.Remote]; role == "" && (remote == RoleSource || remote == RoleTarget) &&
-				len(c.testbed.Plan.Sites[0].Gateways) > 0 {
+			role := owners[formatSocketDescriptor(socket.Inode)]
+			// The remaining dialers are the gateways, which have too many descriptors to list.
+			if remote := roles[socket.Remote]; role == "" && remote != RoleGateway && len(c.testbed.Plan.Sites[0].Gateways) > 0 {
 				role = RoleGateway
 			}
 			addSocket(socket, role)
@@ -74,26 +73,31 @@ func (c *PacketCounter) Count() (map[Role]float64, error) {
 	return maps.Clone(c.totals), err
 }
 
-// listDescriptorRoles maps the link target of each descriptor of the bridges, the orchestrators and this process to its role.
+// listDescriptorRoles maps the link target of each descriptor of this process, and of those with few, to its role.
 func (t *Testbed) listDescriptorRoles() map[string]Role {
 	owners := map[string]Role{}
 	addProcess := func(pid int, role Role) {
-		// An error means that the process has ended.
-		if process, err := procfs.NewProc(pid); err == nil {
-			targets, _ := process.FileDescriptorTargets()
-			for _, target := range targets {
-				owners[target] = role
-			}
+		for _, target := range listDescriptors(pid) {
+			owners[target] = role
 		}
 	}
 	addProcess(os.Getpid(), RoleHarness)
 	for _, process := range t.Processes {
-		process.mutex.Lock()
-		child := process.child
-		process.mutex.Unlock()
-		if child != nil && (process.Role == RoleBridge || process.Role == RoleOrchestrator) {
-			addProcess(child.command.Process.Pid, process.Role)
+		if process.Role == RoleBridge || process.Role == RoleOrchestrator || process.Etcd != nil {
+			addProcess(process.getPID(), process.Role)
 		}
 	}
 	return owners
 }
+
+// listDescriptors returns the link targets of a process's descriptors, or nil if it has ended.
+func listDescriptors(pid int) []string {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return nil
+	}
+	targets, _ := process.FileDescriptorTargets()
+	return targets
+}
+
+func formatSocketDescriptor(inode uint32) string { return fmt.Sprintf("socket:[%d]", inode) }

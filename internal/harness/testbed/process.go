@@ -23,6 +23,8 @@ type Process struct {
 	reportFailure func(error)
 	// cores is nil for all cores of this process.
 	cores *unix.CPUSet
+	// gate applies the network faults of an etcd member.
+	gate fault.Gate
 
 	mutex sync.Mutex
 	// child is nil while the process is down.
@@ -44,7 +46,11 @@ type networkFault struct {
 
 // start starts the child and gives it the faults that are active. The caller holds the mutex.
 func (p *Process) start() error {
-	child, err := StartChild(p.binary, append(slices.Clone(p.Arguments), "--supervised"), p.LogPath, p.readReports)
+	binary, arguments := p.binary, append(slices.Clone(p.Arguments), "--supervised")
+	if p.Etcd != nil {
+		binary, arguments = p.Etcd.Binary, p.Arguments
+	}
+	child, err := StartChild(binary, arguments, p.LogPath, p.readReports)
 	if err != nil {
 		return fmt.Errorf("start %s: %w", p.Name, err)
 	}
@@ -58,7 +64,7 @@ func (p *Process) start() error {
 		}
 		p.stop()
 		// A child that outlives the start of a kill is one that Stop has signalled.
-		if p.killCount == 0 || !child.command.ProcessState.Success() {
+		if p.killCount == 0 || !child.hasStoppedCleanly() {
 			p.reportFailure(child.DescribeExit(p.Name))
 		}
 	}()
@@ -118,6 +124,11 @@ func (p *Process) sendCommand(command fault.Command) {
 
 func (p *Process) sendNetworkFaults() {
 	all := p.network[fault.AllClasses]
+	if p.Etcd != nil {
+		p.gate.SetBlocked(all.partitionCount > 0)
+		p.gate.SetDelay(all.delay)
+		return
+	}
 	for _, class := range []fault.Class{fault.ClassClient, fault.ClassPeer, fault.ClassLink, fault.ClassControl} {
 		own := p.network[class]
 		p.sendCommand(fault.Command{Class: class, Partition: new(all.partitionCount+own.partitionCount > 0), Delay: new(all.delay + own.delay)})
@@ -140,6 +151,16 @@ func (p *Process) getUsageLocked() Usage {
 	return usage
 }
 
+// getPID returns 0 while the process is down.
+func (p *Process) getPID() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.child == nil {
+		return 0
+	}
+	return p.child.command.Process.Pid
+}
+
 // IsHealthy reports whether the process is running, and neither stopping, paused nor partitioned.
 func (p *Process) IsHealthy() bool {
 	p.mutex.Lock()
@@ -154,7 +175,7 @@ func (p *Process) IsTerminated() bool {
 	return p.terminated
 }
 
-// IsDeferred reports whether the process still waits for Testbed.StartDeferred.
+// IsDeferred reports whether the process still waits for Testbed.StartDeferred, or for its snapshot.
 func (p *Process) IsDeferred() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -233,7 +254,7 @@ func (processes Processes) Stop() (restart func()) {
 			if child := p.child; child != nil && p.pauseCount == 0 {
 				select {
 				case <-child.Exited():
-					if !child.command.ProcessState.Success() {
+					if !child.hasStoppedCleanly() {
 						p.reportFailure(child.DescribeExit(p.Name))
 					}
 				case <-time.After(shutdownTimeout):

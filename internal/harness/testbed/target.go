@@ -20,7 +20,8 @@ const electionTimeout = 2 * time.Second
 // The result is empty if all candidates have been terminated.
 func (t *Testbed) ResolveTarget(ctx context.Context, monitor *Monitor, target string, random *rand.Rand) Processes {
 	source, destination, orchestrators := t.Select(0, RoleSource), t.Select(0, RoleTarget), t.Select(0, RoleOrchestrator)
-	findSourceLeader, findTargetLeader := newLeaderFinder(monitor.Sites[0].Source), newLeaderFinder(monitor.Sites[0].Target)
+	site := monitor.Sites[0]
+	findSourceLeader, findTargetLeader := newLeaderFinder(site, RoleSource), newLeaderFinder(site, RoleTarget)
 	var selected Processes
 	switch target {
 	case scenario.TargetOldLeader:
@@ -43,7 +44,7 @@ func (t *Testbed) ResolveTarget(ctx context.Context, monitor *Monitor, target st
 	case scenario.TargetOrchestratorCluster:
 		selected = orchestrators
 	case scenario.TargetMirror:
-		selected = t.Select(0, RoleBridge).selectMirroringBridge(random, monitor.Sites[0].Source, monitor.Sites[0].Target)
+		selected = t.Select(0, RoleBridge).selectMirroringBridge(random, site.GetView(RoleSource), site.GetView(RoleTarget))
 	case scenario.TargetClusterLink:
 		selected = t.Select(0, RoleBridge)
 	case scenario.TargetOneGateway, scenario.TargetGatewayLink:
@@ -62,9 +63,9 @@ type leaderFinder func(context.Context) (int, error)
 
 var errNoLeader = errors.New("no leader")
 
-func newLeaderFinder(client *cluster.Client) leaderFinder {
+func newLeaderFinder(site SiteMonitor, role Role) leaderFinder {
 	return func(context.Context) (int, error) {
-		view := client.GetView()
+		view := site.GetView(role)
 		leader, found := view.GetLeader()
 		if !found {
 			return 0, errNoLeader
@@ -102,9 +103,9 @@ func (processes Processes) selectFollower(ctx context.Context, findLeader leader
 }
 
 // selectMirroringBridge picks the healthy bridge that a node reports as mirroring, or else any.
-func (processes Processes) selectMirroringBridge(random *rand.Rand, clusters ...*cluster.Client) Processes {
-	for _, client := range clusters {
-		for _, status := range client.GetView().GetFresh() {
+func (processes Processes) selectMirroringBridge(random *rand.Rand, views ...cluster.View) Processes {
+	for _, view := range views {
+		for _, status := range view.GetFresh() {
 			for _, bridge := range processes {
 				// A process is named after its site and its bridge.
 				if strings.HasSuffix(bridge.Name, "-"+status.MirroringBridge) && bridge.IsHealthy() {

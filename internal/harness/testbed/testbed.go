@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -28,6 +29,12 @@ type Config struct {
 	// GatewayCount is the number of dedicated gateways at each site. With 0, the bridges run gateways.
 	GatewayCount int
 	EtcdGroups   []plan.EtcdGroup
+	// Etcd, unless nil, replaces each cluster by three members of unmodified etcd, which needs gateways and has no groups.
+	// The target is started when a seed asks for it. Log, unless nil, gets a line for each such restore.
+	Etcd *EtcdPrograms
+	Log  func(format string, arguments ...any)
+	// ProxiesEtcd lets Partition and Delay work on etcd members, at the cost of a proxy in this process.
+	ProxiesEtcd bool
 	// Cores, unless nil, holds the only cores that the processes run on.
 	Cores *unix.CPUSet
 	// TLS issues certificates into CertsDirectory, and makes every process use them.
@@ -42,6 +49,10 @@ type Testbed struct {
 	// Processes lists the replicas of each cluster in the order of its endpoints in Plan.
 	Processes Processes
 	layout    *layout
+
+	// tasks holds the operator and the proxies, which stopTasks ends.
+	tasks     sync.WaitGroup
+	stopTasks context.CancelFunc
 }
 
 // Start starts all processes and initializes each source, without waiting for all of them to serve; see Monitor.WaitUntilReady.
@@ -68,13 +79,23 @@ func startProcesses(config Config, reportFailure func(error)) (*Testbed, error) 
 		return nil, err
 	}
 	t := &Testbed{Plan: &layout.plan, layout: layout}
+	ctx, cancel := context.WithCancel(context.Background())
+	t.stopTasks = cancel
 	for _, spec := range layout.specs {
 		process := &Process{
 			Spec: spec, binary: config.Binary, reportFailure: reportFailure, cores: config.Cores,
 			isDeferred: config.DefersTarget && spec.Role != RoleSource && spec.Role != RoleGateway,
 			network:    map[fault.Class]networkFault{}, armedPoints: map[string][]*Trigger{},
 		}
+		process.isDeferred = process.isDeferred || spec.awaitsSnapshot()
 		t.Processes = append(t.Processes, process)
+	}
+	if config.ProxiesEtcd {
+		if err := t.startEtcdProxies(ctx); err != nil {
+			return nil, errors.Join(err, t.Close())
+		}
+	}
+	for _, process := range t.Processes {
 		if process.isDeferred {
 			continue
 		}
@@ -85,13 +106,24 @@ func startProcesses(config Config, reportFailure func(error)) (*Testbed, error) 
 			return nil, errors.Join(err, t.Close())
 		}
 	}
+	if config.Etcd != nil {
+		o := operator{binary: config.Binary, directory: layout.directory, plan: t.Plan, replaceCluster: t.replaceCluster, log: config.Log}
+		if o.log == nil {
+			o.log = func(string, ...any) {}
+		}
+		t.tasks.Go(func() {
+			if err := o.run(ctx); err != nil {
+				reportFailure(err)
+			}
+		})
+	}
 	return t, nil
 }
 
 // StartDeferred starts the processes that Config.DefersTarget left out. One that a fault has killed starts when that fault ends.
 func (t *Testbed) StartDeferred() {
 	t.Processes.updateAll(func(p *Process) {
-		if p.isDeferred {
+		if p.isDeferred && !p.awaitsSnapshot() {
 			p.isDeferred = false
 			p.startUnlessDown()
 		}
@@ -123,6 +155,9 @@ func (t *Testbed) GetDebugAddress(name string) string { return t.layout.debugAdd
 
 // Close kills every process and removes their data. The logs stay.
 func (t *Testbed) Close() error {
+	// The operator must end first, because it starts processes.
+	t.stopTasks()
+	t.tasks.Wait()
 	t.Processes.Terminate()
 	t.layout.ports.releaseBlocks()
 	return os.RemoveAll(filepath.Join(t.layout.directory, DataDirectory))

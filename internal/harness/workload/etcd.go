@@ -51,9 +51,16 @@ func (a *actor) connectEtcd(_ context.Context, group string) error {
 		endpoints = slices.Concat(a.site.Source.Endpoints, a.site.ListGateways())
 	}
 	d := &etcdDriver{actor: a}
-	var err error
+	// Only a site of etcd clusters has these files. Its clients use standard TLS.
+	tlsConfig, err := a.site.Source.TLS.LoadClientConfig(a.site.GatewayTLS.CA)
+	if err != nil {
+		return err
+	}
+	if a.site.IsEtcd() {
+		dial = a.newDialer(group)
+	}
 	d.etcd, err = clientv3.New(clientv3.Config{
-		Endpoints: endpoints, Context: a.ctx, Logger: zap.NewNop(),
+		Endpoints: endpoints, TLS: tlsConfig, Context: a.ctx, Logger: zap.NewNop(),
 		DialOptions: []grpc.DialOption{grpc.WithContextDialer(dial), grpc.WithChainStreamInterceptor(a.traceKeepalives)},
 	})
 	if err != nil {
@@ -70,7 +77,20 @@ func (d *etcdDriver) getStatus() (client.Status, bool) { return client.Status{},
 
 // Do sends the operations that the workload uses. Every read is linearizable, because the client has no floor.
 func (d *etcdDriver) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
-	reply, err := repeatWhileShed(ctx, func() (clientv3.OpResponse, error) { return d.etcd.Do(ctx, convertToEtcdOp(request.Op)) })
+	return SendToEtcd(ctx, d.etcd, request)
+}
+
+// SendToEtcd sends one of the workload's operations, a compaction or a request for the revision.
+func SendToEtcd(ctx context.Context, etcd clientv3.KV, request *kv.Request) (*kv.Response, error) {
+	op := request.Op
+	switch {
+	case request.Compact != nil:
+		_, err := etcd.Compact(ctx, int64(request.Compact.Revision))
+		return &kv.Response{}, convertEtcdError(err)
+	case request.GetRevision != nil:
+		op = kv.Op{Range: &kv.RangeRequest{Keys: kv.SingleKey("/")}}
+	}
+	reply, err := repeatWhileShed(ctx, func() (clientv3.OpResponse, error) { return etcd.Do(ctx, convertToEtcdOp(op)) })
 	if err != nil {
 		return nil, convertEtcdError(err)
 	}

@@ -33,7 +33,11 @@ func ConnectHarness(ctx context.Context, load *scenario.Scenario, site plan.Site
 	a := newSiteRecorder(load, site, siteIndex, writer, credentials).newActor(ctx, "", &faultState{})
 	ctx, cancel := context.WithTimeout(ctx, harnessConnectTimeout)
 	defer cancel()
-	if err := a.connect(ctx, load.GroupNames[len(load.GroupNames)-1]); err != nil {
+	connect := a.connect
+	if site.IsEtcd() {
+		connect = a.connectEtcd
+	}
+	if err := connect(ctx, load.GroupNames[len(load.GroupNames)-1]); err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", site.Name, err)
 	}
 	return &Harness{actor: a}, nil
@@ -46,6 +50,11 @@ func (h *Harness) GetRevision(ctx context.Context) (kv.Revision, error) {
 		return 0, err
 	}
 	return response.Revision, nil
+}
+
+// Send sends a request that the history does not record.
+func (h *Harness) Send(ctx context.Context, request *kv.Request) (*kv.Response, error) {
+	return h.actor.driver.Do(ctx, request)
 }
 
 // CheckEmpty returns the current revision, or an error if a keyspace holds a key.

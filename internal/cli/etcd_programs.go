@@ -1,0 +1,32 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zorvanne/cutover/internal/harness/testbed"
+)
+
+const (
+	sourceEtcdFlag = "source-etcd"
+	targetEtcdFlag = "target-etcd"
+	etcdutlFlag    = "etcdutl"
+)
+
+func addEtcdProgramFlags(command *cobra.Command, programs *testbed.EtcdPrograms) {
+	flags := command.Flags()
+	flags.StringVar(&programs.Source, sourceEtcdFlag, "etcd", "the source's etcd `program`")
+	flags.StringVar(&programs.Target, targetEtcdFlag, "etcd", "the target's etcd `program`")
+	flags.StringVar(&programs.Etcdutl, etcdutlFlag, "etcdutl", "the etcdutl `program` of the target's version")
+}
+
+// checkEtcdProgramFlags refuses those flags if command starts no etcd, for which it would need requirement.
+func checkEtcdProgramFlags(command *cobra.Command, startsEtcd bool, requirement string) error {
+	for _, name := range []string{sourceEtcdFlag, targetEtcdFlag, etcdutlFlag} {
+		if command.Flags().Changed(name) && !startsEtcd {
+			return fmt.Errorf("--%s needs %s", name, requirement)
+		}
+	}
+	return nil
+}

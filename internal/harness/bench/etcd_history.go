@@ -1,0 +1,101 @@
+package bench
+
+import (
+	"fmt"
+	"hash/maphash"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/kv"
+)
+
+const cursorKey = protocol.ReservedStart + "cursor"
+
+var eventSeed = maphash.MakeSeed()
+
+// etcdHistory holds the revisions that a direct watch saw on one etcd cluster, between two restores.
+type etcdHistory struct {
+	clusterID uint64
+	// revisions is in order. It has a gap where a compaction overtook the watch.
+	revisions []etcdRevision
+}
+
+type etcdRevision struct {
+	number kv.Revision
+	// digest covers the events of clients' keys in their order, and is 0 if there are none.
+	digest uint64
+	// isReplayed is true if the revision puts the mirror's cursor.
+	isReplayed bool
+}
+
+func (h *etcdHistory) addEvent(event *mvccpb.Event) {
+	pair := event.Kv
+	if h.getLast() != kv.Revision(pair.ModRevision) {
+		h.revisions = append(h.revisions, etcdRevision{number: kv.Revision(pair.ModRevision)})
+	}
+	revision := &h.revisions[len(h.revisions)-1]
+	if protocol.IsReserved(pair.Key) {
+		revision.isReplayed = revision.isReplayed || string(pair.Key) == cursorKey && event.Type == mvccpb.PUT
+		return
+	}
+	revision.digest = 1 | maphash.Comparable(eventSeed, [...]uint64{
+		revision.digest, uint64(event.Type), maphash.Bytes(eventSeed, pair.Key), maphash.Bytes(eventSeed, pair.Value),
+		uint64(pair.CreateRevision), uint64(pair.Version), uint64(pair.Lease),
+	})
+}
+
+// getLast returns 0 for an empty history.
+func (h *etcdHistory) getLast() kv.Revision {
+	if len(h.revisions) == 0 {
+		return 0
+	}
+	return h.revisions[len(h.revisions)-1].number
+}
+
+// compareEtcdHistories returns how many revisions are equal in source and target, up to the first that differs.
+// That is an error, unless mayFork is set and neither cluster replayed it: after a takeover, the former primary keeps
+// what it never released. The checker then judges whether a client saw any of that.
+func compareEtcdHistories(source, target *etcdHistory, mayFork bool) (equalCount int64, err error) {
+	remaining := target.revisions
+	for _, first := range source.revisions {
+		for len(remaining) > 0 && remaining[0].number < first.number {
+			remaining = remaining[1:]
+		}
+		if len(remaining) == 0 || remaining[0].number != first.number {
+			continue
+		}
+		second := remaining[0]
+		switch {
+		case first.digest == second.digest:
+			equalCount++
+		case mayFork && !first.isReplayed && !second.isReplayed:
+			return equalCount, nil
+		default:
+			return equalCount, fmt.Errorf("revision %d has different events in the source and the target", first.number)
+		}
+	}
+	return equalCount, nil
+}
+
+// listReservedRevisions returns the ranges of the revisions without an event of a client's key.
+func listReservedRevisions(histories []*etcdHistory) (ranges [][2]kv.Revision) {
+	var numbers []kv.Revision
+	for _, history := range histories {
+		for _, revision := range history.revisions {
+			if revision.digest == 0 {
+				numbers = append(numbers, revision.number)
+			}
+		}
+	}
+	slices.Sort(numbers)
+	for _, number := range numbers {
+		if last := len(ranges) - 1; last >= 0 && number <= ranges[last][1]+1 {
+			ranges[last][1] = number
+		} else {
+			ranges = append(ranges, [2]kv.Revision{number, number})
+		}
+	}
+	return ranges
+}
