@@ -136,11 +136,28 @@ func TestEveryFieldEndToEnd(t *testing.T) {
 }
 
 func TestStockEtcdClientsEndToEnd(t *testing.T) {
+	t.Parallel()
 	report := runBench(t, 0, writeScenario(t, `    client: etcd
     leases: [{keyspace: state, lease_count: 4, ttl_s: 30}]
 `+migrationSteps))
 	if group := report.Groups[0]; group.WriteCount == 0 || group.ReadCount == 0 || group.WatchEventCount == 0 {
 		t.Errorf("the group had no load: %+v", group)
+	}
+}
+
+func TestGatewaysCarryLibraryAndStockGroups(t *testing.T) {
+	t.Parallel()
+	report := runBench(t, 0, writeScenario(t, `  stock:
+    client: etcd
+    client_count: 4
+    operations: [{type: put, keyspace: state, rate_per_s: 100}]
+`+migrationSteps), "--gateways", "2", "--tls")
+	// Each of the 300 requests a second takes at least two segments on each side of a gateway.
+	if usage := report.Roles["gateway"]; usage.ProcessCount != 2 || usage.LoadCPUSeconds <= 0 || report.Steps[0].PacketsPerS["gateway"] < 600 {
+		t.Errorf("the gateways have usage %+v, and the packets a second are %v", usage, report.Steps[0].PacketsPerS)
+	}
+	if _, hasOwnRoute := report.ShedRequestCount["stock"]; !hasOwnRoute {
+		t.Errorf("the routed groups are %v, expected one named stock", report.ShedRequestCount)
 	}
 }
 
@@ -251,5 +268,8 @@ func TestRemoteGeneratorsOnABackgroundTopology(t *testing.T) {
 func TestDemoScenarioIsValid(t *testing.T) {
 	if demo, err := bench.LoadDemo(); err != nil || len(demo.GroupNames) != 4 {
 		t.Errorf("LoadDemo returned %+v, %v", demo, err)
+	}
+	if demo, err := bench.LoadEtcdDemo(); err != nil || !demo.IsStockEtcd {
+		t.Errorf("LoadEtcdDemo returned %+v, %v", demo, err)
 	}
 }

@@ -23,7 +23,7 @@ func (r *run) recordTimeline(ctx context.Context, s *site) {
 	for now := r.manifest.LoadStart; ctx.Err() == nil; now = time.Now() {
 		var observation core.Observation
 		for role, member := range s.listClusters() {
-			for _, node := range member.client.GetView().Nodes {
+			for _, node := range member.getView().Nodes {
 				observation[role] = append(observation[role], core.NodeView(node))
 			}
 		}

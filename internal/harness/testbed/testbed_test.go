@@ -60,15 +60,6 @@ func startMockTestbed(t *testing.T) (*Testbed, <-chan error) {
 	return bed, failures
 }
 
-func (p *Process) getPID() int {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.child == nil {
-		return 0
-	}
-	return p.child.command.Process.Pid
-}
-
 // waitForState waits until the process's state is one of states. A process that does not exist has state X.
 func waitForState(t *testing.T, pid int, states string) {
 	t.Helper()
@@ -127,6 +118,17 @@ func TestOverlappingFaultsEndWithTheLastOne(t *testing.T) {
 	}
 	if usage := target[0].GetUsage(); usage.PeakMemoryBytes == 0 {
 		t.Errorf("usage = %+v after two runs", usage)
+	}
+}
+
+func TestStoppedProcessRestartsWithoutAFailure(t *testing.T) {
+	bed, _ := startMockTestbed(t)
+	target := bed.Select(0, RoleBridge)[:1]
+	firstPID := target[0].getPID()
+	restart := target.Stop()
+	waitForState(t, firstPID, "X")
+	if restart(); target[0].getPID() == 0 || !target[0].IsHealthy() {
+		t.Error("the process did not restart")
 	}
 }
 

@@ -1,0 +1,48 @@
+package bench
+
+import (
+	"slices"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// newEtcdHistory puts the keys of each element of revisions in one revision, from first on.
+func newEtcdHistory(first int64, revisions ...[]string) *etcdHistory {
+	history := &etcdHistory{}
+	for index, keys := range revisions {
+		for _, key := range keys {
+			history.addEvent(&mvccpb.Event{Kv: &mvccpb.KeyValue{Key: []byte(key), ModRevision: first + int64(index)}})
+		}
+	}
+	return history
+}
+
+func TestEtcdHistoriesAreComparedWithoutReservedKeys(t *testing.T) {
+	const anchor = protocol.ReservedStart + "lease"
+	source := newEtcdHistory(2, []string{"a"}, []string{anchor}, []string{"b", "c"}, []string{"d"})
+	for name, test := range map[string]struct {
+		revisions        [][]string
+		mayFork, isEqual bool
+		expectedCount    int64
+	}{
+		"equal":                {[][]string{{cursorKey}, {"b", "c", cursorKey}}, false, true, 2},
+		"dropped event":        {[][]string{{cursorKey}, {"b", cursorKey}}, true, false, 1},
+		"reordered events":     {[][]string{{cursorKey}, {"c", "b", cursorKey}}, true, false, 1},
+		"fork without a fault": {[][]string{{cursorKey}, {"x"}}, false, false, 1},
+		"fork after a fault":   {[][]string{{cursorKey}, {"x"}, {"y", cursorKey}}, true, true, 1},
+	} {
+		count, err := compareEtcdHistories(source, newEtcdHistory(3, test.revisions...), test.mayFork)
+		if count != test.expectedCount || (err == nil) != test.isEqual {
+			t.Errorf("%s: got %d equal revisions and error %v, expected %d", name, count, err, test.expectedCount)
+		}
+	}
+	target := newEtcdHistory(6, []string{anchor}, []string{cursorKey}, []string{"e", cursorKey})
+	actual, expected := listReservedRevisions([]*etcdHistory{target, source, source}), [][2]kv.Revision{{3, 3}, {6, 7}}
+	if !slices.Equal(actual, expected) {
+		t.Errorf("the reserved revisions are %v, expected %v", actual, expected)
+	}
+}
