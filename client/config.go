@@ -54,6 +54,8 @@ type Config struct {
 	Logger *slog.Logger
 	// IsForwarder is set only by a node that forwards its clients to the gateways.
 	IsForwarder bool
+	// IsPool is set only by a gateway or a node, for a client that carries its stock etcd clients.
+	IsPool bool
 }
 
 func (c *Config) validate() error {

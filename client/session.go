@@ -176,6 +176,7 @@ func (c *Client) startSession(action route.Action) {
 	s.renewalsRerouted = make(chan struct{})
 	c.sessions = append(c.sessions, s)
 	hello := kv.Hello{Client: c.id, Group: c.config.Group, Unmanaged: c.config.IsForwarder, IdleInterval: route.IdleInterval}
+	hello.IsPool = c.config.IsPool
 	if c.config.followsTopology() {
 		hello.Topology = c.router.GetTopologyCursor()
 	}

@@ -96,7 +96,7 @@ func (c *Client) Watch(ctx context.Context, keys kv.KeyRange, options WatchOptio
 		return nil, ErrClosed
 	}
 	// A node does not count a paused watch, so it would accept this one and end that one when it resumes.
-	if len(c.watches) >= kv.MaxWatchesPerClient && c.config.Group != kv.GatewayGroup {
+	if len(c.watches) >= kv.MaxWatchesPerClient && !c.config.IsPool {
 		w.err = kv.NewError(kv.CodeLimitExceeded, "client has %d watches; the limit is %d", len(c.watches), kv.MaxWatchesPerClient)
 		c.goroutines.Go(func() { notifyWatches([]*Watch{w}) })
 		return w, nil
@@ -109,7 +109,7 @@ func (c *Client) Watch(ctx context.Context, keys kv.KeyRange, options WatchOptio
 // isStockWatch reports whether c is a gateway's, and a v1 node would accept keys from an etcd client: only the gRPC message bounds them.
 func (c *Client) isStockWatch(keys kv.KeyRange) bool {
 	const maxMessageBytes = 2 << 20
-	return c.config.Group == kv.GatewayGroup && len(keys.Key) > 0 && len(keys.Key)+len(keys.End) <= maxMessageBytes
+	return c.config.IsPool && len(keys.Key) > 0 && len(keys.Key)+len(keys.End) <= maxMessageBytes
 }
 
 // RequestProgress makes the cursors of idle watches advance after one round trip,

@@ -41,16 +41,16 @@ type Session interface {
 // It also orders the clients of a group for a paced move.
 type ClientID uint64
 
-// GatewayGroup is the group of the gateways' own connections. Its route also
-// tells the source's nodes to forward the watches of their etcd clients.
+// GatewayGroup is the group of the stock etcd clients that no EtcdGroup names, and of the gateways' connections
+// for them. The route of such a group also tells the source's nodes to forward its watches.
 const GatewayGroup = "etcd-gateway"
 
 // Hello opens a session.
 type Hello struct {
 	Client ClientID `field:"1"`
 	Group  string   `field:"2"`
-	// Unmanaged marks a stock etcd client, which has no group and follows no assignment.
-	// With GatewayGroup it marks a node that forwards such clients to a gateway.
+	// Unmanaged marks a stock etcd client, which follows no assignment. Its Group is empty instead of GatewayGroup.
+	// With IsPool it marks a node that forwards such clients to a gateway.
 	Unmanaged bool `field:"3"`
 	// Address is the client's network address. The server sets it, unless a gateway has.
 	Address string `field:"4"`
@@ -66,7 +66,12 @@ type Hello struct {
 	IsMonitor bool `field:"48"`
 	// Topology asks for each Update.Topology that the client lacks.
 	Topology TopologyCursor `field:"6"`
+	// IsPool marks a session that carries a server's stock etcd clients. Use IsPoolSession, because v0.2.0 omits it.
+	IsPool bool `field:"7"`
 }
+
+// IsPoolSession reports whether the session carries a server's stock etcd clients.
+func (h *Hello) IsPoolSession() bool { return h.IsPool || h.Group == GatewayGroup }
 
 // GetIdleInterval returns the heartbeat interval while the session is not active.
 func (h *Hello) GetIdleInterval() time.Duration {

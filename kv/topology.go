@@ -12,6 +12,8 @@ type Topology struct {
 	Clusters []ClusterTopology `field:"3" json:"clusters"`
 	// Keyspace is 0 if it is unknown, as in a plan without a pin.
 	Keyspace KeyspaceID `field:"4" json:"keyspace,omitempty"`
+	// EtcdGroups is for nodes and gateways. A session does not carry it.
+	EtcdGroups []EtcdGroup `field:"5" json:"etcd_groups,omitempty"`
 }
 
 // ClusterTopology lists the nodes of one cluster.
@@ -35,6 +37,7 @@ type Server struct {
 // HasSameServers reports whether t and other differ at most in Version.
 func (t *Topology) HasSameServers(other *Topology) bool {
 	return t.Keyspace == other.Keyspace && slices.Equal(t.Gateways, other.Gateways) &&
+		AreEtcdGroupsEqual(t.EtcdGroups, other.EtcdGroups) &&
 		slices.EqualFunc(t.Clusters, other.Clusters, func(a, b ClusterTopology) bool {
 			return a.Name == b.Name && a.Protocol == b.Protocol && slices.Equal(a.Nodes, b.Nodes)
 		})
@@ -77,5 +80,7 @@ func (c *TopologyCursor) Advance(current *Topology) *Topology {
 		return nil
 	}
 	c.NextVersion = current.Version + 1
-	return new(*current)
+	sent := *current
+	sent.EtcdGroups = nil
+	return &sent
 }

@@ -67,7 +67,9 @@ func (f *v1Frontend) extendBackend(backend *wireserver.Backend) []func(context.C
 		f.service.FillStatus(status)
 		return status
 	}
-	health := etcdconn.Health{Service: f.service, IsServing: f.service.IsServing, GetUnusableReason: f.getUnusableReason}
+	health := etcdconn.Health{
+		Service: f.service, IsServing: f.service.IsServing, GetUnusableReason: f.getUnusableReason, GetRules: f.service.GetRules,
+	}
 	return []func(context.Context) error{f.service.Run, func(ctx context.Context) error {
 		f.etcdClients.Run(ctx, health)
 		return nil

@@ -264,7 +264,7 @@ func writeGroupTable(table io.Writer, site core.SiteStatus) {
 func writeEtcdHostTable(table io.Writer, hosts []core.EtcdHost) {
 	const maxRowCount = 20
 	if len(hosts) > 0 {
-		fmt.Fprintln(table, "\n  ETCD CLIENTS OF\tLIBRARY\tON SOURCE\tON GATEWAYS")
+		fmt.Fprintln(table, "\n  ETCD CLIENTS OF\tLIBRARY\tON SOURCE\tON GATEWAYS\tGROUP")
 	}
 	hosts = slices.SortedStableFunc(slices.Values(hosts), func(a, b core.EtcdHost) int { return cmp.Compare(b.SourceCount, a.SourceCount) })
 	if len(hosts) > maxRowCount {
@@ -276,6 +276,6 @@ func writeEtcdHostTable(table io.Writer, hosts []core.EtcdHost) {
 		hosts = append(hosts[:maxRowCount], others)
 	}
 	for _, host := range hosts {
-		printLine(table, "  %s\t%s\t%d\t%d", host.Host, host.Library, host.SourceCount, host.GatewayCount)
+		printLine(table, "  %s\t%s\t%d\t%d\t%s", host.Host, host.Library, host.SourceCount, host.GatewayCount, host.Group)
 	}
 }

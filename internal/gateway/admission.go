@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/zorvanne/cutover/internal/flow/admission"
@@ -28,7 +29,7 @@ func (s admittedService) Do(ctx context.Context, request *kv.Request) (*kv.Respo
 	if request.IsWrite() {
 		class = admission.Write
 	}
-	permit, err := s.queue.Acquire(ctx, kv.GatewayGroup, class, request.GetSize())
+	permit, err := s.queue.Acquire(ctx, cmp.Or(request.Group, kv.GatewayGroup), class, request.GetSize())
 	if err != nil {
 		return nil, err
 	}

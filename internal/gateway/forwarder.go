@@ -20,7 +20,7 @@ var placeholderEndpoints = []string{"gateway:1", "gateway:2", "gateway:3"}
 
 // ConnectForwarder is Connect for a node, whose pool connects to the gateways that listGateways returns at each dial.
 func ConnectForwarder(ctx context.Context, listGateways func() []string, dial network.DialFunc, logger *slog.Logger) (*Service, error) {
-	return connectPool(ctx, func() client.Config {
+	return connectService(ctx, func() client.Config {
 		return client.Config{
 			Clusters: []client.Cluster{{Protocol: codec.V1.String(), Endpoints: placeholderEndpoints}},
 			Dial:     newRotatingDialer(listGateways, dial), Logger: logger, IsForwarder: true,

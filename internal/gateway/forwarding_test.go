@@ -30,7 +30,7 @@ func (s *site) connectLibrary(clusters ...client.Cluster) *client.Client {
 	s.tb.Helper()
 	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
 	defer cancel()
-	library, err := client.New(ctx, client.Config{Clusters: clusters, Group: "native"})
+	library, err := client.New(ctx, client.Config{Clusters: clusters, Group: "native", DisableDiscovery: true})
 	testsupport.RequireNoError(s.tb, err)
 	s.tb.Cleanup(library.Close)
 	return library
@@ -87,7 +87,7 @@ func TestRetiredNodesServeClientsThatWereOffline(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		const expected = "[{127.0.0.1 cutover 1 0} {127.0.0.2 clientv3 1 0}]"
+		const expected = "[{127.0.0.1 cutover 1 0 } {127.0.0.2 clientv3 1 0 }]"
 		if hosts, cluster := fmt.Sprint(status.Sites[0].EtcdHosts), both.GetStatus().Cluster; hosts != expected || cluster != s.Target.Name {
 			return fmt.Errorf("the hosts are %s and the client of both is on %s, expected %s and the target", hosts, cluster, expected)
 		}

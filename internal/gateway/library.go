@@ -47,7 +47,7 @@ func (c *sessionCounts) addSessions(hello *kv.Hello, delta int) {
 	c.total += delta
 	key := replication.HostClients{Library: libraryName}
 	if hello.Unmanaged {
-		if hello.Group != kv.GatewayGroup {
+		if !hello.IsPoolSession() {
 			return
 		}
 		key.Library = forwarderName

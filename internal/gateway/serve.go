@@ -78,6 +78,8 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	updateSiteState := func() { siteState.Store(findSiteState(service.GetKeyspace(), source.GetView(), target.GetView())) }
 	updateSiteState()
 	service.SetSite(kv.GatewayGroup, siteState.Load)
+	updateGroups := func() { service.followGroups(ctx, site.EtcdGroups, config.Logger) }
+	updateGroups()
 	admitted := NewAdmittedService(service, queue)
 	var sourceURLs []string
 	// Only v1 nodes serve etcd's API.
@@ -92,7 +94,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 			return cluster.WriteBackup(ctx, output, source, target)
 		},
 		IsRetired: func(siteURL string) bool {
-			return slices.Contains(sourceURLs, siteURL) && mayBeRetired(site, target.GetView(), service.pool[0].GetStatus())
+			return slices.Contains(sourceURLs, siteURL) && mayBeRetired(site, target.GetView(), service.defaultPool.clients[0].GetStatus())
 		},
 		GetName: func(siteURL string) string {
 			for _, known := range ListMembers(site, source.GetView()) {
@@ -121,7 +123,9 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	}
 	tasks.Go(func() { queue.Run(serveContext) })
 	tasks.Go(func() { wakeup.RunEvery(serveContext, siteStateInterval, updateSiteState) })
-	tasks.Go(func() { etcdClients.Run(serveContext, etcdconn.Health{Service: service, IsServing: service.IsServing}) })
+	tasks.Go(func() { wakeup.RunEvery(serveContext, siteStateInterval, updateGroups) })
+	health := etcdconn.Health{Service: service, IsServing: service.IsServing, GetRules: service.GetRules}
+	tasks.Go(func() { etcdClients.Run(serveContext, health) })
 	return wireserver.Serve(serveContext, codec.V1, clientListener, wireserver.Backend{
 		Service:      admitted,
 		RegisterGRPC: func(server grpc.ServiceRegistrar) { etcdapi.Register(server, admitted, member) },
@@ -129,8 +133,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		EtcdClients:  etcdClients,
 		Logger:       config.Logger,
 		Status: func(*replication.StatusRequest) *replication.Status {
-			load := queue.GetLoad(kv.GatewayGroup)
-			status := &replication.Status{Node: config.Own.Name, Groups: []replication.GroupClients{{Group: kv.GatewayGroup, ShedCount: load.ShedCount, QueueDelay: load.QueueDelay}}}
+			status := &replication.Status{Node: config.Own.Name, Groups: service.listGroupLoads(queue)}
 			status.Serving = service.IsServing()
 			status.ReachesOnlyTarget = len(source.GetView().GetFresh()) == 0 && len(target.GetView().GetFresh()) > 0
 			status.Site, status.LibraryHosts = siteState.Load(), service.ListLibraryHosts()

@@ -22,15 +22,17 @@ var totalWeight atomic.Int64
 
 var errSessionClosed = kv.NewError(kv.CodeUnavailable, "the session is closed")
 
-// session implements kv.Session with one library watch for each of its own. It suspends a watch
+// session implements kv.Session with a feed for each watch. It suspends a watch
 // whose events have no room, so a slow session delays no other on the same library client.
 //
 // It lists each watch in CaughtUp at once, and Progress is the lowest cursor of them all.
 type session struct {
 	service *Service
 	hello   kv.Hello
-	library *client.Client
-	buffer  *budget.Buffer
+	pool    *pool
+	// clientIndex selects the library client of pool that opens new feeds.
+	clientIndex int
+	buffer      *budget.Buffer
 	// ready wakes Receive.
 	ready chan struct{}
 	// heartbeat and notice belong to Receive.
@@ -40,6 +42,8 @@ type session struct {
 	mutex   sync.Mutex
 	closed  bool
 	watches map[kv.WatchID]*sessionWatch
+	// feedCounts counts the subscriptions by the library client of their feeds.
+	feedCounts [poolSize]int
 	// suspended holds the watches whose events had no room.
 	// resumed holds the watches that have left suspended and have not had their events again.
 	suspended, resumed list.List
@@ -49,22 +53,31 @@ type session struct {
 	progressDue  bool
 }
 
-func newSession(service *Service, library *client.Client, hello kv.Hello) *session {
+func newSession(service *Service, p *pool, hello kv.Hello) *session {
 	return &session{
-		service: service, library: library, hello: hello,
+		service: service, pool: p, clientIndex: int(p.sessionCount.Add(1) % poolSize), hello: hello,
 		ready: make(chan struct{}, 1), heartbeat: time.NewTimer(0), watches: map[kv.WatchID]*sessionWatch{},
 	}
 }
 
 // getMaxWatchCount has no limit of its own for a node, which applies one to each of its clients.
 func (s *session) getMaxWatchCount() int {
-	if s.hello.Group == kv.GatewayGroup {
+	if s.hello.IsPoolSession() {
 		return maxTotalWeight
 	}
 	return watch.MaxWatchesPerStream
 }
 
 func (s *session) wakeReceiver() { wakeup.SendSignal(s.ready) }
+
+// iterateLibraries yields the library clients that the session depends on. It needs s.mutex.
+func (s *session) iterateLibraries(yield func(*client.Client) bool) {
+	for index, library := range s.pool.clients {
+		if (index == s.clientIndex || s.feedCounts[index] > 0) && !yield(library) {
+			return
+		}
+	}
+}
 
 // SetAccount implements budget.Session.
 func (s *session) SetAccount(account *budget.Account) { s.buffer = account.NewBuffer(s.wakeReceiver) }
@@ -105,7 +118,9 @@ func (s *session) Send(message *kv.SessionMessage) error {
 		s.addWatch(request)
 	}
 	if message.RequestProgress {
-		s.library.RequestProgress()
+		for library := range s.iterateLibraries {
+			library.RequestProgress()
+		}
 		s.progressDue = true
 	}
 	s.wakeReceiver()
@@ -149,7 +164,11 @@ func (s *session) pollUpdate(heartbeatDue bool) (*kv.Update, error) {
 		}
 		return &update, nil
 	}
-	status := s.library.GetStatus()
+	own := s.pool.clients[s.clientIndex]
+	status := own.GetStatus()
+	for library := range s.iterateLibraries {
+		status.Serving = status.Serving && (library == own || library.GetStatus().Serving)
+	}
 	if notice := s.service.getNotice(&s.hello, status.Serving, status.Keyspace); s.notice == nil || notice != *s.notice {
 		s.notice, update.Notice = &notice, &notice
 	}
@@ -157,7 +176,7 @@ func (s *session) pollUpdate(heartbeatDue bool) (*kv.Update, error) {
 		update.Topology = s.hello.Topology.Advance(&site.Topology)
 	}
 	// The floor bounds the cursor of a watch that starts at a future revision.
-	update.Progress = s.library.GetFloor()
+	update.Progress = own.GetFloor()
 	for _, w := range s.watches {
 		update.Progress = min(update.Progress, w.getCursor())
 	}
@@ -170,6 +189,7 @@ func (s *session) Close() {
 	defer s.mutex.Unlock()
 	if !s.closed {
 		s.service.counts.addSessions(&s.hello, -1)
+		s.pool.users.Add(-1)
 	}
 	for _, w := range s.watches {
 		s.removeWatch(w)

@@ -41,10 +41,11 @@ type site struct {
 	startedAt    time.Time
 }
 
-func startSite(tb testing.TB) *site {
+func startSite(tb testing.TB, etcdGroups ...plan.EtcdGroup) *site {
 	testsupport.SkipIfShort(tb)
 	stalls, startedAt := testsupport.StartStallMeter(tb), time.Now()
 	config := testbed.Config{Binary: os.Args[0], Directory: tb.TempDir(), SiteCount: 1, Groups: []string{"native"}}
+	config.EtcdGroups = etcdGroups
 	bed, err := testbed.Start(config, func(err error) { tb.Errorf("a process failed: %v", err) })
 	testsupport.RequireNoError(tb, err)
 	tb.Cleanup(func() { bed.Close() })

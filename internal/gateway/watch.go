@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"container/list"
-	"context"
 	"slices"
 
 	"github.com/zorvanne/cutover/client"
@@ -24,7 +23,9 @@ type sessionWatch struct {
 	// request says where the next library watch starts.
 	request kv.WatchRequest
 	// source is nil while the watch is in session.suspended.
-	source *client.Watch
+	source *subscription
+	// cursor is a revision through which the watch has had every event.
+	cursor kv.Revision
 	// droppedBytes is the size of the events that had no room, until they arrive.
 	droppedBytes int
 	list         *list.List
@@ -33,14 +34,13 @@ type sessionWatch struct {
 
 // getCursor returns 0 if the cursor may be uncertain, because a stock client could not resume after it.
 func (w *sessionWatch) getCursor() kv.Revision {
-	cursor := w.request.StartRevision - 1
 	if w.source != nil {
-		cursor = w.source.GetCursor()
+		w.cursor = max(w.cursor, w.source.feed.getCursor())
 	}
-	if cursor < w.request.GapEnd {
+	if w.cursor < w.request.GapEnd {
 		return 0
 	}
-	return cursor
+	return w.cursor
 }
 
 // limitRevisionBytes lowers size to the client's own kv.WatchRequest.MaxRevisionBytes.
@@ -67,7 +67,7 @@ func (w *sessionWatch) moveTo(destination *list.List) {
 
 func (w *sessionWatch) closeSource() {
 	if w.source != nil {
-		w.source.Close()
+		w.source.setFeed(nil)
 		w.source = nil
 	}
 }
@@ -82,7 +82,7 @@ func (s *session) addWatch(request kv.WatchRequest) {
 		return
 	}
 	request.StartRevision = max(request.StartRevision, 1)
-	w := &sessionWatch{request: request}
+	w := &sessionWatch{request: request, cursor: request.StartRevision - 1}
 	s.watches[request.ID] = w
 	totalWeight.Add(int64(watch.GetWeight(request.Keys)))
 	if s.openSource(w); w.source != nil {
@@ -104,60 +104,38 @@ func (s *session) endWatch(w *sessionWatch, cause error) {
 
 func (s *session) openSource(w *sessionWatch) {
 	var err error
-	// With a start revision, Watch does not block and does not use its context.
-	w.source, err = s.library.Watch(context.Background(), w.request.Keys, client.WatchOptions{
+	w.source, err = s.openFeed(w, client.WatchOptions{
 		StartRevision: w.request.StartRevision, Resume: w.request.Resume, GapEnd: w.request.GapEnd,
 		WithPrevious: w.request.WithPrevious, SkipPuts: w.request.SkipPuts, SkipDeletes: w.request.SkipDeletes,
 		MaxRevisionBytes: w.limitRevisionBytes(int64(max(maxPendingBytes, w.droppedBytes))),
-		OnReady: func(source *client.Watch) {
-			s.mutex.Lock()
-			for hasMore := true; hasMore && w.source == source; {
-				hasMore = s.pollSource(w)
-			}
-			s.mutex.Unlock()
-			s.wakeReceiver()
-		},
 	})
 	if err != nil {
 		s.endWatch(w, err)
 	}
 }
 
-// pollSource takes the events or the end of w's library watch, and reports whether there was either.
-// Events that stayed in the library's buffer would count in no budget.
-func (s *session) pollSource(w *sessionWatch) bool {
-	batch, err := w.source.PollBatch()
-	switch {
-	case len(batch.Events) > 0:
-		w.request.GapEnd = batch.GapEnd
-		s.queueEvents(w, batch.Events)
-	case err == nil:
-		return false
-	case kv.ConvertError(err).Code == kv.CodeReplyTooLarge && w.acceptsRevision(kv.ConvertError(err).RevisionBytes):
+// handleFeedError applies the end of w's feed, which has delivered every event through cursor.
+func (s *session) handleFeedError(w *sessionWatch, cursor kv.Revision, cause error) {
+	if converted := kv.ConvertError(cause); converted.Code == kv.CodeReplyTooLarge && w.acceptsRevision(converted.RevisionBytes) {
 		w.request.Resume = true
-		s.suspendWatch(w, w.source.GetCursor()+1, int(kv.ConvertError(err).RevisionBytes))
-	default:
-		s.endWatch(w, err)
+		s.suspendWatch(w, cursor+1, int(converted.RevisionBytes))
+		return
 	}
-	return true
+	s.endWatch(w, cause)
 }
 
-func (s *session) queueEvents(w *sessionWatch, events []kv.Event) {
-	size := 0
-	for index := range events {
-		size += events[index].GetSize()
-	}
-	w.request.Resume = true
+// queueEvents does not modify the events of batch, whose sizes add up to size.
+func (s *session) queueEvents(w *sessionWatch, batch kv.WatchEvents, size int) {
+	events := batch.Events
+	w.request.Resume, w.request.GapEnd = true, batch.GapEnd
 	if s.pendingBytes >= maxPendingBytes || !s.buffer.TryAdd(size) {
 		s.suspendWatch(w, events[0].KV.ModRevision, size)
 		return
 	}
-	if size < maxClonedBytes {
-		events = cloneEvents(events, size)
-	}
+	w.cursor = events[len(events)-1].KV.ModRevision
 	if w.droppedBytes > maxPendingBytes {
 		// The next library watch has the usual MaxRevisionBytes again.
-		s.suspendWatch(w, events[len(events)-1].KV.ModRevision+1, 0)
+		s.suspendWatch(w, w.cursor+1, 0)
 	} else {
 		w.moveTo(nil)
 	}
@@ -171,7 +149,7 @@ func (s *session) queueEvents(w *sessionWatch, events []kv.Event) {
 func (s *session) suspendWatch(w *sessionWatch, startRevision kv.Revision, droppedBytes int) {
 	w.closeSource()
 	w.request.Resume = w.request.Resume || startRevision > w.request.StartRevision
-	w.request.StartRevision, w.droppedBytes = startRevision, droppedBytes
+	w.request.StartRevision, w.cursor, w.droppedBytes = startRevision, startRevision-1, droppedBytes
 	w.moveTo(&s.suspended)
 }
 

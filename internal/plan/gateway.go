@@ -15,13 +15,7 @@ type Gateway struct {
 }
 
 // EtcdGroup assigns stock etcd clients to a group.
-type EtcdGroup struct {
-	Group string `yaml:"group" json:"group"`
-	// Identities holds the names of client certificates.
-	Identities []string `yaml:"identities,flow,omitempty" json:"identities,omitempty"`
-	// Networks holds CIDR prefixes of client addresses.
-	Networks []string `yaml:"networks,flow,omitempty" json:"networks,omitempty"`
-}
+type EtcdGroup = kv.EtcdGroup
 
 // ListAllGateways returns the dedicated gateways, and then those that run in bridges.
 func (s Site) ListAllGateways() []Gateway {
@@ -46,25 +40,6 @@ func listAddresses(gateways []Gateway) []string {
 		addresses[index] = gateway.Address
 	}
 	return addresses
-}
-
-// FindEtcdGroup returns the group of a stock client: the one that lists identity, the name in its certificate,
-// or else the one with the longest prefix that contains address, or else kv.GatewayGroup.
-func (s Site) FindEtcdGroup(identity string, address netip.Addr) string {
-	group, longestBits := kv.GatewayGroup, -1
-	address = address.Unmap().WithZone("")
-	for _, rule := range s.EtcdGroups {
-		if slices.Contains(rule.Identities, identity) {
-			return rule.Group
-		}
-		for _, network := range rule.Networks {
-			prefix, _ := netip.ParsePrefix(network) // An invalid prefix contains no address.
-			if prefix.Contains(address) && prefix.Bits() > longestBits {
-				group, longestBits = rule.Group, prefix.Bits()
-			}
-		}
-	}
-	return group
 }
 
 // checkGateways adds to names, which has those of the bridges, because etcd's member list shows both kinds.

@@ -55,7 +55,7 @@ func TestFindEtcdGroupPrefersIdentityAndThenLongestPrefix(t *testing.T) {
 		{"", "fd00::1%eth0", "kubernetes"},
 		{"", "10.9.0.1", kv.GatewayGroup},
 	} {
-		if group := site.FindEtcdGroup(test.identity, netip.MustParseAddr(test.address)); group != test.expected {
+		if group := kv.FindEtcdGroup(site.EtcdGroups, test.identity, netip.MustParseAddr(test.address)); group != test.expected {
 			t.Errorf("group of %q at %s = %q, expected %q", test.identity, test.address, group, test.expected)
 		}
 	}

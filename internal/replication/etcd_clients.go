@@ -16,6 +16,8 @@ type HostClients struct {
 	Host            string      `field:"1" json:"host"`
 	Library         EtcdLibrary `field:"4" json:"library"`
 	ConnectionCount int64       `field:"2" json:"connection_count"`
+	// Group is empty for kv.GatewayGroup.
+	Group string `field:"20" json:"group,omitempty"`
 }
 
 // EtcdMember names the node or bridge that serves etcd's API at Address.

@@ -25,6 +25,8 @@ type GroupClients struct {
 	ShedCount int64 `field:"8" json:"shed_count"`
 	// QueueDelay is the longest recent wait of one of the group's requests for admission.
 	QueueDelay time.Duration `field:"9" json:"queue_delay_ns"`
+	// PoolCount counts those of ActiveCount that carry a server's stock etcd clients.
+	PoolCount int64 `field:"10" json:"pool_count"`
 }
 
 // Status is one node's view of itself and its cluster.

@@ -60,7 +60,7 @@ func (n *Node) Open(hello kv.Hello) (kv.Session, error) {
 		s.progressTimer = time.AfterFunc(kv.IdleHeartbeatInterval, s.HandleTick)
 	}
 	s.stream = n.hub.NewStream(s.wake)
-	if hello.Group == kv.GatewayGroup {
+	if hello.IsPoolSession() {
 		// A gateway applies the limit to each of its clients.
 		s.stream.RemoveWatchLimit()
 	}
@@ -235,6 +235,9 @@ func (s *session) updateTally(now time.Time) {
 		next[tallyUnresponsive] = 1
 	default:
 		next[tallyActive] = 1
+		if s.hello.IsPoolSession() {
+			next[tallyPool] = 1
+		}
 		if s.notice.Assignment.Cluster != s.notice.Cluster {
 			next[tallyMisplaced] = 1
 		}

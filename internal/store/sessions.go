@@ -84,6 +84,7 @@ const (
 	tallyIdle
 	tallyMisplaced
 	tallyWatches
+	tallyPool
 	tallySize
 )
 
@@ -223,6 +224,7 @@ func (t *sessionTable) getCounts() (groups []replication.GroupClients) {
 		counts := replication.GroupClients{
 			Group: name, ActiveCount: group.counts[tallyActive].Load(), UnresponsiveCount: group.counts[tallyUnresponsive].Load(),
 			IdleCount: group.counts[tallyIdle].Load(), MisplacedCount: group.counts[tallyMisplaced].Load(), WatchCount: group.counts[tallyWatches].Load(),
+			PoolCount: group.counts[tallyPool].Load(),
 		}
 		if counts != (replication.GroupClients{Group: name}) {
 			counts.ReportedEpoch = kv.GroupEpoch(group.reportedEpoch.Load())

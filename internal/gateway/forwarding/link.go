@@ -1,6 +1,7 @@
 package forwarding
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -87,9 +88,10 @@ func (s *Service) runLink(ctx context.Context, keyspace kv.KeyspaceID) error {
 		return err
 	}
 	defer l.pool.Close()
-	s.link.Store(l)
 	for ctx.Err() == nil && s.needsLink() && s.record.getKeyspace() == keyspace {
-		s.recordProblem(l.sendProbe(ctx))
+		err := l.pool.UpdateGroups(ctx, s.record.listEtcdGroups())
+		s.link.Store(l)
+		s.recordProblem(cmp.Or(l.sendProbe(ctx), err))
 		wakeup.Sleep(ctx, probeInterval)
 	}
 	s.link.Store(nil)

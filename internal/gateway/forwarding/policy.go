@@ -1,15 +1,19 @@
 package forwarding
 
 import (
+	"cmp"
+
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/wire/etcdconn"
 	"github.com/zorvanne/cutover/kv"
 )
 
 // policy decides which side serves a client. Either side gives correct answers, so it affects only availability.
 type policy struct {
 	cluster kv.ClusterName
-	// route is that of kv.GatewayGroup, as the node's own cluster has it.
-	route     replication.Route
+	// routes are those of the node's own cluster.
+	routes    replication.Routes
+	rules     *etcdconn.Rules
 	isRetired bool
 
 	isLocalServing, isGatewayServing bool
@@ -25,20 +29,22 @@ func isRetired(cluster kv.ClusterName, instance replication.InstanceID, own, sit
 
 func (p *policy) isOtherCluster(name kv.ClusterName) bool { return name != "" && name != p.cluster }
 
-func isStockRequest(request *kv.Request) bool { return request.Group == "" && request.GroupEpoch == 0 }
+func (p *policy) isStockRequest(request *kv.Request) bool {
+	return request.GroupEpoch == 0 && (request.Group == "" || p.rules != nil && kv.HasEtcdGroup(p.rules.Groups, request.Group))
+}
 
 // forwardsRequest keeps requests local before a retire: a standby relays them itself, and completes them after a rollback.
 func (p *policy) forwardsRequest(request *kv.Request) bool {
-	return p.isRetired || isStockRequest(request) && p.hasBypass && p.isOtherCluster(p.route.Home)
+	return p.isRetired || p.hasBypass && p.isStockRequest(request) && p.isOtherCluster(p.routes.Get(kv.GatewayGroup).Home)
 }
 
-// forwardsSession moves the watches of stock clients with the gateways' group, at the pace of that move.
+// forwardsSession moves the watches of stock clients with their group, at the pace of that move.
 // While neither side is serving, a session stays where it is.
 func (p *policy) forwardsSession(hello *kv.Hello, isForwarded bool) bool {
 	switch {
 	case p.isRetired:
 		return true
-	case !hello.Unmanaged || !p.isOtherCluster(p.route.GetAssignment(hello.Client).Cluster):
+	case !hello.Unmanaged || !p.isOtherCluster(p.routes.Get(cmp.Or(hello.Group, kv.GatewayGroup)).GetAssignment(hello.Client).Cluster):
 		return false
 	}
 	return p.isGatewayServing || isForwarded && !p.isLocalServing

@@ -42,19 +42,22 @@ func TestOnlyALaterStateWithoutTheClusterRetiresANode(t *testing.T) {
 }
 
 func TestPolicyChoosesASide(t *testing.T) {
-	home, moved := replication.Route{Home: "old"}, replication.Route{Home: "new"}
+	home, moved := replication.NewRoutes("old", 0), replication.NewRoutes("new", 0)
+	admit := func(share uint32) replication.Routes {
+		return home.With(replication.Route{Group: kv.GatewayGroup, Home: "old", MovingTo: "new", Admitted: share})
+	}
 	// Each of expected says whether a stock request, a library request, a local stock session, a forwarded one and a library session are forwarded.
 	for name, test := range map[string]struct {
 		policy   policy
 		expected [5]bool
 	}{
-		"before the move":   {policy{route: home, isGatewayServing: true, hasBypass: true}, [5]bool{}},
-		"not yet admitted":  {policy{route: replication.Route{Home: "old", MovingTo: "new", Admitted: 500}, isGatewayServing: true}, [5]bool{}},
-		"admitted":          {policy{route: replication.Route{Home: "old", MovingTo: "new", Admitted: 501}, isGatewayServing: true}, [5]bool{2: true, 3: true}},
-		"no gateway":        {policy{route: moved, isLocalServing: true}, [5]bool{}},
-		"neither side":      {policy{route: moved}, [5]bool{3: true}},
-		"only the gateways": {policy{route: moved, isGatewayServing: true, hasBypass: true}, [5]bool{0: true, 2: true, 3: true}},
-		"retired":           {policy{route: home, isRetired: true}, [5]bool{true, true, true, true, true}},
+		"before the move":   {policy{routes: home, isGatewayServing: true, hasBypass: true}, [5]bool{}},
+		"not yet admitted":  {policy{routes: admit(500), isGatewayServing: true}, [5]bool{}},
+		"admitted":          {policy{routes: admit(501), isGatewayServing: true}, [5]bool{2: true, 3: true}},
+		"no gateway":        {policy{routes: moved, isLocalServing: true}, [5]bool{}},
+		"neither side":      {policy{routes: moved}, [5]bool{3: true}},
+		"only the gateways": {policy{routes: moved, isGatewayServing: true, hasBypass: true}, [5]bool{0: true, 2: true, 3: true}},
+		"retired":           {policy{routes: home, isRetired: true}, [5]bool{true, true, true, true, true}},
 	} {
 		p, stock := test.policy, &kv.Hello{Client: 500, Unmanaged: true}
 		p.cluster = "old"

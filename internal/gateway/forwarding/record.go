@@ -76,6 +76,12 @@ func (k *recordKeeper) listGatewayAddresses() []string {
 	return k.newest.Topology.ListGatewayAddresses()
 }
 
+func (k *recordKeeper) listEtcdGroups() []kv.EtcdGroup {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.newest.Topology.EtcdGroups
+}
+
 // getSavedVersion also describes the failure of the last save, if any.
 func (k *recordKeeper) getSavedVersion() (version uint64, problem string) {
 	k.mutex.Lock()

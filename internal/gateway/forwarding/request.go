@@ -63,7 +63,7 @@ func (s *Service) Do(ctx context.Context, request *kv.Request) (*kv.Response, er
 	for {
 		current := s.current.Load()
 		side := s.getSide(current, current.forwardsRequest(request))
-		if !isStockRequest(request) {
+		if !current.isStockRequest(request) {
 			return side.Do(ctx, request)
 		}
 		lifetime := current.active.writes

@@ -74,7 +74,7 @@ func executeAcrossSwitch(ctx context.Context, request *kv.Request, startsForward
 	}
 	s := New(Config{Node: local})
 	publish := func(isForwarded bool) {
-		sides := policy{cluster: "old", route: replication.Route{Home: "new"}, hasBypass: isForwarded}
+		sides := policy{cluster: "old", routes: replication.NewRoutes("new", 0), hasBypass: isForwarded}
 		s.publishDecision(&decision{policy: sides, link: &link{admitted: gateways}}, time.Now())
 	}
 	publish(startsForwarded)

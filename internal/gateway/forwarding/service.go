@@ -16,6 +16,7 @@ import (
 	"github.com/zorvanne/cutover/internal/gateway"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/wire/etcdconn"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -101,12 +102,13 @@ func (s *Service) updateDecision() {
 	own, now := s.config.Node.GetControl(), time.Now()
 	s.record.mergeOwnState(own)
 	next := &decision{link: s.link.Load()}
+	next.rules = s.GetRules().Replace(s.record.listEtcdGroups())
 	next.isLocalServing = s.config.Node.IsServing()
 	if next.isLocalServing {
 		s.servedAt = now
 	}
 	if next.link != nil {
-		next.cluster, next.route = s.config.Cluster, own.Routes.Get(kv.GatewayGroup)
+		next.cluster, next.routes = s.config.Cluster, own.Routes
 		next.isRetired = isRetired(s.config.Cluster, s.config.Node.GetInstance(), own, next.link.site.Load())
 		next.isGatewayServing = next.link.pool.IsServing()
 		next.hasBypass = next.isGatewayServing && next.link.getProvenAt().After(s.servedAt)
@@ -131,10 +133,12 @@ func (s *Service) switchSessions() {
 	current, weight := s.current.Load(), 0
 	for _, candidate := range s.listSessions() {
 		isForwarded, watchCount := candidate.getState()
-		if current.forwardsSession(&candidate.hello, isForwarded) == isForwarded {
+		hello := current.assignGroup(candidate)
+		isForwardedNext := current.forwardsSession(&hello, isForwarded)
+		if isForwardedNext == isForwarded && (!isForwarded || hello.Group == candidate.hello.Group) {
 			continue
 		}
-		if err := candidate.switchSide(s.getSide(current, !isForwarded), !isForwarded); err != nil {
+		if err := candidate.switchSide(s.getSide(current, isForwardedNext), hello, isForwardedNext); err != nil {
 			s.config.Logger.Warn("a session could not change sides", "client", candidate.hello.Address, "error", err)
 		}
 		weight += 1 + watchCount
@@ -143,6 +147,18 @@ func (s *Service) switchSessions() {
 		}
 	}
 }
+
+// assignGroup returns the session's hello with its present group, because a stream can be older than the rules.
+func (d *decision) assignGroup(s *session) kv.Hello {
+	hello := s.hello
+	if hello.Unmanaged && !hello.IsPoolSession() && d.link != nil {
+		hello.Group = s.caller.FindGroup(d.link.pool.GetRules())
+	}
+	return hello
+}
+
+// GetRules returns the groups of the stock clients, or nil.
+func (s *Service) GetRules() *etcdconn.Rules { return s.current.Load().rules }
 
 func (s *Service) getSide(current *decision, isForwarded bool) kv.Service {
 	if isForwarded {

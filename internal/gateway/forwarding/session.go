@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/zorvanne/cutover/internal/flow/budget"
+	"github.com/zorvanne/cutover/internal/wire/etcdconn"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -14,7 +15,9 @@ var errSessionClosed = kv.NewError(kv.CodeUnavailable, "the session is closed")
 // session is a kv.Session that can replace the one behind it. It records how far each watch has been delivered,
 // discards what the old side has not delivered, and resumes each watch from there.
 type session struct {
+	// hello is that of side. After Open, only the goroutine of switchSide uses it.
 	hello   kv.Hello
+	caller  etcdconn.Caller
 	onClose func(*session)
 
 	mutex sync.Mutex
@@ -41,6 +44,7 @@ type trackedWatch struct {
 func newSession(hello kv.Hello, side kv.Session, isForwarded bool, onClose func(*session)) *session {
 	return &session{
 		hello: hello, side: side, isForwarded: isForwarded, onClose: onClose,
+		caller:  etcdconn.Caller{Identity: hello.Identity, Address: hello.Address},
 		watches: map[kv.WatchID]*trackedWatch{}, resuming: map[kv.WatchID]*trackedWatch{},
 	}
 }
@@ -169,19 +173,19 @@ func (s *session) getState() (isForwarded bool, watchCount int) {
 }
 
 // switchSide continues the session on service. If that refuses a session, it stays where it is.
-func (s *session) switchSide(service kv.Service, isForwarded bool) error {
+func (s *session) switchSide(service kv.Service, hello kv.Hello, isForwarded bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosed {
 		return nil
 	}
-	next, err := service.Open(s.hello)
+	next, err := service.Open(hello)
 	if err != nil {
 		return err
 	}
 	s.side.Close()
 	s.advanceCursors()
-	s.side, s.isForwarded, s.progress = next, isForwarded, 0
+	s.side, s.hello, s.isForwarded, s.progress = next, hello, isForwarded, 0
 	s.applyAccount()
 	// The old side may owe the answer to a request for progress.
 	message := kv.SessionMessage{Report: s.report, RequestProgress: true}

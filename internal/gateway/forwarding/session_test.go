@@ -120,7 +120,7 @@ func TestSwitchLeavesNoGapRepeatOrFalseProgress(t *testing.T) {
 				return
 			}
 			store.attached = nil
-			testsupport.RequireNoError(t, s.switchSide(store, true))
+			testsupport.RequireNoError(t, s.switchSide(store, s.hello, true))
 			// An earlier start would be safe, but a compaction could end it.
 			for _, request := range store.attached {
 				if cursor := receiver.cursors[request.ID]; request.StartRevision <= cursor || receiver.listed[request.ID] && !request.Resume {

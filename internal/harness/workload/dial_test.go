@@ -50,7 +50,7 @@ func TestDialsPastTheGatewaysAreCounted(t *testing.T) {
 	} {
 		connection, err := a.newDialer(test.group)(t.Context(), test.address)
 		testsupport.RequireNoError(t, err)
-		group := a.site.FindEtcdGroup("", netip.MustParseAddrPort(connection.LocalAddr().String()).Addr())
+		group := kv.FindEtcdGroup(a.site.EtcdGroups, "", netip.MustParseAddrPort(connection.LocalAddr().String()).Addr())
 		connection.Close()
 		if count := a.bypassingDialCount.Swap(0); count != test.expectedCount || group != test.expectedEtcdGroup {
 			t.Errorf("%+v: got count %d and group %q", test, count, group)

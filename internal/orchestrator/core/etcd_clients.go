@@ -17,6 +17,8 @@ type EtcdHost struct {
 	Library      replication.EtcdLibrary `json:"library"`
 	SourceCount  int64                   `json:"source_count"`
 	GatewayCount int64                   `json:"gateway_count"`
+	// Group is empty for kv.GatewayGroup.
+	Group string `json:"group,omitempty"`
 }
 
 func (f *siteFacts) listFreshGateways() []NodeView { return listAnswering(f.gateways) }
@@ -31,7 +33,7 @@ func (v NodeView) isAnswering() bool { return v.Status != nil && v.Age <= maxSta
 func (f *siteFacts) listEtcdHosts() []EtcdHost {
 	hosts := map[EtcdHost]EtcdHost{}
 	addCounts := func(clients replication.HostClients, sourceCount, gatewayCount int64) {
-		key := EtcdHost{Host: clients.Host, Library: clients.Library}
+		key := EtcdHost{Host: clients.Host, Library: clients.Library, Group: clients.Group}
 		host := cmp.Or(hosts[key], key)
 		host.SourceCount, host.GatewayCount = max(host.SourceCount, sourceCount), max(host.GatewayCount, gatewayCount)
 		if host != key {
@@ -50,7 +52,7 @@ func (f *siteFacts) listEtcdHosts() []EtcdHost {
 		}
 	}
 	return slices.SortedFunc(maps.Values(hosts), func(a, b EtcdHost) int {
-		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Library, b.Library))
+		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Library, b.Library), cmp.Compare(a.Group, b.Group))
 	})
 }
 
@@ -64,7 +66,7 @@ func (f *siteFacts) isSourceNeeded() bool {
 	}
 	hasLibraryClients := func(status *replication.Status) bool {
 		return slices.ContainsFunc(status.Groups, func(clients replication.GroupClients) bool {
-			return clients.ActiveCount > 0 && clients.Group != kv.GatewayGroup
+			return countLibraryClients(clients) > 0
 		})
 	}
 	if f.source.mayHaveClients(hasLibraryClients) {
@@ -77,26 +79,52 @@ func (f *siteFacts) isSourceNeeded() bool {
 		slices.ContainsFunc(f.listEtcdHosts(), func(host EtcdHost) bool { return host.SourceCount > host.GatewayCount })
 }
 
-// countMovingClients returns the clients of group on the source. The gateways' own connections are not clients,
-// so for their group it counts the stock clients' connections, to the source and to the gateways.
-func (f *siteFacts) countMovingClients(group string) replication.GroupClients {
-	clients := f.source.sumClients(group)
-	if group != kv.GatewayGroup {
-		return clients
+// countLibraryClients omits the gateways' own connections. Nodes of v0.2.0 report no PoolCount.
+func countLibraryClients(clients replication.GroupClients) int64 {
+	if clients.Group == kv.GatewayGroup {
+		return 0
 	}
-	clients.ActiveCount = 0
-	if !f.isRoutedTo(group, f.target) {
-		for _, host := range f.listEtcdHosts() {
-			clients.ActiveCount += max(host.SourceCount, host.GatewayCount)
+	return clients.ActiveCount - clients.PoolCount
+}
+
+func (f *siteFacts) hasStockClients(group string) bool {
+	return group == kv.GatewayGroup || kv.HasEtcdGroup(f.site.EtcdGroups, group)
+}
+
+// countClients returns the clients of group on each cluster. Its stock clients are where the gateways' connections
+// for them are, or else at the home of its route. hosts is the result of listEtcdHosts.
+func (f *siteFacts) countClients(group string, hosts []EtcdHost) (sourceCount, targetCount int64) {
+	var stockCount, movedCount int64
+	for _, host := range hosts {
+		if cmp.Or(host.Group, kv.GatewayGroup) == group {
+			stockCount += max(host.SourceCount, host.GatewayCount)
 		}
 	}
+	source, target := f.source.sumClients(group), f.target.sumClients(group)
+	sourceCount, targetCount = countLibraryClients(source), countLibraryClients(target)
+	sourcePoolCount, targetPoolCount := source.ActiveCount-sourceCount, target.ActiveCount-targetCount
+	if poolCount := sourcePoolCount + targetPoolCount; poolCount > 0 {
+		movedCount = stockCount * targetPoolCount / poolCount
+	} else if f.isRoutedTo(group, f.target) {
+		movedCount = stockCount
+	}
+	return sourceCount + stockCount - movedCount, targetCount + movedCount
+}
+
+// countMovingClients returns the clients of group on the source, as countClients counts them.
+func (f *siteFacts) countMovingClients(group string) replication.GroupClients {
+	clients := f.source.sumClients(group)
+	clients.ActiveCount, _ = f.countClients(group, f.listEtcdHosts())
 	return clients
 }
 
-func countEtcdConnections(statuses []*replication.Status) (count int64) {
+// countEtcdConnections returns the connections of the stock clients of group.
+func countEtcdConnections(statuses []*replication.Status, group string) (count int64) {
 	for _, status := range statuses {
 		for _, clients := range status.UnmanagedHosts {
-			count += clients.ConnectionCount
+			if cmp.Or(clients.Group, kv.GatewayGroup) == group {
+				count += clients.ConnectionCount
+			}
 		}
 	}
 	return count

@@ -77,12 +77,12 @@ func (t *tick) runMove(group string, destination *clusterFacts) {
 
 	if t.task.clientCount == 0 {
 		t.task.clientCount = remaining + destination.sumClients(group).ActiveCount
-		if group == kv.GatewayGroup && isForward {
-			t.task.clientCount += countEtcdConnections(origin.fresh)
+		if isForward {
+			t.task.clientCount += countEtcdConnections(origin.fresh, group)
 		}
 	}
 	t.reportActivity("moving group %q to cluster %s", group, destination.Name)
-	if group == kv.GatewayGroup && isForward && !isFenced {
+	if t.hasStockClients(group) && isForward && !isFenced {
 		remaining = t.task.clientCount - t.task.clientCount*int64(t.getRoute(group).Admitted)/replication.FullAdmission
 	}
 	t.reportCount(max(0, t.task.clientCount-remaining), t.task.clientCount, UnitClients)
@@ -218,7 +218,7 @@ func (t *tick) computeAdmission(route replication.Route, origin *clusterFacts) u
 		return replication.FullAdmission
 	}
 	clientsPerSecond := float64(*pace.ClientsPerSecond)
-	if route.Group == kv.GatewayGroup && origin == t.source {
+	if t.hasStockClients(route.Group) && origin == t.source {
 		clientsPerSecond /= etcdConnectionCost
 	}
 	backlog := origin.sumClients(route.Group).MisplacedCount

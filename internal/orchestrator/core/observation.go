@@ -305,6 +305,7 @@ func (c *clusterFacts) sumClients(group string) replication.GroupClients {
 		clients := findClients(status, group)
 		total.ActiveCount += clients.ActiveCount
 		total.UnresponsiveCount += clients.UnresponsiveCount
+		total.PoolCount += clients.PoolCount
 		total.WatchCount += clients.WatchCount
 		total.MisplacedCount += clients.MisplacedCount
 		total.ReportedEpoch = max(total.ReportedEpoch, clients.ReportedEpoch)
@@ -354,7 +355,7 @@ func (c *clusterFacts) listUnmanagedClients() []string {
 // hasClients reports whether a responsive client of any kind uses the node that reported status.
 func hasClients(status *replication.Status) bool {
 	return slices.ContainsFunc(status.Groups, func(clients replication.GroupClients) bool { return clients.ActiveCount > 0 }) ||
-		countEtcdConnections([]*replication.Status{status}) > 0
+		len(status.UnmanagedHosts) > 0
 }
 
 // describeGroups lists the groups with responsive clients that depend on the cluster.

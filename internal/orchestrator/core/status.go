@@ -281,9 +281,10 @@ func DescribeSite(site plan.Site, settings plan.Settings, observation Observatio
 	}
 	for _, group := range slices.Concat(site.ListGroups(), f.listUnplannedGroups()) {
 		source, target := f.source.sumClients(group), f.target.sumClients(group)
+		sourceCount, targetCount := f.countClients(group, status.EtcdHosts)
 		status.Groups = append(status.Groups, GroupStatus{
 			Route: routes.Get(group), Planned: slices.Contains(site.ListGroups(), group),
-			SourceClientCount: source.ActiveCount, TargetClientCount: target.ActiveCount,
+			SourceClientCount: sourceCount, TargetClientCount: targetCount,
 			UnresponsiveCount: source.UnresponsiveCount + target.UnresponsiveCount, WatchCount: source.WatchCount + target.WatchCount,
 		})
 	}

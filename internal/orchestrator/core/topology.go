@@ -40,6 +40,7 @@ func (f *siteFacts) getPlannedTopology() (planned replication.Topology, isStored
 		}
 	}
 	planned = replication.Topology{Version: newest.Version, Keyspace: f.getKeyspace(), Gateways: f.site.DescribeGateways()}
+	planned.EtcdGroups = f.site.EtcdGroups
 	for _, cluster := range []*clusterFacts{f.source, f.target} {
 		if decided := f.record.Transition.To; decided.Mode != replication.ModeStandalone || decided.Primary == cluster.Name {
 			planned.Clusters = append(planned.Clusters, cluster.describeTopology(&newest))

@@ -138,7 +138,9 @@ func (s *server) startRenewal(ctx context.Context, group *sync.WaitGroup, sequen
 	batch := &renewal{ids: ids, start: time.Now(), done: make(chan struct{})}
 	group.Go(func() {
 		defer close(batch.done)
-		batch.response, batch.err = s.service.Do(ctx, sequencer.NewRequest(ids))
+		request := sequencer.NewRequest(ids)
+		request.Group = etcdconn.GetCall(ctx).GetGroup()
+		batch.response, batch.err = s.service.Do(ctx, request)
 	})
 	return batch
 }

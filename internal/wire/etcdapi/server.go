@@ -159,6 +159,7 @@ func (s *server) execute(ctx context.Context, request *kv.Request) (*kv.Response
 		defer cancel()
 	}
 	call := etcdconn.GetCall(ctx)
+	request.Group = call.GetGroup()
 	if err := holdDuringOutage(ctx, call); err != nil {
 		return nil, err
 	}

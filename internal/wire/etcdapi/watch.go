@@ -58,7 +58,8 @@ func (s *server) Watch(stream pb.Watch_WatchServer) error {
 	if err := s.checkRequiredLeader(stream.Context()); err != nil {
 		return err
 	}
-	hello := kv.Hello{Client: kv.ClientID(rand.Uint64()), Unmanaged: true}
+	call := etcdconn.GetCall(stream.Context())
+	hello := kv.Hello{Client: kv.ClientID(rand.Uint64()), Unmanaged: true, Group: call.GetGroup(), Identity: call.GetIdentity()}
 	if client, found := peer.FromContext(stream.Context()); found {
 		hello.Address = client.Addr.String()
 	}
@@ -73,7 +74,7 @@ func (s *server) Watch(stream pb.Watch_WatchServer) error {
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
 
-	w := &watchStream{server: s, stream: stream, session: session, call: etcdconn.GetCall(ctx), lastNotify: time.Now()}
+	w := &watchStream{server: s, stream: stream, session: session, call: call, lastNotify: time.Now()}
 	w.table = newWatchTable(s.newHeader, w.call.Library)
 	w.table.limiter, _ = session.(WatchLimiter)
 	requests, updates := newRequestQueue(), make(chan *kv.Update)
@@ -163,7 +164,7 @@ func (w *watchStream) resolveProgressRequests(ctx context.Context, requested <-c
 // readRevision repeats a read that is shed, because that error would make clientv3 end every watch of the stream.
 func (w *watchStream) readRevision(ctx context.Context) (kv.Revision, error) {
 	for {
-		response, err := w.server.service.Do(ctx, &kv.Request{GetRevision: &kv.RevisionRequest{}})
+		response, err := w.server.service.Do(ctx, &kv.Request{GetRevision: &kv.RevisionRequest{}, Group: w.call.GetGroup()})
 		switch {
 		case err == nil:
 			return response.Revision, nil

@@ -31,6 +31,8 @@ type Health struct {
 	IsServing func() bool
 	// GetUnusableReason, if set, returns why the server is certain to serve no call, or "".
 	GetUnusableReason func() string
+	// GetRules, if set, returns the groups of the clients.
+	GetRules func() *Rules
 }
 
 // Run follows health until ctx ends.
@@ -38,9 +40,9 @@ func (t *Table) Run(ctx context.Context, health Health) {
 	var prober sync.WaitGroup
 	defer prober.Wait()
 	prober.Go(func() { wakeup.RunEvery(ctx, probeInterval, func() { t.probeService(ctx, health.Service) }) })
-	t.updateUnusableReason(health)
+	t.readHealth(health)
 	wakeup.RunEvery(ctx, checkInterval, func() {
-		t.updateUnusableReason(health)
+		t.readHealth(health)
 		if health.IsServing() {
 			t.endOutage()
 		} else {
@@ -74,7 +76,10 @@ func (t *Table) checkWaitingCalls() {
 	}
 }
 
-func (t *Table) updateUnusableReason(health Health) {
+func (t *Table) readHealth(health Health) {
+	if health.GetRules != nil {
+		t.rules.Store(health.GetRules())
+	}
 	if health.GetUnusableReason == nil {
 		return
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/flow/budget"
+	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wire/grpcserver"
 	"github.com/zorvanne/cutover/internal/wire/wirev1"
@@ -26,8 +27,12 @@ const (
 
 // ServeConnection serves conn with server, as a connection of t. It returns when conn and its calls have ended.
 func (t *Table) ServeConnection(ctx context.Context, server *grpcserver.Server, conn net.Conn, account *budget.Account) {
-	c := &connection{address: conn.RemoteAddr().String(), stopSignal: make(chan struct{})}
-	c.host, _, _ = net.SplitHostPort(c.address)
+	c := &connection{caller: Caller{Address: conn.RemoteAddr().String()}, stopSignal: make(chan struct{})}
+	c.host, _, _ = net.SplitHostPort(c.caller.Address)
+	// The handshake is complete.
+	if identity, _ := security.GetPeer(conn); identity.Role != "" {
+		c.caller.Identity = identity.String()
+	}
 	served := server.NewConnection(ctx, conn, account, grpcserver.Interceptors{
 		Unary: t.newUnaryInterceptor(c), Stream: t.newStreamInterceptor(c), ConvertError: convertOverloadError,
 	})

@@ -41,6 +41,7 @@ type Table struct {
 
 	// waitingCalls maps each *Call that waits for the store to its outageAction.
 	waitingCalls sync.Map
+	rules        atomic.Pointer[Rules]
 	// unusableReason is nil unless the server can serve no call.
 	unusableReason atomic.Pointer[string]
 	// outageCheckCount counts the checks since the server last served or completed a request.
@@ -55,7 +56,8 @@ type Table struct {
 }
 
 type connection struct {
-	address, host string
+	caller Caller
+	host   string
 	// library is that of the first call. A proxy may carry several on one connection, so it selects no answer.
 	library atomic.Pointer[replication.EtcdLibrary]
 	// requestClose sends GOAWAY, and closes the connection when its calls have ended. It does not block.
@@ -108,19 +110,20 @@ func (t *Table) summarizeConnections() (hosts []replication.HostClients, address
 	type hostKey struct {
 		host    string
 		library replication.EtcdLibrary
+		group   string
 	}
 	counts := map[hostKey]int64{}
 	for c := range t.connections {
-		counts[hostKey{c.host, c.getLibrary()}]++
+		counts[hostKey{c.host, c.getLibrary(), c.caller.FindGroup(t.rules.Load())}]++
 		if len(addresses) < maxListedAddressCount {
-			addresses = append(addresses, c.address)
+			addresses = append(addresses, c.caller.Address)
 		}
 	}
 	for key, count := range counts {
-		hosts = append(hosts, replication.HostClients{Host: key.host, Library: key.library, ConnectionCount: count})
+		hosts = append(hosts, replication.HostClients{Host: key.host, Library: key.library, Group: key.group, ConnectionCount: count})
 	}
 	slices.SortFunc(hosts, func(a, b replication.HostClients) int {
-		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Library, b.Library))
+		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Library, b.Library), cmp.Compare(a.Group, b.Group))
 	})
 	slices.Sort(addresses)
 	return hosts, addresses
