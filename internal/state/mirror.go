@@ -11,7 +11,7 @@ func (m *Machine) applyMirror(batch *replication.ChangeBatch) *kv.Error {
 	if err := checkStandby(m.name, &m.control, batch.SeedID); err != nil {
 		return err
 	}
-	for i := range batch.Changes {
+	for i := range m.visitChanges(batch.Changes) {
 		change := &batch.Changes[i]
 		if change.Position.Sequence <= m.position.Sequence {
 			continue

@@ -49,7 +49,7 @@ func (n *Node) applyCommands(index uint64, commands []state.Command) ([]state.Re
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	results := make([]state.Result, len(commands))
-	for i := range commands {
+	for i := range n.machine.VisitCommands(commands) {
 		command := &commands[i]
 		if n.machine.IsSeedCompletedBy(command) {
 			machine, err := n.takeStagedSeed(command.Control.CompleteSeed.Link.SeedID)

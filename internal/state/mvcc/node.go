@@ -148,6 +148,10 @@ func (n *node) setLiveBit(index int, isLive bool) {
 
 func (n *node) findChild(key []byte) int {
 	n.prefetch()
+	return n.searchSeparators(key)
+}
+
+func (n *node) searchSeparators(key []byte) int {
 	return sort.Search(n.width-1, func(i int) bool { return bytes.Compare(n.branches.getSeparator(i), key) > 0 })
 }
 

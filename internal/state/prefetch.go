@@ -1,0 +1,57 @@
+package state
+
+import (
+	"iter"
+
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/state/mvcc"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// VisitCommands yields the index of each of commands, once its key is in the cache.
+func (m *Machine) VisitCommands(commands []Command) iter.Seq[int] {
+	return visitPrefetched(m, commands, func(command *Command) []byte { return getFirstKey(command.Request) })
+}
+
+func (m *Machine) visitChanges(changes []replication.Change) iter.Seq[int] {
+	return visitPrefetched(m, changes, func(change *replication.Change) []byte {
+		if len(change.Events) == 0 {
+			return nil
+		}
+		return change.Events[0].KV.Key
+	})
+}
+
+// visitPrefetched yields each index of items. getKey returns nil for an item without a key.
+func visitPrefetched[T any](m *Machine, items []T, getKey func(*T) []byte) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		var storage [mvcc.PrefetchLength][]byte
+		for index, end := 0, 0; index < len(items); index++ {
+			if index == end {
+				keys := storage[:0]
+				for ; end < len(items) && len(keys) < len(storage); end++ {
+					if key := getKey(&items[end]); key != nil {
+						keys = append(keys, key)
+					}
+				}
+				m.keys.Prefetch(keys)
+			}
+			if !yield(index) {
+				return
+			}
+		}
+	}
+}
+
+func getFirstKey(request *kv.Request) []byte {
+	switch {
+	case request == nil:
+	case request.Op.Put != nil:
+		return request.Op.Put.Key
+	case request.Op.Delete != nil:
+		return request.Op.Delete.Keys.Key
+	case request.Op.Txn != nil && len(request.Op.Txn.If) > 0:
+		return request.Op.Txn.If[0].Keys.Key
+	}
+	return nil
+}
