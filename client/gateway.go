@@ -113,10 +113,12 @@ func (c *Client) removeGateway(g *gatewayConnection) {
 	c.gateways = slices.DeleteFunc(c.gateways, func(other *gatewayConnection) bool { return other == g })
 }
 
-func (c *Client) reportGatewayArrivals() {
+func (c *Client) reportGatewayArrivals(now time.Time) {
 	for _, g := range c.gateways {
 		if g.opened != nil {
 			c.router.HandleGatewayArrival(g.id, g.opened.GetLastArrival())
+		} else if credentials := c.config.Credentials; credentials != nil && credentials.loaded.HasDialBacklog() {
+			c.router.HandleDialBacklog(now, g.id)
 		}
 	}
 }

@@ -83,7 +83,7 @@ func (c *Client) stepRouter(now time.Time) {
 	}
 	c.router.HandleInputLag(socket.GetInputLag())
 	c.reportArrivals(now)
-	c.reportGatewayArrivals()
+	c.reportGatewayArrivals(now)
 	c.reportCaughtUp()
 	for {
 		actions, stepAt := c.router.Step(now)

@@ -137,7 +137,7 @@ func serveStandaloneGateway(command *cobra.Command, options gatewayOptions) erro
 	}
 	defer listener.Close()
 
-	dial := certs.NewSiteDialer(policy.Credentials, network.NewDialer(network.ClassLink), site)
+	dial := certs.NewDiscoveryDialer(policy.Credentials, network.NewDialer(network.ClassLink), site)
 	source := cluster.New(cluster.Address{Format: site.Source.Version, Endpoints: site.Source.Endpoints}, dial)
 	target := cluster.New(cluster.Address{Format: site.Target.Version, Endpoints: site.Target.Endpoints}, dial)
 	queue, lag := admission.NewQueue(), metrics.NewMirrorLag(site.Name)

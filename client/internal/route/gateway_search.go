@@ -10,6 +10,8 @@ const (
 	// once its gateway has left a session unanswered for openTimeout. A gateway refuses a silent node before that.
 	unservedTimeout = 1500 * time.Millisecond
 	openTimeout     = 700 * time.Millisecond
+	// acceptedDialInterval follows a dial that a gateway's host has accepted.
+	acceptedDialInterval = time.Second
 	// maxCutOffJitter spreads the first dials of the clients of gateways that are cut off, which all of them may be.
 	maxCutOffJitter = 300 * time.Millisecond
 	// A client turns to the nodes at once if every gateway has failed. Otherwise the gateways get what the write bound
@@ -44,6 +46,8 @@ type gatewaySearch struct {
 	// directAt is when to turn to the nodes, which the search has done directCount times.
 	directAt    time.Time
 	directCount int
+	// heldUntil delays both the next dial and directAt.
+	heldUntil time.Time
 }
 
 func (s *gatewaySearch) isRunning() bool { return !s.startedAt.IsZero() }
@@ -52,6 +56,14 @@ func (s *gatewaySearch) recordFailure(endpoint int) {
 	s.hasFailed = true
 	if !slices.Contains(s.failed, endpoint) {
 		s.failed = append(s.failed, endpoint)
+	}
+}
+
+// HandleDialBacklog records that the pending dial id may be waiting for this process, which has many clients.
+// Further dials would only lengthen that queue.
+func (r *Router) HandleDialBacklog(now time.Time, id GatewayID) {
+	if c := r.gateways.findConnection(id); c != nil && c.isConnected {
+		r.gateways.search.heldUntil = now.Add(connectTimeout)
 	}
 }
 
@@ -92,6 +104,9 @@ func (r *Router) searchPath() {
 			search.dialedAt = r.now.Add(r.drawJitter(r.getSpread(directSpacing, maxCutOffJitter)))
 		}
 		r.scheduleDirectPath()
+	}
+	if g.findPendingDial() != nil && !r.hasPassed(search.heldUntil) {
+		return
 	}
 	if r.hasPassed(r.getNextGatewayDialTime()) {
 		r.dialNextGateway()
@@ -163,7 +178,8 @@ func (r *Router) getNextGatewayDialTime() time.Time {
 	case pending != nil && !pending.isConnected && search.dialCount <= lostDialCount:
 		delay = connectTimeout
 	case pending != nil && pending.isConnected:
-		delay = min(minDialInterval<<doublings, maxPendingBackoff)
+		// The gateway is probably busy with the other clients of the one that failed, and so is the next.
+		delay = min(acceptedDialInterval<<max(len(g.listPendingDials())-1, 0), maxPendingBackoff)
 	case g.current.isLive():
 		// If the nodes are down, every client of the site gets here, and each dial costs a gateway a handshake.
 		delay = min(minDialInterval<<doublings, maxBackgroundBackoff)
@@ -179,6 +195,10 @@ func (r *Router) getNextGatewayDialTime() time.Time {
 	return search.dialedAt.Add(time.Duration((0.75 + search.jitter/2) * float64(delay)))
 }
 
+func (g *gatewayRoute) listPendingDials() []*gatewayConnection {
+	return slices.DeleteFunc(slices.Clone(g.connections), func(c *gatewayConnection) bool { return c.isOpen })
+}
+
 // dialIfUnconnected gives a gateway with a silent connection another once the others have had one,
 // because the fault may be that of the network.
 func (r *Router) dialIfUnconnected(endpoint int) (hasDialed bool) {
@@ -188,8 +208,7 @@ func (r *Router) dialIfUnconnected(endpoint int) (hasDialed bool) {
 	}) {
 		return false
 	}
-	pending := slices.DeleteFunc(slices.Clone(g.connections), func(c *gatewayConnection) bool { return c.isOpen })
-	if len(pending) >= maxPendingGateways {
+	if pending := g.listPendingDials(); len(pending) >= maxPendingGateways {
 		r.closeGateway(pending[0])
 	}
 	search.failed = slices.DeleteFunc(search.failed, func(other int) bool { return other == endpoint })

@@ -93,6 +93,16 @@ func (l *handshakeLimiter) release() {
 	close(l.unstarted.Remove(next).(chan struct{}))
 }
 
+// HasDialBacklog reports whether any dial with c, which may be nil, waits for this process to compute its handshake.
+func (c *Credentials) HasDialBacklog() bool {
+	if c == nil {
+		return false
+	}
+	c.dialLimiter.mutex.Lock()
+	defer c.dialLimiter.mutex.Unlock()
+	return c.dialLimiter.started.Len()+c.dialLimiter.unstarted.Len() > 0
+}
+
 // handshakeSlot is one handshake's use of a limiter. One goroutine uses it at a time.
 type handshakeSlot struct {
 	ctx               context.Context
