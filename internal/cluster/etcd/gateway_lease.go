@@ -47,6 +47,9 @@ func (g *Gateway) Grant(ctx context.Context, requested protocol.Lease) (protocol
 	if err != nil {
 		return protocol.Lease{}, err
 	}
+	if requested.ID == 0 {
+		return lease, nil // The id is new, so the standby's TTL starts with the anchor's replay.
+	}
 	// Only a renewal proves how long the standby keeps the lease: it may hold an older lease with this id.
 	ttls, err := g.Renew(ctx, []int64{lease.ID})
 	if err != nil {

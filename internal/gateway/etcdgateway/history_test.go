@@ -1,0 +1,147 @@
+package etcdgateway
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/cluster/etcd"
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
+)
+
+const keyCount = 7
+
+// fakeUpstream puts the key r modulo keyCount at each revision r.
+type fakeUpstream struct {
+	head, compaction, watchCount atomic.Int64
+}
+
+func getKey(revision int64) string { return fmt.Sprint(revision % keyCount) }
+
+func (u *fakeUpstream) ReadRevision(ctx context.Context) (int64, error) {
+	return u.head.Load(), ctx.Err()
+}
+
+func (u *fakeUpstream) Watch(ctx context.Context, after int64, deliver func([]protocol.Revision)) error {
+	u.watchCount.Add(1)
+	for wakeup.Sleep(ctx, 100*time.Microsecond) {
+		head := u.head.Load()
+		if compaction := u.compaction.Load(); after+1 < compaction {
+			return etcd.CompactedError{FirstRevision: compaction}
+		}
+		var revisions []protocol.Revision
+		for last := min(head, after+1+rand.Int64N(100)); after < last; {
+			after++
+			event := &mvccpb.Event{Kv: &mvccpb.KeyValue{Key: []byte(getKey(after)), ModRevision: after, Version: 1}}
+			revisions = append(revisions, protocol.Revision{Number: after, Events: []*mvccpb.Event{event}})
+		}
+		if len(revisions) > 0 {
+			deliver(revisions)
+		}
+	}
+	return ctx.Err()
+}
+
+// startHistory returns a history that holds about 2,000 revisions.
+func startHistory(t *testing.T, head int64) (*history, *fakeUpstream) {
+	source := &fakeUpstream{}
+	source.head.Store(head)
+	h := newHistory(source)
+	h.maxBytes = 256 << 10
+	var task sync.WaitGroup
+	task.Go(func() { h.run(t.Context()) })
+	t.Cleanup(task.Wait)
+	testsupport.WaitUntil(t, 10*time.Second, "the history has a revision", func() bool { return h.GetRevision() > 0 })
+	return h, source
+}
+
+// receiveThrough watches the key of revision start, and checks each event and Progress until last.
+func receiveThrough(ctx context.Context, h *history, start, last int64) error {
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	s := newSession(h.hub)
+	defer s.Close()
+	request := kv.WatchRequest{ID: 1, Keys: kv.SingleKey(getKey(start)), StartRevision: kv.Revision(start)}
+	if err := s.Send(&kv.SessionMessage{Attach: []kv.WatchRequest{request}}); err != nil {
+		return err
+	}
+	for expected, isCaughtUp := kv.Revision(start), false; expected <= kv.Revision(last); {
+		update, err := s.Receive(ctx)
+		if err != nil {
+			return fmt.Errorf("a watch from %d waits for revision %d: %w", start, expected, err)
+		}
+		for _, batch := range update.Watches {
+			for _, event := range batch.Events {
+				if event.KV.ModRevision != expected {
+					return fmt.Errorf("a watch from %d got revision %d, expected %d", start, event.KV.ModRevision, expected)
+				}
+				expected += keyCount
+			}
+		}
+		if len(update.Ended) > 0 {
+			return &update.Ended[0].Error
+		}
+		if isCaughtUp = isCaughtUp || len(update.CaughtUp) > 0; isCaughtUp && update.Progress >= expected {
+			return fmt.Errorf("a watch from %d got progress %d before revision %d", start, update.Progress, expected)
+		}
+	}
+	return nil
+}
+
+func TestWatchesFromAnyRevisionOutliveEviction(t *testing.T) {
+	const first, last = 20_000, 30_000
+	h, source := startHistory(t, first)
+	var watchers sync.WaitGroup
+	for range 50 {
+		watchers.Go(func() {
+			if err := receiveThrough(t.Context(), h, 2+rand.Int64N(last-2), last); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	for source.head.Add(50) < last {
+		time.Sleep(time.Millisecond)
+	}
+	watchers.Wait()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	totalSize := 0
+	for _, held := range h.segments {
+		totalSize += held.size
+	}
+	if totalSize > h.maxBytes*5/4 {
+		t.Errorf("the history holds %d bytes, expected about %d", totalSize, h.maxBytes)
+	}
+}
+
+func TestCurrentWatchesShareOneUpstreamWatch(t *testing.T) {
+	h, source := startHistory(t, 100)
+	source.head.Store(1000)
+	for start := range int64(100) {
+		testsupport.RequireNoError(t, receiveThrough(t.Context(), h, 101+start, 1000))
+	}
+	if count := source.watchCount.Load(); count != 1 {
+		t.Errorf("the history opened %d watches, expected 1", count)
+	}
+}
+
+func TestCompactionEndsOnlyTheWatchesBeforeIt(t *testing.T) {
+	h, source := startHistory(t, 100)
+	// The compaction overtakes the history's own watch too.
+	source.compaction.Store(500)
+	source.head.Store(1000)
+	err := kv.ConvertError(receiveThrough(t.Context(), h, 499, 1000))
+	if err == nil || err.Code != kv.CodeCompacted || err.CompactRevision != 500 {
+		t.Errorf("a watch from revision 499 returned %+v, expected a compaction at 500", err)
+	}
+	testsupport.RequireNoError(t, receiveThrough(t.Context(), h, 500, 1000))
+}
