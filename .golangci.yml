@@ -80,7 +80,7 @@ linters:
         gateway:
           list-mode: lax
           files: ["**/internal/gateway/**", "!$test", "!**/clienttest/**"]
-          allow: [github.com/zorvanne/cutover/internal/gateway, github.com/zorvanne/cutover/kv, github.com/zorvanne/cutover/internal/base, github.com/zorvanne/cutover/internal/flow, github.com/zorvanne/cutover/internal/replication, github.com/zorvanne/cutover/internal/network, github.com/zorvanne/cutover/internal/cluster, github.com/zorvanne/cutover/internal/plan, github.com/zorvanne/cutover/internal/wire, github.com/zorvanne/cutover/internal/state/watch, github.com/zorvanne/cutover/client]
+          allow: [github.com/zorvanne/cutover/internal/gateway, github.com/zorvanne/cutover/kv, github.com/zorvanne/cutover/internal/base, github.com/zorvanne/cutover/internal/flow, github.com/zorvanne/cutover/internal/replication, github.com/zorvanne/cutover/internal/network, github.com/zorvanne/cutover/internal/cluster, github.com/zorvanne/cutover/internal/plan, github.com/zorvanne/cutover/internal/wire, github.com/zorvanne/cutover/internal/state/watch, github.com/zorvanne/cutover/internal/state/mvcc, github.com/zorvanne/cutover/client]
           deny: [{pkg: github.com/zorvanne/cutover/, desc: see the import rules in docs/architecture.md}]
         orchestrator:
           list-mode: lax
