@@ -9,6 +9,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd"
 	"github.com/zorvanne/cutover/internal/gateway/etcdgateway"
+	"github.com/zorvanne/cutover/internal/metrics"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/plan"
@@ -39,9 +40,13 @@ func serveEtcdGateway(command *cobra.Command, options gatewayOptions, site plan.
 	if err != nil {
 		return err
 	}
-	return etcdgateway.Serve(command.Context(), listener, etcdgateway.Config{
+	server := etcdgateway.NewServer(etcdgateway.Config{
 		SiteName: site.Name, Own: own, Gateways: site.Gateways, Clients: connections.Clients, TLS: tlsConfig,
 		ProgressInterval: options.progressInterval,
 		Logger:           newServerLogger().With("site", site.Name, "gateway", options.name),
 	})
+	exporter.SetSource(func() metrics.Snapshot {
+		return metrics.EtcdGateway{Site: site, Status: server.GetStatus(), IsServing: server.IsServing()}
+	})
+	return server.Serve(command.Context(), listener)
 }

@@ -256,8 +256,16 @@ func (g *Gateway) Compact(ctx context.Context, revision int64) error {
 // Watch passes each revision after the given one to deliver, once and in order, until ctx ends or the next revision has
 // been compacted. Each batch is confirmed like a read, so a former primary's later revisions are never delivered.
 func (g *Gateway) Watch(ctx context.Context, after int64, deliver func([]protocol.Revision)) error {
-	return g.repeatAttempt(ctx, func(epoch protocol.Epoch, primary Cluster) error {
-		reader := primary.OpenWatch(ctx, after)
+	open := func(primary protocol.Side, after int64) Reader { return g.Clusters[primary].OpenWatch(ctx, after) }
+	return g.WatchReaders(ctx, after, open, deliver)
+}
+
+// WatchReaders is Watch for the revisions of the readers that open returns.
+func (g *Gateway) WatchReaders(ctx context.Context, after int64, open func(primary protocol.Side, after int64) Reader,
+	deliver func([]protocol.Revision),
+) error {
+	return g.repeatAttempt(ctx, func(epoch protocol.Epoch, _ Cluster) error {
+		reader := open(epoch.Primary, after)
 		defer reader.Close()
 		for g.GetEpoch() == epoch && ctx.Err() == nil {
 			revisions, err := reader.Read(ctx, idleInterval)

@@ -9,10 +9,10 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/semaphore"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/kv"
 )
 
 const (
@@ -71,20 +71,26 @@ func (c *Client) OpenWatch(ctx context.Context, after int64) Reader {
 }
 
 func (c *Client) openReader(ctx context.Context, after int64, isForClients bool) Reader {
-	reader := &watchReader{responses: make(chan queuedResponse, maxResponseCount), isForClients: isForClients,
-		freeBytes: semaphore.NewWeighted(maxQueuedBytes)}
-	reader.ctx, reader.member, reader.endCall, reader.err = c.beginCall(ctx)
-	if reader.err == nil {
-		c.mutex.Lock()
-		reader.mayOmitDeletes = !isForClients || hasCompactionBug(reader.member.status.Version)
-		c.mutex.Unlock()
-	}
+	reader := c.newReader(ctx, isForClients)
 	go func() {
 		defer close(reader.responses)
 		for reader.err == nil {
 			after, reader.err = reader.readRound(reader.ctx, after)
 		}
 	}()
+	return reader
+}
+
+// newReader sets the reader's err if there is no member.
+func (c *Client) newReader(ctx context.Context, isForClients bool) *watchReader {
+	reader := &watchReader{responses: make(chan queuedResponse, maxResponseCount), isForClients: isForClients,
+		freeBytes: semaphore.NewWeighted(maxQueuedBytes)}
+	reader.ctx, reader.member, reader.endCall, reader.err = c.beginCall(ctx)
+	if reader.err == nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		reader.mayOmitDeletes = !isForClients || hasCompactionBug(reader.member.status.Version)
+	}
 	return reader
 }
 
@@ -153,13 +159,12 @@ func (r *watchReader) readRound(ctx context.Context, after int64) (int64, error)
 	if err != nil {
 		return after, err
 	}
-	// A member that has lost its leader ends such streams, which would otherwise stay silent.
-	ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	streams := make([]pb.Watch_WatchClient, min(max(head-after, 0)/catchUpRevisionCount+1, maxWatchCount))
 	for index := range streams {
-		if streams[index], err = r.openWatch(ctx, after+1+int64(index)*catchUpRevisionCount); err != nil {
+		streams[index], err = r.openWatch(ctx, kv.Prefix(""), after+1+int64(index)*catchUpRevisionCount)
+		if err != nil {
 			return after, err
 		}
 	}
@@ -180,11 +185,10 @@ func (r *watchReader) readRound(ctx context.Context, after int64) (int64, error)
 			if len(revisions) == 0 {
 				continue
 			}
-			size := min(int64(proto.Size(response)), maxQueuedBytes)
-			if err := r.freeBytes.Acquire(ctx, size); err != nil {
+			isLive := isSynced && revisions[0].Number == response.Header.Revision
+			if err := r.queueResponse(revisions, response, isLive); err != nil {
 				return after, err
 			}
-			r.responses <- queuedResponse{revisions, size, isSynced && revisions[0].Number == response.Header.Revision}
 			after += int64(len(revisions))
 			isSynced = after == response.Header.Revision
 			if isLast && response.Header.Revision-after > catchUpRevisionCount {
@@ -195,31 +199,49 @@ func (r *watchReader) readRound(ctx context.Context, after int64) (int64, error)
 	return after, nil
 }
 
-func (r *watchReader) openWatch(ctx context.Context, start int64) (pb.Watch_WatchClient, error) {
+func (r *watchReader) queueResponse(revisions []protocol.Revision, response *pb.WatchResponse, isLive bool) error {
+	size := min(int64(proto.Size(response)), maxQueuedBytes)
+	if err := r.freeBytes.Acquire(r.ctx, size); err != nil {
+		return err
+	}
+	r.responses <- queuedResponse{revisions, size, isLive}
+	return nil
+}
+
+func (r *watchReader) openWatch(ctx context.Context, keys kv.KeyRange, start int64) (pb.Watch_WatchClient, error) {
 	stream, err := pb.NewWatchClient(r.member).Watch(ctx)
 	if err != nil {
 		return nil, err
 	}
-	create := &pb.WatchCreateRequest{Key: []byte{0}, RangeEnd: []byte{0}, StartRevision: start, PrevKv: r.isForClients}
+	create := &pb.WatchCreateRequest{Key: keys.Key, RangeEnd: keys.End, StartRevision: start, PrevKv: r.isForClients}
 	return stream, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
 }
 
 // splitRevisions groups the events of response, which must continue without a gap after the given revision.
 func splitRevisions(response *pb.WatchResponse, after int64) ([]protocol.Revision, error) {
+	revisions, err := groupEvents(response)
+	if err != nil {
+		return nil, fmt.Errorf("watch after revision %d: %w", after, err)
+	}
+	for _, revision := range revisions {
+		if after++; revision.Number != after {
+			return nil, fmt.Errorf("the watch went from revision %d to %d: %w", after-1, revision.Number,
+				CompactedError{FirstRevision: revision.Number})
+		}
+	}
+	return revisions, nil
+}
+
+func groupEvents(response *pb.WatchResponse) (revisions []protocol.Revision, err error) {
 	if response.CompactRevision != 0 {
 		return nil, CompactedError{FirstRevision: response.CompactRevision}
 	}
 	if response.Canceled {
-		return nil, fmt.Errorf("etcd cancelled the watch after revision %d: %q", after, response.CancelReason)
+		return nil, fmt.Errorf("etcd cancelled it: %q", response.CancelReason)
 	}
-	var revisions []protocol.Revision
 	for _, event := range response.Events {
-		last := after + int64(len(revisions))
-		if number := event.Kv.ModRevision; number == last+1 {
+		if number := event.Kv.ModRevision; len(revisions) == 0 || number != revisions[len(revisions)-1].Number {
 			revisions = append(revisions, protocol.Revision{Number: number})
-		} else if number != last || len(revisions) == 0 {
-			return nil, fmt.Errorf("the watch went from revision %d to %d: %w", last, number,
-				CompactedError{FirstRevision: number})
 		}
 		current := &revisions[len(revisions)-1]
 		current.Events = append(current.Events, event)

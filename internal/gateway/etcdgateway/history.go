@@ -1,6 +1,7 @@
 package etcdgateway
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"sort"
@@ -21,12 +22,18 @@ const (
 	// segmentsPerHistory and loadsPerHistory divide it into units of eviction, and of reading from the past.
 	segmentsPerHistory = 32
 	loadsPerHistory    = 4
+	// minSegmentBytes is what a smaller segment counts, which bounds their number.
+	minSegmentBytes = maxHistoryBytes / 1024
+	// maxRangeLoadCount bounds the concurrent loads of single ranges. Further watches share a load of all keys.
+	maxRangeLoadCount = 128
 	// maxScanCount bounds the changes that one scan examines.
 	maxScanCount = 1 << 16
 )
 
 // segment holds the changes of clients' keys in the revisions (after, last].
 type segment struct {
+	// keys is nil for all keys.
+	keys        *kv.KeyRange
 	after, last kv.Revision
 	// changes only grows, so a copy of the slice needs no lock.
 	changes []mvcc.Change
@@ -37,8 +44,13 @@ type segment struct {
 	useSerial int64
 }
 
+// hasKeys reports whether the segment has every change of keys, which is nil for all keys.
+func (s *segment) hasKeys(keys *kv.KeyRange) bool {
+	return s.keys == nil || keys != nil && bytes.Equal(s.keys.Key, keys.Key) && bytes.Equal(s.keys.End, keys.End)
+}
+
 // history is a watch.History that caches parts of the site's history. One watch of the primary appends the current
-// revisions. A watch that needs others waits while they are loaded, for all watches at once.
+// revisions. A watch that needs others waits while they are loaded.
 type history struct {
 	upstream upstream
 	hub      *watch.Hub
@@ -47,10 +59,14 @@ type history struct {
 	revision atomic.Int64
 	// missSignals wakes the loader of each element of misses.
 	missSignals [2]chan struct{}
+	// rangeLoads holds the empty, growing segment of each range that waits for its load.
+	rangeLoads chan *segment
 
 	mutex    sync.Mutex
 	segments []*segment
 	useCount int64
+	// rangeLoadCount includes rangeLoads.
+	rangeLoadCount int
 	// firstRevision is the lowest that may still be loaded. compaction is the last through this gateway.
 	firstRevision, compaction kv.Revision
 	// misses holds the lowest and the highest cursor that a scan has not found since their last load began, or 0.
@@ -58,7 +74,7 @@ type history struct {
 }
 
 func newHistory(source upstream) *history {
-	h := &history{upstream: source, maxBytes: maxHistoryBytes}
+	h := &history{upstream: source, maxBytes: maxHistoryBytes, rangeLoads: make(chan *segment, maxRangeLoadCount)}
 	h.hub, h.missSignals = watch.NewHub(h), [2]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}
 	return h
 }
@@ -81,7 +97,7 @@ func (h *history) ScanChanges(buffer []mvcc.Change, keys kv.KeyRange, after, thr
 	if after >= through {
 		return nil, after, nil
 	}
-	changes, last, err := h.useSegment(after)
+	changes, last, err := h.useSegment(keys, after)
 	if err != nil {
 		return nil, after, err
 	}
@@ -102,12 +118,15 @@ func (h *history) ScanChanges(buffer []mvcc.Change, keys kv.KeyRange, after, thr
 }
 
 // useSegment returns the content of a segment with revision after+1, or else requests that revision.
-func (h *history) useSegment(after kv.Revision) (changes []mvcc.Change, last kv.Revision, err error) {
+func (h *history) useSegment(keys kv.KeyRange, after kv.Revision) (changes []mvcc.Change, last kv.Revision, err error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	switch found := h.findSegment(after); {
+	switch found := h.findSegment(&keys, after); {
 	case found == nil && after+1 < h.firstRevision:
 		return nil, 0, kv.NewCompactedError(after+1, h.firstRevision)
+	case found == nil && h.rangeLoadCount < maxRangeLoadCount && !isAllKeys(keys) && h.upstream.CanWatchRanges():
+		h.rangeLoadCount++
+		h.rangeLoads <- h.addSegment(new(keys), after)
 	case found == nil:
 		h.misses = [2]kv.Revision{min(cmp.Or(h.misses[0], after), after), max(h.misses[1], after)}
 		wakeup.SendSignal(h.missSignals[0])
@@ -120,13 +139,16 @@ func (h *history) useSegment(after kv.Revision) (changes []mvcc.Change, last kv.
 	return nil, 0, watch.ErrNotLoaded
 }
 
+func isAllKeys(keys kv.KeyRange) bool { return keys.IsUnbounded() && string(keys.Key) == "\x00" }
+
 // findSegment returns a segment that has revision after+1, or else one that promises it, or nil. It needs h.mutex.
-func (h *history) findSegment(after kv.Revision) (promising *segment) {
+func (h *history) findSegment(keys *kv.KeyRange, after kv.Revision) (promising *segment) {
 	for _, candidate := range slices.Backward(h.segments) {
-		if candidate.after <= after && after < candidate.last {
+		switch {
+		case after < candidate.after || after > candidate.last || !candidate.hasKeys(keys):
+		case after < candidate.last:
 			return candidate
-		}
-		if candidate.isGrowing && candidate.last == after {
+		case candidate.isGrowing:
 			promising = candidate
 		}
 	}
@@ -134,15 +156,14 @@ func (h *history) findSegment(after kv.Revision) (promising *segment) {
 }
 
 // addSegment returns an empty, growing segment. It evicts those that were used longest ago. It needs h.mutex.
-func (h *history) addSegment(after kv.Revision) *segment {
+func (h *history) addSegment(keys *kv.KeyRange, after kv.Revision) *segment {
 	totalSize := 0
 	slices.SortFunc(h.segments, func(a, b *segment) int { return cmp.Compare(b.useSerial, a.useSerial) })
 	h.segments = slices.DeleteFunc(h.segments, func(candidate *segment) bool {
-		// A small segment counts as a full one, which bounds their number.
-		totalSize += max(candidate.size, h.maxBytes/segmentsPerHistory)
+		totalSize += max(candidate.size, min(minSegmentBytes, h.maxBytes/segmentsPerHistory))
 		return !candidate.isGrowing && (totalSize > h.maxBytes || candidate.last == candidate.after)
 	})
-	added := &segment{after: after, last: after, isGrowing: true}
+	added := &segment{keys: keys, after: after, last: after, isGrowing: true}
 	h.segments = append(h.segments, added)
 	return added
 }
@@ -167,7 +188,7 @@ func (h *history) appendRevisions(growing *segment, revisions []protocol.Revisio
 		growing.changes, growing.last, growing.size = changes, kv.Revision(revision.Number), growing.size+size
 		if growing.size >= h.maxBytes/segmentsPerHistory {
 			h.closeSegment(growing)
-			growing = h.addSegment(growing.last)
+			growing = h.addSegment(growing.keys, growing.last)
 		}
 		h.mutex.Unlock()
 	}

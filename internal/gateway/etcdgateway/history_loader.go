@@ -15,14 +15,40 @@ import (
 // loadRetryDelay follows a watch that etcd has refused for another reason than a compaction.
 const loadRetryDelay = 100 * time.Millisecond
 
-// upstream is the part of etcd.Gateway that a history reads.
+// upstream is where a history reads.
 type upstream interface {
 	ReadRevision(ctx context.Context) (int64, error)
-	Watch(ctx context.Context, after int64, deliver func([]protocol.Revision)) error
+	// WatchKeys is etcd.Gateway.Watch if keys is nil. Otherwise it omits other keys, and most revisions without events.
+	WatchKeys(ctx context.Context, keys *kv.KeyRange, after int64, deliver func([]protocol.Revision)) error
+	// CanWatchRanges reports whether WatchKeys accepts keys now.
+	CanWatchRanges() bool
 }
 
-// run fills the history and runs its hub until ctx ends. One loader serves the earliest watches, so that they merge
-// with later ones as they advance. The other serves the latest, which would otherwise wait for that.
+// siteUpstream reads the primary of a site.
+type siteUpstream struct {
+	*etcd.Gateway
+	// clients is indexed by protocol.Side.
+	clients [2]*etcd.Client
+}
+
+func (u siteUpstream) getPrimary() *etcd.Client { return u.clients[u.GetEpoch().Primary] }
+
+func (u siteUpstream) CanWatchRanges() bool { return u.getPrimary().CanWatchRanges() }
+
+func (u siteUpstream) WatchKeys(ctx context.Context, keys *kv.KeyRange, after int64,
+	deliver func([]protocol.Revision),
+) error {
+	if keys == nil {
+		return u.Watch(ctx, after, deliver)
+	}
+	open := func(side protocol.Side, after int64) etcd.Reader {
+		return u.clients[side].OpenRangeWatch(ctx, *keys, after)
+	}
+	return u.WatchReaders(ctx, after, open, deliver)
+}
+
+// run fills the history and runs its hub until ctx ends. One loader of all keys serves the earliest watches, so that
+// they merge with later ones. The other serves the latest, which would otherwise wait for that.
 func (h *history) run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
@@ -35,9 +61,19 @@ func (h *history) run(ctx context.Context) {
 			}
 		})
 	}
-	for ctx.Err() == nil {
-		h.followPrimary(ctx)
-		h.hub.RetryScans()
+	tasks.Go(func() {
+		for ctx.Err() == nil {
+			h.followPrimary(ctx)
+			h.hub.RetryScans()
+		}
+	})
+	for {
+		select {
+		case growing := <-h.rangeLoads:
+			tasks.Go(func() { h.loadRange(ctx, growing) })
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 
@@ -48,7 +84,7 @@ func (h *history) followPrimary(ctx context.Context) {
 		return // ctx has ended.
 	}
 	h.mutex.Lock()
-	growing := h.addSegment(kv.Revision(head))
+	growing := h.addSegment(nil, kv.Revision(head))
 	h.mutex.Unlock()
 	h.advanceRevision(growing.last)
 	h.fillSegments(ctx, growing, func(last kv.Revision, _ int) bool {
@@ -57,22 +93,35 @@ func (h *history) followPrimary(ctx context.Context) {
 	})
 }
 
-// loadMiss reads ahead from one of h.misses, up to a revision that is in memory.
+// loadMiss loads all keys from one of h.misses.
 func (h *history) loadMiss(ctx context.Context, index int) {
 	h.mutex.Lock()
 	after := h.misses[index]
-	if h.misses[index] = 0; after == 0 || h.findSegment(after) != nil {
+	if h.misses[index] = 0; after == 0 || h.findSegment(nil, after) != nil {
 		h.mutex.Unlock()
 		return
 	}
-	growing := h.addSegment(after)
+	growing := h.addSegment(nil, after)
 	h.mutex.Unlock()
+	h.loadPast(ctx, growing, h.maxBytes/loadsPerHistory)
+}
+
+func (h *history) loadRange(ctx context.Context, growing *segment) {
+	h.loadPast(ctx, growing, h.maxBytes/segmentsPerHistory)
+	h.mutex.Lock()
+	h.rangeLoadCount--
+	h.mutex.Unlock()
+	h.hub.RetryScans()
+}
+
+// loadPast continues the growing segment for about maxBytes, or up to a revision that is in memory.
+func (h *history) loadPast(ctx context.Context, growing *segment, maxBytes int) {
 	h.fillSegments(ctx, growing, func(last kv.Revision, totalSize int) bool {
 		h.hub.RetryScans()
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
-		next := h.findSegment(last)
-		return totalSize < h.maxBytes/loadsPerHistory && last < h.GetRevision() && next.last == last
+		next := h.findSegment(growing.keys, last)
+		return totalSize < maxBytes && last < h.GetRevision() && next.last == last
 	})
 }
 
@@ -83,7 +132,7 @@ func (h *history) fillSegments(ctx context.Context, growing *segment,
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	totalSize := 0
-	err := h.upstream.Watch(ctx, int64(growing.last), func(revisions []protocol.Revision) {
+	err := h.upstream.WatchKeys(ctx, growing.keys, int64(growing.last), func(revisions []protocol.Revision) {
 		var size int
 		growing, size = h.appendRevisions(growing, revisions)
 		if totalSize += size; !shouldContinue(growing.last, totalSize) {

@@ -23,6 +23,7 @@ const keyCount = 7
 // fakeUpstream puts the key r modulo keyCount at each revision r.
 type fakeUpstream struct {
 	head, compaction, watchCount atomic.Int64
+	canWatchRanges               bool
 }
 
 func getKey(revision int64) string { return fmt.Sprint(revision % keyCount) }
@@ -31,7 +32,11 @@ func (u *fakeUpstream) ReadRevision(ctx context.Context) (int64, error) {
 	return u.head.Load(), ctx.Err()
 }
 
-func (u *fakeUpstream) Watch(ctx context.Context, after int64, deliver func([]protocol.Revision)) error {
+func (u *fakeUpstream) CanWatchRanges() bool { return u.canWatchRanges }
+
+func (u *fakeUpstream) WatchKeys(ctx context.Context, keys *kv.KeyRange, after int64,
+	deliver func([]protocol.Revision),
+) error {
 	u.watchCount.Add(1)
 	for wakeup.Sleep(ctx, 100*time.Microsecond) {
 		head := u.head.Load()
@@ -42,7 +47,11 @@ func (u *fakeUpstream) Watch(ctx context.Context, after int64, deliver func([]pr
 		for last := min(head, after+1+rand.Int64N(100)); after < last; {
 			after++
 			event := &mvccpb.Event{Kv: &mvccpb.KeyValue{Key: []byte(getKey(after)), ModRevision: after, Version: 1}}
-			revisions = append(revisions, protocol.Revision{Number: after, Events: []*mvccpb.Event{event}})
+			if keys == nil || keys.Contains(event.Kv.Key) {
+				revisions = append(revisions, protocol.Revision{Number: after, Events: []*mvccpb.Event{event}})
+			} else if after == last {
+				revisions = append(revisions, protocol.Revision{Number: after})
+			}
 		}
 		if len(revisions) > 0 {
 			deliver(revisions)
@@ -52,8 +61,8 @@ func (u *fakeUpstream) Watch(ctx context.Context, after int64, deliver func([]pr
 }
 
 // startHistory returns a history that holds about 2,000 revisions.
-func startHistory(t *testing.T, head int64) (*history, *fakeUpstream) {
-	source := &fakeUpstream{}
+func startHistory(t *testing.T, head int64, canWatchRanges bool) (*history, *fakeUpstream) {
+	source := &fakeUpstream{canWatchRanges: canWatchRanges}
 	source.head.Store(head)
 	h := newHistory(source)
 	h.maxBytes = 256 << 10
@@ -98,10 +107,15 @@ func receiveThrough(ctx context.Context, h *history, start, last int64) error {
 }
 
 func TestWatchesFromAnyRevisionOutliveEviction(t *testing.T) {
+	t.Run("loads of all keys", func(t *testing.T) { runLaggingWatches(t, false) })
+	t.Run("loads of ranges", func(t *testing.T) { runLaggingWatches(t, true) })
+}
+
+func runLaggingWatches(t *testing.T, canWatchRanges bool) {
 	const first, last = 20_000, 30_000
-	h, source := startHistory(t, first)
+	h, source := startHistory(t, first, canWatchRanges)
 	var watchers sync.WaitGroup
-	for range 50 {
+	for range 2 * maxRangeLoadCount {
 		watchers.Go(func() {
 			if err := receiveThrough(t.Context(), h, 2+rand.Int64N(last-2), last); err != nil {
 				t.Error(err)
@@ -124,7 +138,7 @@ func TestWatchesFromAnyRevisionOutliveEviction(t *testing.T) {
 }
 
 func TestCurrentWatchesShareOneUpstreamWatch(t *testing.T) {
-	h, source := startHistory(t, 100)
+	h, source := startHistory(t, 100, true)
 	source.head.Store(1000)
 	for start := range int64(100) {
 		testsupport.RequireNoError(t, receiveThrough(t.Context(), h, 101+start, 1000))
@@ -135,7 +149,7 @@ func TestCurrentWatchesShareOneUpstreamWatch(t *testing.T) {
 }
 
 func TestCompactionEndsOnlyTheWatchesBeforeIt(t *testing.T) {
-	h, source := startHistory(t, 100)
+	h, source := startHistory(t, 100, true)
 	// The compaction overtakes the history's own watch too.
 	source.compaction.Store(500)
 	source.head.Store(1000)

@@ -51,22 +51,28 @@ type Config struct {
 	Logger           *slog.Logger
 }
 
-type server struct {
-	Config
-	gateway     *etcd.Gateway
+// Server is one gateway.
+type Server struct {
+	config      Config
+	site        siteUpstream
 	service     *service
 	connections *etcdconn.Table
-	// servingUntil is a time of the gateway's clock.
+	// servingUntil is a time of the site's clock.
 	servingUntil atomic.Int64
 }
 
-// Serve runs a gateway on listener, which it closes. When ctx ends, it lets its clients leave and returns nil.
-func Serve(ctx context.Context, listener net.Listener, config Config) error {
-	s := &server{Config: config, connections: &etcdconn.Table{IsGateway: true}, gateway: &etcd.Gateway{
+// NewServer returns a gateway that does nothing until Serve.
+func NewServer(config Config) *Server {
+	site := siteUpstream{clients: config.Clients, Gateway: &etcd.Gateway{
 		Site: etcd.Site{Clusters: [2]etcd.Cluster{config.Clients[0], config.Clients[1]}, Clock: etcd.SystemClock{}},
 	}}
-	if config.TLS != nil {
-		negotiating := config.TLS.Clone()
+	return &Server{config: config, site: site, service: newService(site), connections: &etcdconn.Table{IsGateway: true}}
+}
+
+// Serve runs the gateway on listener, which it closes. When ctx ends, it lets its clients leave and returns nil.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	if s.config.TLS != nil {
+		negotiating := s.config.TLS.Clone()
 		negotiating.NextProtos = []string{"h2", "http/1.1"}
 		listener = tls.NewListener(listener, negotiating)
 	}
@@ -74,101 +80,101 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer stopServing()
-	backend, member := newService(ctx, s.gateway), s.newMember()
-	s.service = backend
+	defer s.service.stopRenewals()
 	for _, side := range []protocol.Side{protocol.Source, protocol.Target} {
-		tasks.Go(func() { s.gateway.PollEpoch(ctx, side) })
+		tasks.Go(func() { s.site.PollEpoch(ctx, side) })
 	}
-	tasks.Go(func() { backend.history.run(ctx) })
+	tasks.Go(func() { s.service.history.run(ctx) })
 	tasks.Go(func() { s.checkHealth(ctx) })
 	tasks.Go(func() { s.observeClusters(ctx) })
-	tasks.Go(func() { s.connections.Run(ctx, etcdconn.Health{Service: backend, IsServing: s.isServing}) })
+	tasks.Go(func() { s.connections.Run(ctx, etcdconn.Health{Service: s.service, IsServing: s.IsServing}) })
+	member := s.newMember()
 	return wireserver.Serve(ctx, codec.V1, listener, wireserver.Backend{
-		EtcdClients: s.connections, Logger: config.Logger,
+		EtcdClients: s.connections, Logger: s.config.Logger,
 		RegisterGRPC: func(registrar grpc.ServiceRegistrar) {
-			etcdapi.Register(registrar, backend, member)
-			etcd.RegisterGatewayStatus(registrar, s.getStatus)
+			etcdapi.Register(registrar, s.service, member)
+			etcd.RegisterGatewayStatus(registrar, s.GetStatus)
 		},
 	})
 }
 
-func (s *server) checkHealth(ctx context.Context) {
+func (s *Server) checkHealth(ctx context.Context) {
 	for isRunning := true; isRunning; isRunning = wakeup.Sleep(ctx, healthInterval) {
-		if _, err := s.gateway.ReadRevision(ctx); err == nil {
-			s.servingUntil.Store(int64(s.gateway.Clock.GetTime() + healthLifetime))
+		if _, err := s.site.ReadRevision(ctx); err == nil {
+			s.servingUntil.Store(int64(s.site.Clock.GetTime() + healthLifetime))
 		}
 	}
 }
 
-func (s *server) isServing() bool { return int64(s.gateway.Clock.GetTime()) < s.servingUntil.Load() }
+// IsServing reports whether the gateway has just read the revision, with the release that a client's read needs.
+func (s *Server) IsServing() bool { return int64(s.site.Clock.GetTime()) < s.servingUntil.Load() }
 
 // observeClusters logs the changes of the epoch and of each cluster's errors. It also ends the calls that wait for a
 // silent cluster on which the epoch no longer depends, as after a detach or a takeover.
-func (s *server) observeClusters(ctx context.Context) {
+func (s *Server) observeClusters(ctx context.Context) {
 	var loggedEpoch protocol.Epoch
 	var hadErrors [2]bool
 	wakeup.RunEvery(ctx, healthInterval/2, func() {
-		epoch := s.gateway.GetEpoch()
+		epoch := s.site.GetEpoch()
 		if !epoch.IsSync() {
-			s.Clients[epoch.Primary.GetOther()].AbandonStalledCalls()
+			s.site.clients[epoch.Primary.GetOther()].AbandonStalledCalls()
 		}
 		if epoch != loggedEpoch {
 			loggedEpoch = epoch
-			s.Logger.Info("following a new epoch", "epoch", epoch.Number, "primary", epoch.Primary, "sync", epoch.IsSync())
+			s.config.Logger.Info("following a new epoch", "epoch", epoch.Number, "primary", epoch.Primary, "sync", epoch.IsSync())
 		}
-		for index, client := range s.Clients {
+		for index, client := range s.site.clients {
 			side, err := protocol.Side(index), client.GetProbeErrors()
 			// Without a link, the other cluster need not be running.
 			hasErrors := err != nil && (side == epoch.Primary || epoch.Mode >= protocol.ModeAsync)
 			if hasErrors && !hadErrors[side] {
-				s.Logger.Warn("etcd members do not answer", "cluster", side, "error", err)
+				s.config.Logger.Warn("etcd members do not answer", "cluster", side, "error", err)
 			}
 			hadErrors[side] = hasErrors
 		}
 	})
 }
 
-func (s *server) getStatus() etcd.GatewayStatus {
+// GetStatus returns what etcd.ReadGatewayStatus gets.
+func (s *Server) GetStatus() etcd.GatewayStatus {
 	var connections replication.Status
 	s.connections.FillStatus(&connections)
-	return etcd.GatewayStatus{Name: s.Own.Name, Epoch: s.gateway.GetEpoch(), Hosts: connections.UnmanagedHosts,
-		ContactAge:         [2]time.Duration{s.Clients[0].GetContactAge(), s.Clients[1].GetContactAge()},
+	return etcd.GatewayStatus{Name: s.config.Own.Name, Epoch: s.site.GetEpoch(), Hosts: connections.UnmanagedHosts,
+		ContactAge:         [2]time.Duration{s.site.clients[0].GetContactAge(), s.site.clients[1].GetContactAge()},
 		FailedRequestCount: s.service.failedCount.Load(), WriteLatency: s.service.writes.getLongest(time.Now())}
 }
 
-func (s *server) getPrimary() *etcd.Client { return s.Clients[s.gateway.GetEpoch().Primary] }
-
 // newMember lists only gateways, so that a client that follows the member list never bypasses them.
-func (s *server) newMember() etcdapi.Member {
+func (s *Server) newMember() etcdapi.Member {
 	scheme := "http://"
-	if s.TLS != nil {
+	if s.config.TLS != nil {
 		scheme = "https://"
 	}
 	names, siteURLs := map[string]string{}, []string(nil)
-	for _, listed := range s.Gateways {
+	for _, listed := range s.config.Gateways {
 		names[scheme+listed.Address], siteURLs = listed.Name, append(siteURLs, scheme+listed.Address)
 	}
 	return etcdapi.Member{
-		Name: s.Own.Name, ClientURLs: []string{scheme + s.Own.Address}, SiteURLs: siteURLs,
+		Name: s.config.Own.Name, ClientURLs: []string{scheme + s.config.Own.Address}, SiteURLs: siteURLs,
 		GetName:                func(siteURL string) string { return names[siteURL] },
 		GetStatus:              s.getMemberStatus,
-		ProgressNotifyInterval: s.ProgressInterval,
+		ProgressNotifyInterval: s.config.ProgressInterval,
 		WriteSnapshot: func(ctx context.Context, output io.Writer) error {
-			if _, err := s.gateway.ReadRevision(ctx); err != nil {
+			if _, err := s.site.ReadRevision(ctx); err != nil {
 				return err
 			}
-			return s.getPrimary().WriteSnapshot(ctx, output)
+			return s.site.getPrimary().WriteSnapshot(ctx, output)
 		},
 	}
 }
 
-func (s *server) getMemberStatus() etcdapi.MemberStatus {
-	revision := s.gateway.GetReleasedRevision()
-	status := etcdapi.MemberStatus{Keyspace: kv.KeyspaceID(xxh3.HashString(s.SiteName)), Term: 1,
+func (s *Server) getMemberStatus() etcdapi.MemberStatus {
+	revision := s.site.GetReleasedRevision()
+	status := etcdapi.MemberStatus{Keyspace: kv.KeyspaceID(xxh3.HashString(s.config.SiteName)), Term: 1,
 		Revision: kv.Revision(revision), AppliedIndex: uint64(revision), CommitIndex: uint64(revision),
-		DataBytes: s.getPrimary().GetStatus().GetDbSize()}
+		DataBytes: s.site.getPrimary().GetStatus().GetDbSize()}
 	if s.connections.GetOutage() < leaderlessOutage {
-		status.Leader = s.Own.Name
+		status.Leader = s.config.Own.Name
 	}
 	return status
 }

@@ -24,22 +24,24 @@ const (
 
 // service is a kv.Service for package etcdapi only: it ignores request ids, so it cannot serve library clients.
 type service struct {
-	gateway  *etcd.Gateway
-	history  *history
-	renewals *etcd.Batcher[int64, []int64]
+	gateway      *etcd.Gateway
+	history      *history
+	renewals     *etcd.Batcher[int64, []int64]
+	stopRenewals context.CancelFunc
 	// failedCount and writes are for etcd.GatewayStatus.
 	failedCount atomic.Int64
 	writes      latencyTracker
 }
 
-// newService returns a service whose renewals end with ctx.
-func newService(ctx context.Context, gateway *etcd.Gateway) *service {
+func newService(site siteUpstream) *service {
+	ctx, cancel := context.WithCancel(context.Background())
 	renew := func(leaseIDs []int64) ([]int64, error) {
 		ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
 		defer cancel()
-		return gateway.Renew(ctx, leaseIDs)
+		return site.Renew(ctx, leaseIDs)
 	}
-	return &service{gateway: gateway, history: newHistory(gateway), renewals: etcd.NewBatcher(renewalWorkerCount, renew)}
+	return &service{gateway: site.Gateway, history: newHistory(site), stopRenewals: cancel,
+		renewals: etcd.NewBatcher(renewalWorkerCount, renew)}
 }
 
 // Open implements kv.Service.
