@@ -25,10 +25,17 @@ const (
 )
 
 func (n *Node) renew(ctx context.Context, request *kv.RenewRequest) (*kv.Response, error) {
-	renewals := make([]kv.LeaseRenewal, len(request.IDs))
-	for i := range renewals {
-		renewals[i] = request.GetRenewal(i)
+	return n.renewLeases(ctx, appendRenewals(make([]kv.LeaseRenewal, 0, len(request.IDs)), request))
+}
+
+func appendRenewals(renewals []kv.LeaseRenewal, request *kv.RenewRequest) []kv.LeaseRenewal {
+	for index := range request.IDs {
+		renewals = append(renewals, request.GetRenewal(index))
 	}
+	return renewals
+}
+
+func (n *Node) renewLeases(ctx context.Context, renewals []kv.LeaseRenewal) (*kv.Response, error) {
 	for {
 		round, first := n.renewals.join(renewals...)
 		select {

@@ -29,17 +29,20 @@ type link struct {
 	// servedAt is when the node last said that it is serving. It is not nil.
 	servedAt         atomic.Pointer[time.Time]
 	isFlushScheduled atomic.Bool
+	pacer            mux.WritePacer
+	sessionCount     atomic.Int64
 
 	// mutex also guards the link's sessions and their calls.
 	mutex sync.Mutex
 	// backlog has a ticket for each call that is no renewal, and decides when it goes to the node.
-	backlog                    admission.Scheduler[*call]
-	sessionCount, waitingCount int64
-	queueDelay                 time.Duration
+	backlog      admission.Scheduler[*call]
+	waitingCount int64
+	queueDelay   time.Duration
 }
 
 func newLink(p *Proxy, connection wire.Multiplexer, format codec.Format) *link {
 	l := &link{proxy: p, connection: connection, outbox: connection.GetOutbox(), format: format}
+	l.pacer.Outbox = l.outbox
 	l.servedAt.Store(new(time.Time))
 	l.backlog.RefillTurns(unlimitedProcessorCount)
 	return l
@@ -55,7 +58,9 @@ func (l *link) scheduleFlush() {
 // RunTask implements wakeup.Task.
 func (l *link) RunTask() {
 	l.isFlushScheduled.Store(false)
-	l.outbox.Flush()
+	if l.pacer.TakeTurn(int(l.sessionCount.Load())) {
+		l.outbox.Flush()
+	}
 }
 
 // startWaitingCalls follows each release of slots. The caller holds the mutex.
@@ -94,5 +99,5 @@ func (l *link) sweepBacklog(now time.Time) time.Duration {
 func (l *link) fillStatus(status *NodeStatus) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	status.SessionCount, status.WaitingCount, status.QueueDelay = l.sessionCount, l.waitingCount, l.queueDelay
+	status.SessionCount, status.WaitingCount, status.QueueDelay = l.sessionCount.Load(), l.waitingCount, l.queueDelay
 }

@@ -39,7 +39,7 @@ func openSession(c *client, id mux.SessionID, l *link, opening *mux.Opening) (*s
 	if err != nil {
 		return nil, err
 	}
-	l.sessionCount++
+	l.sessionCount.Add(1)
 	l.scheduleFlush()
 	return s, nil
 }
@@ -131,7 +131,7 @@ func (s *session) HandleSessionEnd(reason *kv.Error) {
 	if !s.isClosing {
 		s.releaseResources()
 	}
-	s.link.sessionCount--
+	s.link.sessionCount.Add(-1)
 	s.link.mutex.Unlock()
 	// The client may reuse the session's slot once it has the frame.
 	s.client.removeSession(s)

@@ -44,6 +44,11 @@ func (o *Outbox) QueueMessage(next Message) {
 // goroutines run before it writes, so that their messages share its system call and packet. It waits for nothing else.
 func (o *Outbox) SendMessageInBatch(next Message) {
 	o.QueueMessage(next)
+	o.FlushInBatch()
+}
+
+// FlushInBatch is the part of SendMessageInBatch that follows QueueMessage.
+func (o *Outbox) FlushInBatch() {
 	if o.isYielding.Swap(true) {
 		return
 	}

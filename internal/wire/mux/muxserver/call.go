@@ -3,6 +3,7 @@ package muxserver
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/flow/budget"
@@ -28,6 +29,10 @@ type serverCall struct {
 	unsent budget.Unsent
 	// hasSucceeded is true if the reply is a FrameReply, which counts as a heartbeat.
 	hasSucceeded bool
+	// request is nil unless the read loop has decoded body. batch is nil unless the call has joined one.
+	request      *kv.Request
+	batch        *batch
+	hasLeftBatch atomic.Bool
 }
 
 func (h *channel) startCall(header mux.Header, body mux.Payload) error {
@@ -45,6 +50,7 @@ func (h *channel) startCall(header mux.Header, body mux.Payload) error {
 	call.startedAt = time.Now()
 	call.charge.Start(h.account, getCallCost(body.GetSize()))
 	call.ctx, call.cancel = context.WithCancel(context.Background())
+	call.decodeEarly()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.calls.FindCall(header.ID) != nil {
@@ -54,10 +60,8 @@ func (h *channel) startCall(header mux.Header, body mux.Payload) error {
 		return nil
 	}
 	h.calls.AddCall(header.ID, call)
-	if method.IsUrgent() {
-		c.server.workers.StartUrgentTask(call)
-	} else {
-		c.server.workers.StartTask(call)
+	if !h.isMultiplexed() || !c.multiplexer.batches.addCall(call) {
+		c.server.startTask(call, method)
 	}
 	return nil
 }
@@ -68,14 +72,38 @@ func (h *channel) cancelCall(id mux.CallID) {
 	h.mutex.Unlock()
 	if call != nil {
 		call.cancel()
+		call.leaveBatch()
 	}
 }
 
 // RunTask implements wakeup.Task.
 func (call *serverCall) RunTask() {
 	h, method := call.channel, call.header.Method
-	response, err := handlers[method](call)
-	call.body = mux.Payload{}
+	switch reply, hasOtherCalls, isDue := call.finish(handlers[method](call)); {
+	case !isDue:
+	case h.isMultiplexed():
+		h.queueReply(reply)
+		h.connection.multiplexer.flushOutbox()
+	case hasOtherCalls && !method.IsUrgent():
+		h.connection.outbox.SendMessageInBatch(reply)
+	default:
+		h.connection.outbox.SendMessage(reply)
+	}
+}
+
+// queueReply is Outbox.QueueMessage for a multiplexed session.
+func (h *channel) queueReply(reply mux.Message) {
+	if h.needsOffer(reply) {
+		h.offerMessage(reply)
+	} else {
+		h.connection.outbox.QueueMessage(reply)
+	}
+}
+
+// finish ends the call with the handler's result. If isDue is true, the caller must send reply.
+func (call *serverCall) finish(response any, err error) (reply mux.Message, hasOtherCalls, isDue bool) {
+	h, method := call.channel, call.header.Method
+	call.body, call.request = mux.Payload{}, nil
 	h.mutex.Lock()
 	h.calls.RemoveCall(call.header.ID)
 	isEnding, hasOtherCalls := h.isEnding, !h.calls.IsEmpty()
@@ -87,12 +115,12 @@ func (call *serverCall) RunTask() {
 	call.cancel()
 	if errors.Is(err, mux.ErrMalformed) {
 		h.abort(err)
-		return
+		return reply, false, false
 	}
 	if isEnding {
-		return
+		return reply, false, false
 	}
-	reply := call.encodeReply(response, err)
+	reply = call.encodeReply(response, err)
 	reply.Priority = method.HasPriority()
 	if method.IsBudgeted() {
 		call.unsent = call.charge.Finish(reply.GetSize() + queuedOverheadBytes)
@@ -103,14 +131,7 @@ func (call *serverCall) RunTask() {
 			socket.DelayAcks(h.peer.Conn)
 		}
 	}
-	switch {
-	case h.needsOffer(reply):
-		h.offerMessage(reply)
-	case hasOtherCalls && !method.IsUrgent() || h.isMultiplexed():
-		h.connection.outbox.SendMessageInBatch(reply)
-	default:
-		h.connection.outbox.SendMessage(reply)
-	}
+	return reply, hasOtherCalls, true
 }
 
 // encodeReply returns a FrameReply or a FrameError whose receipt is call.

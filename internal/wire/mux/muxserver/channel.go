@@ -107,6 +107,7 @@ func (h *channel) cancelWork() bool {
 	h.mutex.Unlock()
 	for _, call := range calls {
 		call.cancel()
+		call.leaveBatch()
 	}
 	return !wasEnding
 }

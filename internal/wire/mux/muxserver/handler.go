@@ -149,10 +149,14 @@ func bindCall[Target, Request, Response any](
 		if any(target) == nil {
 			return nil, errNotServed
 		}
-		request := new(Request)
-		decodedBytes, err := call.channel.decodeMessage(call.header, call.body, request)
-		if call.charge.AddRequestBytes(decodedBytes); err != nil {
-			return nil, err
+		request, _ := any(call.request).(*Request)
+		if request == nil {
+			request = new(Request)
+			decodedBytes, err := call.channel.decodeMessage(call.header, call.body, request)
+			call.charge.AddRequestBytes(decodedBytes)
+			if err != nil {
+				return nil, err
+			}
 		}
 		response, err := execute(target, call, request)
 		if err != nil {

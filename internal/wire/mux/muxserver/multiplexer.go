@@ -30,6 +30,9 @@ var (
 type multiplexer struct {
 	connection      *connection
 	silentTickCount atomic.Int32
+	channelCount    atomic.Int32
+	batches         batchTable
+	pacer           mux.WritePacer
 
 	mutex sync.Mutex
 	// channels holds each one until its FrameClose has left the outbox, which bounds the queue of those frames.
@@ -41,6 +44,7 @@ type multiplexer struct {
 
 func startMultiplexer(c *connection) *multiplexer {
 	m := &multiplexer{connection: c, channels: map[mux.SessionID]*channel{}}
+	m.batches.open, m.pacer.Outbox = map[batchKey]*batch{}, &c.outbox
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.timer = time.AfterFunc(mux.PingInterval, m.handleTick)
@@ -74,6 +78,18 @@ func (m *multiplexer) advanceTick() (due []*channel) {
 		}
 	}
 	return due
+}
+
+// flushOutbox follows Outbox.QueueMessage.
+func (m *multiplexer) flushOutbox() {
+	if m.pacer.TakeTurn(int(m.channelCount.Load())) {
+		m.connection.outbox.FlushInBatch()
+	}
+}
+
+func (m *multiplexer) sendMessage(next mux.Message) {
+	m.connection.outbox.QueueMessage(next)
+	m.flushOutbox()
 }
 
 // getOpenSession returns nil once h is ending.
@@ -119,6 +135,7 @@ func (m *multiplexer) openChannel(id mux.SessionID, body mux.Payload) error {
 	m.mutex.Lock()
 	m.channels[id] = h
 	m.mutex.Unlock()
+	m.channelCount.Add(1)
 	if err != nil {
 		h.abort(err)
 	} else {
@@ -152,7 +169,7 @@ func (m *multiplexer) evictChannel(h *channel) {
 func (m *multiplexer) closeChannel(h *channel, last mux.Message) {
 	c := m.connection
 	last.Receipt = mux.ReceiptFunc(func() { m.removeChannel(h) })
-	sendLast := func() { c.outbox.SendMessageInBatch(last) }
+	sendLast := func() { m.sendMessage(last) }
 	if h.session == nil {
 		c.outbox.SendMessage(last)
 		return
@@ -172,6 +189,7 @@ func (m *multiplexer) removeChannel(h *channel) {
 
 func (m *multiplexer) releaseChannel(h *channel) {
 	h.closeAccount()
+	m.channelCount.Add(-1)
 	m.connection.server.multiplexedCount.Add(-1)
 }
 

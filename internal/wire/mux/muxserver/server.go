@@ -16,6 +16,7 @@ import (
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wire/mux"
+	"github.com/zorvanne/cutover/kv"
 )
 
 const (
@@ -31,7 +32,9 @@ const (
 type Server struct {
 	format  codec.Format
 	backend Backend
-	workers wakeup.Pool
+	// batchService is backend.Service, or nil.
+	batchService kv.BatchService
+	workers      wakeup.Pool
 
 	heartbeats Heartbeats
 
@@ -50,6 +53,7 @@ type Server struct {
 // NewServer returns a server whose payloads have the given format.
 func NewServer(format codec.Format, backend Backend) *Server {
 	s := &Server{format: format, backend: backend, maxClientCount: network.GetMaxClientCount()}
+	s.batchService, _ = backend.Service.(kv.BatchService)
 	s.refusalLog.First, s.refusalLog.Interval = 1, refusalLogInterval
 	s.evictionLog.First, s.evictionLog.Interval = 1, refusalLogInterval
 	s.budgets = cmp.Or(backend.Budgets, budget.ProcessSet)
@@ -61,6 +65,15 @@ func (s *Server) getCapacity() replication.Capacity {
 	return replication.Capacity{
 		ConnectionCount: s.clientCount.Load(), MaxConnectionCount: s.maxClientCount,
 		Millicores: s.cpuMeter.GetMillicores(), MaxMillicores: 1000 * int64(runtime.GOMAXPROCS(0)),
+	}
+}
+
+// startTask runs the task of a call, or of a batch of calls.
+func (s *Server) startTask(task wakeup.Task, method mux.Method) {
+	if method.IsUrgent() {
+		s.workers.StartUrgentTask(task)
+	} else {
+		s.workers.StartTask(task)
 	}
 }
 

@@ -189,9 +189,9 @@ func (s *session) sendUpdate(update *kv.Update, isDeferrable bool) {
 	case s.channel.needsOffer(next):
 		s.channel.offerMessage(next)
 	case isDeferrable:
-		s.connection.outbox.SendMessageInBatch(s.markDeferrable(next))
+		s.connection.multiplexer.sendMessage(s.markDeferrable(next))
 	case s.channel.isMultiplexed():
-		s.connection.outbox.SendMessageInBatch(next)
+		s.connection.multiplexer.sendMessage(next)
 	default:
 		s.connection.outbox.SendMessage(next)
 	}

@@ -1,0 +1,44 @@
+package mux
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/zorvanne/cutover/test/testsupport"
+)
+
+type concurrentTransport struct {
+	Transport
+	writeCount, frameCount atomic.Int64
+}
+
+func (t *concurrentTransport) AppendFrame(batch []byte, _ Frame) []byte { return append(batch, 0) }
+
+func (t *concurrentTransport) TryWrite(batch []byte) int {
+	t.writeCount.Add(1)
+	t.frameCount.Add(int64(len(batch)))
+	return len(batch)
+}
+
+func TestPacerBoundsWritesOnlyWithManySessions(t *testing.T) {
+	transport, pacer := new(concurrentTransport), WritePacer{Outbox: new(Outbox)}
+	pacer.Outbox.Initialize(transport)
+	if !pacer.TakeTurn(maxUnpacedSessionCount+1) || !pacer.TakeTurn(maxUnpacedSessionCount) {
+		t.Fatal("the first write waits, or one of a connection with few sessions does")
+	}
+	startedAt, messageCount := time.Now(), int64(0)
+	for ; time.Since(startedAt) < 20*writeInterval; messageCount++ {
+		pacer.Outbox.QueueMessage(Message{})
+		if pacer.TakeTurn(maxUnpacedSessionCount + 1) {
+			pacer.Outbox.Flush()
+		}
+		for queuedAt := time.Now(); time.Since(queuedAt) < writeInterval/50; {
+		}
+	}
+	testsupport.WaitUntil(t, time.Minute, "all messages are written", func() bool { return transport.frameCount.Load() == messageCount })
+	// A message that arrives during a write shares the next, which follows at once.
+	if actual, limit := transport.writeCount.Load(), 2*int64(time.Since(startedAt)/writeInterval+1); actual > limit {
+		t.Errorf("%d messages took %d writes; expected at most %d", messageCount, actual, limit)
+	}
+}
