@@ -7,7 +7,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -74,10 +73,9 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		return err
 	}
 	defer service.Close()
-	var siteState atomic.Pointer[replication.Control]
-	updateSiteState := func() { siteState.Store(findSiteState(service.GetKeyspace(), source.GetView(), target.GetView())) }
-	updateSiteState()
-	service.SetSite(kv.GatewayGroup, siteState.Load)
+	tracker := newSiteTracker(config, service.GetKeyspace())
+	defer tracker.Close()
+	service.SetSite(kv.GatewayGroup, tracker.state.Load)
 	updateGroups := func() { service.followGroups(ctx, site.EtcdGroups, config.Logger) }
 	updateGroups()
 	admitted := NewAdmittedService(service, queue)
@@ -91,7 +89,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		Cluster:                string(site.Source.Name), Name: config.Own.Name, ClientURLs: []string{security.GetURL(listener, config.Own.Address)},
 		SiteURLs: append(security.ListURLs(listener, site.ListGateways()...), sourceURLs...),
 		WriteSnapshot: func(ctx context.Context, output io.Writer) error {
-			return cluster.WriteBackup(ctx, output, source, target)
+			return cluster.WriteBackup(ctx, output, tracker.ListClients()...)
 		},
 		IsRetired: func(siteURL string) bool {
 			return slices.Contains(sourceURLs, siteURL) && mayBeRetired(site, target.GetView(), service.defaultPool.clients[0].GetStatus())
@@ -105,7 +103,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 			return ""
 		},
 		GetStatus: func() etcdapi.MemberStatus {
-			return service.GetMemberStatus(config.Own.Name, etcdClients.GetOutage(), getDataBytes(source.GetView(), target.GetView()))
+			return service.GetMemberStatus(config.Own.Name, etcdClients.GetOutage(), getDataBytes(tracker.ListViews()))
 		},
 	}
 	serveContext, stopServing := etcdClients.NewServeContext(ctx)
@@ -114,15 +112,15 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	defer stopServing()
 	var libraryProxy muxserver.Proxy
 	if config.IsDedicated {
-		relay := proxy.Start(proxy.Config{Topology: getPlannedTopology(site, service.GetKeyspace()), Dial: config.Dial, Logger: config.Logger})
+		relay := proxy.Start(proxy.Config{Topology: tracker.Update(), Dial: config.Dial, Logger: config.Logger})
 		defer relay.Close()
 		var stopDrain context.CancelFunc
 		serveContext, stopDrain = extendUntilDrained(ctx, serveContext, relay)
 		defer stopDrain()
-		libraryProxy = relay
+		libraryProxy, tracker.setTopology = relay, relay.SetTopology
 	}
 	tasks.Go(func() { queue.Run(serveContext) })
-	tasks.Go(func() { wakeup.RunEvery(serveContext, siteStateInterval, updateSiteState) })
+	tasks.Go(func() { wakeup.RunEvery(serveContext, siteStateInterval, tracker.updateState) })
 	tasks.Go(func() { wakeup.RunEvery(serveContext, siteStateInterval, updateGroups) })
 	health := etcdconn.Health{Service: service, IsServing: service.IsServing, GetRules: service.GetRules}
 	tasks.Go(func() { etcdClients.Run(serveContext, health) })
@@ -136,7 +134,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 			status := &replication.Status{Node: config.Own.Name, Groups: service.listGroupLoads(queue)}
 			status.Serving = service.IsServing()
 			status.ReachesOnlyTarget = len(source.GetView().GetFresh()) == 0 && len(target.GetView().GetFresh()) > 0
-			status.Site, status.LibraryHosts = siteState.Load(), service.ListLibraryHosts()
+			status.Site, status.LibraryHosts = tracker.state.Load(), service.ListLibraryHosts()
 			if site.Source.Version != codec.V1 {
 				// These nodes are in no plan, so nothing else shows that the gateway is in use.
 				status.LibraryHosts = append(status.LibraryHosts, service.counts.listHosts(forwarderName)...)
@@ -160,9 +158,11 @@ func ListMembers(site plan.Site, source cluster.View) (members []replication.Etc
 	return members
 }
 
-func getDataBytes(source, target cluster.View) (size int64) {
-	for _, status := range append(source.GetFresh(), target.GetFresh()...) {
-		size = max(size, status.DataBytes)
+func getDataBytes(views []cluster.View) (size int64) {
+	for _, view := range views {
+		for _, status := range view.GetFresh() {
+			size = max(size, status.DataBytes)
+		}
 	}
 	return size
 }

@@ -3,11 +3,38 @@ package gateway
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
+
+// siteTracker follows the site through migrations that the gateway's plan does not have.
+type siteTracker struct {
+	*cluster.Follower
+	keyspace kv.KeyspaceID
+	// state is the latest result of findSiteState.
+	state atomic.Pointer[replication.Control]
+	// setTopology, unless nil, gets each result of Update.
+	setTopology func(kv.Topology)
+}
+
+func newSiteTracker(config Config, keyspace kv.KeyspaceID) *siteTracker {
+	planned := config.Site.DescribeTopology()
+	planned.Keyspace = keyspace
+	t := &siteTracker{Follower: cluster.NewFollower(planned, config.Dial, config.Source, config.Target), keyspace: keyspace}
+	t.updateState()
+	return t
+}
+
+func (t *siteTracker) updateState() {
+	topology := t.Update()
+	if t.setTopology != nil {
+		t.setTopology(topology)
+	}
+	t.state.Store(findSiteState(t.keyspace, t.ListViews()...))
+}
 
 // findSiteState returns the newest state of keyspace in views, with the newest topology, or nil.
 // A status may have any age, because a node applies only what has been decided.
