@@ -116,6 +116,10 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 			return nil, fmt.Errorf("--generator-cores: %w", err)
 		}
 	}
+	if options.Plan != nil {
+		// The generators are sized by it.
+		scaled.GatewayCount = scenario.Count(len(options.Plan.Sites[0].Gateways))
+	}
 	if scaled.LimitsNetwork() {
 		if err := enableLoopback(ctx); err != nil {
 			return nil, err

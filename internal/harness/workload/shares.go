@@ -15,12 +15,19 @@ const (
 	// With one thread, a collection during a burst of connections saturates a shard.
 	minShardThreadCount      = 2
 	preferredClientsPerShard = 500
-	// A client may hold four sockets during a move, an etcd client twice as many, and a process 20,000 descriptors.
-	clientsPerShard  = 4000
+	// A process may hold 20,000 descriptors.
+	socketsPerShard = 16_000
+	// A library client holds the most sockets during a move, or while it changes its gateway.
+	// A stock client holds one for each endpoint.
+	directClientSockets, gatewayClientSockets, directEtcdClientSockets = 4, 2, 8
+
 	clientsPerThread = 1250
-	watchesPerShard  = 50_000
+	watchesPerShard  = 200_000
 	ratePerThread    = 2000
 	ratePerShard     = MaxShardThreadCount * ratePerThread
+	// From busyClientRate requests a second on, a client's state stays in the cache and its requests share
+	// system calls. Each then counts as busyRequestCost; see journal/generator-sizing.md.
+	busyClientRate, busyRequestCost = 500, 0.4
 )
 
 // Share selects the clients of one shard: those of Groups are numbered in sequence,
@@ -34,9 +41,9 @@ type Share struct {
 
 // pool is a set of groups that share generator processes.
 type pool struct {
-	groups                                   []string
-	clientCount, etcdClientCount, watchCount float64
-	// overloadRate is the rate during the highest overload, or 0.
+	groups                               []string
+	clientCount, socketCount, watchCount float64
+	// rate is weighted by the cost of the requests. overloadRate is the rate during the highest overload, or 0.
 	rate, overloadRate float64
 }
 
@@ -51,29 +58,44 @@ func listPools(load *scenario.Scenario) []*pool {
 			p = &pool{}
 			pools = append(pools, p)
 		}
-		p.addGroup(name, load.Groups[name])
+		p.addGroup(name, load.Groups[name], load.GatewayCount)
 		p.overloadRate = multiplier * p.rate
 	}
 	return slices.DeleteFunc(pools, func(p *pool) bool { return len(p.groups) == 0 })
 }
 
-func (p *pool) addGroup(name string, group *scenario.Group) {
+func (p *pool) addGroup(name string, group *scenario.Group, gatewayCount scenario.Count) {
 	p.groups = append(p.groups, name)
 	p.clientCount += float64(group.ClientCount)
-	if group.Client == scenario.ClientEtcd {
-		p.etcdClientCount += float64(group.ClientCount)
-	}
+	p.socketCount += float64(group.ClientCount * countClientSockets(group, gatewayCount))
 	for _, watch := range group.Watches {
 		p.watchCount += float64(watch.WatchCount)
 	}
+	rate := 0.0
 	for _, operation := range group.Operations {
-		p.rate += operation.Rate
+		rate += operation.Rate
 	}
+	if group.Client == scenario.ClientLibrary && rate >= busyClientRate*float64(group.ClientCount) {
+		rate *= busyRequestCost
+	}
+	p.rate += rate
+}
+
+func countClientSockets(group *scenario.Group, gatewayCount scenario.Count) scenario.Count {
+	switch isDirect := gatewayCount == 0 || group.IsDirect; {
+	case group.Client == scenario.ClientEtcd && isDirect:
+		return directEtcdClientSockets + gatewayCount
+	case group.Client == scenario.ClientEtcd:
+		return gatewayCount
+	case isDirect:
+		return directClientSockets
+	}
+	return gatewayClientSockets
 }
 
 // getRequiredShards returns the fractional number of shards that the pool needs outside an overload.
 func (p *pool) getRequiredShards() float64 {
-	return max((p.clientCount+p.etcdClientCount)/clientsPerShard, p.watchCount/watchesPerShard, p.rate/ratePerShard)
+	return max(p.socketCount/socketsPerShard, p.watchCount/watchesPerShard, p.rate/ratePerShard)
 }
 
 // countShards returns how many generator processes the pool needs. If coreCount

@@ -56,3 +56,19 @@ func TestAGroupWithAnOverloadSharesNoGenerator(t *testing.T) {
 		}
 	}
 }
+
+func TestGeneratorCountsOfTheLargeLoads(t *testing.T) {
+	for _, test := range []struct {
+		name          string
+		scale         float64
+		expectedCount int
+	}{{"zorvanne-short", 1, 10}, {"wide", 1, 25}, {"heavy", 5, 12}} {
+		load, err := scenario.Load("../../../scenarios/" + test.name + ".yaml")
+		testsupport.RequireNoError(t, err)
+		load, err = load.Scale(test.scale)
+		testsupport.RequireNoError(t, err)
+		if count := len(PlanShares(load, 32)); count != test.expectedCount {
+			t.Errorf("%s at scale %v gets %d generators, expected %d", test.name, test.scale, count, test.expectedCount)
+		}
+	}
+}
