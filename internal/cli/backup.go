@@ -49,6 +49,9 @@ func (o *clusterOptions) loadSite(command *cobra.Command) (*plan.Plan, plan.Site
 		return nil, plan.Site{Source: plan.Cluster{Version: o.protocol, Endpoints: o.endpoints}}, dial, err
 	}
 	migration, sites, err := o.loadSites(false)
+	if err == nil {
+		err = refuseEtcdSite(sites[0], "use etcdctl snapshot save and etcdutl snapshot restore")
+	}
 	if err != nil {
 		return nil, plan.Site{}, nil, err
 	}

@@ -66,6 +66,9 @@ func (o *initOptions) runInit(command *cobra.Command) error {
 		return o.initializeEndpoints(command)
 	}
 	migration, sites, err := o.loadSites(false)
+	if err == nil {
+		err = refuseEtcdSite(sites[0], "its source needs no init")
+	}
 	if err != nil {
 		return err
 	}

@@ -106,6 +106,9 @@ func (o *memberGroupOptions) connectMembers(command *cobra.Command) (members []g
 		return members, closeAll, nil
 	}
 	migration, sites, err := o.loadSites(o.isOrchestrator)
+	if err == nil && !o.isOrchestrator {
+		err = refuseEtcdSite(sites[0], "use etcdctl member")
+	}
 	if err != nil {
 		return nil, nil, err
 	}

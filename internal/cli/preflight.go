@@ -54,7 +54,14 @@ func (o *planOptions) reportPreflight(command *cobra.Command, step core.Step) er
 	orchestratorCheck := checkOrchestrator(ctx, migration, dial)
 	var reports []core.PreflightReport
 	for index, site := range sites {
+		inspectionContext, cancel := context.WithTimeout(ctx, core.ScanTimeout)
+		findings, err := observers[index].Inspect(inspectionContext)
+		cancel()
 		report := core.RunPreflight(site, migration.Settings, observers[index].GetObservation(), step)
+		report.AddFindings(findings, err)
+		if site.IsEtcd() {
+			site.Bridges = nil // They listen on no address.
+		}
 		report.Checks = slices.Concat([]core.Check{orchestratorCheck}, checkBridges(ctx, site), report.Checks)
 		// With TLS a relay admits only the nodes.
 		if migration.Certs == "" {

@@ -41,6 +41,9 @@ func newServeBridgeCommand() *cobra.Command {
 			if _, err := site.GetBridge(name); err != nil {
 				return err
 			}
+			if site.IsEtcd() {
+				return serveEtcdBridge(command.Context(), site, name)
+			}
 			policy, err := loadPolicy(command, loaded.Certs, certs.GetBridge(site.Name, name))
 			if err != nil {
 				return err

@@ -92,7 +92,7 @@ func (d *siteDriver) run(ctx context.Context) {
 
 func (d *siteDriver) startCommand(ctx context.Context, command core.Command, version uint64) {
 	timeout := executeTimeout
-	if command.Scan != nil {
+	if command.Execute == nil {
 		timeout = core.ScanTimeout
 	}
 	callContext, cancel := context.WithTimeout(ctx, timeout)
@@ -130,9 +130,12 @@ func (d *siteDriver) sendCommand(ctx context.Context, command core.Command, vers
 	if name == commandFence {
 		fault.Reach(PointBeforeFence)
 	}
-	if command.Scan != nil {
+	switch {
+	case command.Inspect:
+		result.Findings, result.Err = d.observer.Inspect(ctx)
+	case command.Scan != nil:
 		result.Scan, result.Err = client.GetController(command.NodeIndex).Scan(ctx, command.Scan)
-	} else {
+	default:
 		result.Status, result.Err = client.Execute(ctx, command.Execute)
 	}
 	if result.Err != nil {

@@ -18,6 +18,7 @@ const (
 	commandOpenLink = "open_link"
 	commandAdmit    = "admit"
 	commandFence    = "fence"
+	commandPrepare  = "prepare"
 	commandScan     = "scan"
 	// commandReconcile names the commands that follow a restart: a probe, Resume, Fence and Discard.
 	commandReconcile = "reconcile"
@@ -31,6 +32,8 @@ func getCommandName(command core.Command) string {
 		return core.GetTransitionName(execute.Transition.Kind)
 	case execute.OpenLink != nil:
 		return commandOpenLink
+	case execute.Prepare != nil:
+		return commandPrepare
 	case execute.Route == nil:
 		return commandReconcile
 	case execute.Route.Fence:

@@ -38,10 +38,15 @@ type ClusterOpener func(planned plan.Cluster) Cluster
 type Observer struct {
 	// clusters is indexed by core.Role.
 	clusters [3]Cluster
+	// inspect is nil if the polls show everything.
+	inspect func(context.Context) ([]replication.Finding, error)
 }
 
 // NewObserver returns an observer of site. It polls while Run runs.
 func NewObserver(site plan.Site, dial network.DialFunc) *Observer {
+	if site.IsEtcd() {
+		return newEtcdObserver(site, dial)
+	}
 	return newObserverWithOpener(site, func(planned plan.Cluster) Cluster {
 		return cluster.New(cluster.Address{Format: planned.Version, Endpoints: planned.Endpoints}, dial)
 	})
@@ -58,6 +63,14 @@ func newObserverWithOpener(site plan.Site, openCluster ClusterOpener) *Observer 
 
 // GetCluster returns the client of the source or the target.
 func (o *Observer) GetCluster(role core.Role) Cluster { return o.clusters[role] }
+
+// Inspect checks what the polls do not show. It needs Run, and may take as long as a scan.
+func (o *Observer) Inspect(ctx context.Context) ([]replication.Finding, error) {
+	if o.inspect == nil {
+		return nil, nil
+	}
+	return o.inspect(ctx)
+}
 
 // SetPollInterval replaces the time between two polls of a node. Call it before Run.
 func (o *Observer) SetPollInterval(interval time.Duration) {

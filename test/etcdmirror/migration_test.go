@@ -18,6 +18,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -161,11 +162,7 @@ func TestMigration(t *testing.T) {
 
 	clients.takeFigures()
 	for _, name := range []string{"promote", "rollback", "second promote"} {
-		s.runStep(name, s.director.Synchronize)
-		s.runStep(name, s.director.HandOver)
-		if name == "rollback" {
-			s.runStep(name, s.director.Detach)
-		}
+		s.handOver()
 		time.Sleep(2 * time.Second)
 		failureCount, longestWrite := clients.takeFigures()
 		t.Logf("%s: longest write %v, at revision %d", name, longestWrite, s.waitForMirror())
@@ -184,7 +181,7 @@ func TestMigration(t *testing.T) {
 	for _, child := range s.clusters[protocol.Target].children {
 		child.Kill()
 	}
-	testsupport.RequireNoError(t, s.director.TakeOver(t.Context(), protocol.Source))
+	s.runTransition(replication.ForcedRollback, protocol.Source, replication.ModeAsync)
 	takeover := s.readState(protocol.Source).Revision
 	testsupport.WaitUntil(t, waitTimeout, "writes resume on the source",
 		func() bool { return watched.getLast() > takeover+200 })
@@ -260,8 +257,10 @@ func TestOddRevisionsAndStrayWrite(t *testing.T) {
 			if head := s.readState(protocol.Target).Revision; head > stray.Header.Revision+1 {
 				t.Errorf("the target reached revision %d after a stray write at %d", head, stray.Header.Revision)
 			}
-			if err := s.director.Synchronize(t.Context()); !errors.Is(err, protocol.ErrDiverged) {
-				t.Errorf("Synchronize returned %v, expected %v", err, protocol.ErrDiverged)
+			prepare := &replication.PrepareCommand{Epoch: s.configuration.Epoch, Level: replication.PreparationSync}
+			err = s.director.Execute(t.Context(), protocol.Source, &replication.Command{Prepare: prepare})
+			if !errors.Is(err, protocol.ErrDiverged) {
+				t.Errorf("the preparation returned %v, expected %v", err, protocol.ErrDiverged)
 			}
 		})
 	}
@@ -276,7 +275,7 @@ func BenchmarkCatchUp(b *testing.B) {
 		for index, transportName := range transportNames {
 			const writerCount = 200
 			writeCount := []int{200, 10}[index]
-			primary := s.director.Clusters[s.decision.Epoch.Primary]
+			primary := s.director.Clusters[s.getPrimary()]
 			var group sync.WaitGroup
 			for writer := range writerCount {
 				group.Go(func() {
@@ -296,9 +295,7 @@ func BenchmarkCatchUp(b *testing.B) {
 			stopBridge()
 		}
 		stopBridge := s.startBridge("proposal")
-		s.runStep("synchronize", s.director.Synchronize)
-		s.runStep("hand over", s.director.HandOver)
-		s.runStep("detach", s.director.Detach)
+		s.handOver()
 		stopBridge()
 	}
 }

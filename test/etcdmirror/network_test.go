@@ -11,6 +11,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/replication"
 )
 
 const callTimeout = 400 * time.Millisecond
@@ -19,8 +20,8 @@ const callTimeout = 400 * time.Millisecond
 type process struct {
 	*simulation
 	pausedUntil time.Duration
-	// cutUntil is indexed by side.
-	cutUntil [2]time.Duration
+	// cutUntil and contactTimes, the arrivals of the latest replies, are indexed by side.
+	cutUntil, contactTimes [2]time.Duration
 	// restart ends the process's tasks and starts new ones, without any state.
 	restart func()
 }
@@ -86,7 +87,7 @@ func call[R any](ctx context.Context, c connection, isBlocked func(*model) bool,
 				}
 				reply, replyErr := handle(cluster)
 				c.transmit(func() {
-					result, err = reply, replyErr
+					result, err, c.contactTimes[c.side] = reply, replyErr, c.now
 					wake()
 				})
 				return true
@@ -104,8 +105,9 @@ func (c connection) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRes
 // isUnguarded reports whether side is a primary that uses no anchors, or is about to stop using them. A late grant
 // would bring an ended lease back there, as it does on plain etcd. The protocol assumes that none arrives.
 func (s *simulation) isUnguarded(side protocol.Side) bool {
-	return side == s.decision.Epoch.Primary &&
-		(!s.decision.Epoch.RequiresAnchors() || s.decision.Transition == protocol.TransitionUnlink)
+	state := s.clusters[side].getState(side)
+	return side == s.getPrimary() &&
+		(!state.Epoch.RequiresAnchors() || s.getRecord().Transition.To.Mode == replication.ModeStandalone)
 }
 
 func (c connection) Grant(ctx context.Context, lease protocol.Lease) (protocol.Lease, error) {

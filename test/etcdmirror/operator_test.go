@@ -2,114 +2,182 @@ package etcdmirror
 
 import (
 	"context"
-	"errors"
+	"fmt"
+	"slices"
 	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/orchestrator/core"
+	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/internal/replication"
 )
 
-// runStep runs one step of director with a timeout, and reports whether it succeeded.
-func (s *simulation) runStep(ctx context.Context, name string, step func(context.Context) error) bool {
-	err := step(s.withTimeout(ctx, time.Second+s.drawDuration(7*time.Second)))
-	s.logf("%v: %s: %v", s.now, name, err)
-	if err == nil {
-		s.stepCounts[name]++
+var (
+	seedStep     = core.Step{Action: core.ActionSeed}
+	promoteStep  = core.Step{Action: core.ActionPromote}
+	rollbackStep = core.Step{Action: core.ActionRollback, Group: plan.AllGroups}
+)
+
+// runStep reports whether step has succeeded within timeout. Otherwise it may still be running.
+func (s *simulation) runStep(step core.Step, timeout time.Duration) bool {
+	s.submissionCount++
+	id := core.OperationID(fmt.Sprint(s.submissionCount))
+	s.appendEntry(core.Entry{Submission: &core.Submission{ID: id, Plan: simulatedPlan, Sites: []string{siteName}, Step: step}})
+	for deadline := s.now + timeout; s.now < deadline && s.ctx.Err() == nil; s.sleep(tickInterval) {
+		if progress, _ := s.log.Sites[siteName].FindProgress(id); progress.Outcome != core.OutcomeRunning {
+			s.logf("%v: %s %s: %s", s.now, step, progress.Outcome, progress.Message)
+			return progress.Outcome == core.OutcomeDone
+		}
 	}
-	return err == nil
+	return false
 }
 
-// seedStandby restores a snapshot that is some revisions after the start of the link.
-func (s *simulation) seedStandby(ctx context.Context, director *etcd.Director) error {
-	return director.Seed(ctx, func(standby protocol.Side) (int64, error) {
-		decision := s.decision
-		s.sleep(s.drawDuration(100 * time.Millisecond))
-		snapshot := s.clusters[standby.GetOther()].takeSnapshot()
-		s.sleep(s.drawDuration(200 * time.Millisecond))
-		if s.decision != decision || decision.Transition != protocol.TransitionSeed ||
-			decision.Epoch.Primary == standby {
-			return 0, errors.New("a later decision has replaced the seed")
+func (s *simulation) getSiteStatus() core.SiteStatus {
+	view := core.OrchestratorView{HasLeader: true, Orchestration: s.log.Sites[siteName].DescribeOrchestration(core.Progress{})}
+	return core.DescribeSite(simulatedPlan.Sites[0], simulatedPlan.Settings, s.leader.getObservation(), view)
+}
+
+// followInstruction restores the standby whenever the status asks for that, or the standby is destroyed. With faults it
+// also tries at random, and then relies on the refusal.
+func (s *simulation) followInstruction() {
+	s.sleep(s.drawDuration(400 * time.Millisecond))
+	isRandom := s.hasFaults && s.now < faultDuration && s.drawChance(0.05)
+	if !isRandom && !s.clusters[s.getPrimary().GetOther()].isDestroyed && s.getSiteStatus().Instruction == nil {
+		return
+	}
+	operator, start := &process{simulation: s}, s.now
+	var snapshot *model
+	saved, err := (&etcd.Director{Site: operator.getSite()}).PublishSnapshot(s.ctx, func(primary protocol.Side) (int64, error) {
+		if operator.contactTimes[primary.GetOther()] > start {
+			s.checkErasure(primary.GetOther(), start)
 		}
-		snapshot.restartLeases(s.now)
-		s.clusters[standby] = simulatedCluster{model: snapshot}
+		s.sleep(s.drawDuration(100 * time.Millisecond))
+		snapshot = s.clusters[primary].takeSnapshot()
 		return snapshot.getRevision(), nil
 	})
-}
-
-// needsSeed reports whether the standby cannot follow any more, by the product's own checks.
-func (s *simulation) needsSeed() bool {
-	primary := s.decision.Epoch.Primary
-	standby := s.clusters[primary.GetOther()]
-	position, err := standby.getState(primary.GetOther()).CheckStandby(s.decision.Epoch)
-	return err != nil || standby.isDestroyed || position < s.clusters[primary].compaction
-}
-
-// takeRandomStep prefers the step that leads on, but tries every step in every state.
-func (s *simulation) takeRandomStep(ctx context.Context, director *etcd.Director) {
-	side := sides[s.random.IntN(2)]
-	choice := s.random.IntN(12)
-	switch isGuided := choice >= 6; {
-	case !s.decision.Epoch.RequiresAnchors() && choice > 2:
-		s.runStep(ctx, "adopt", director.Adopt)
-	case choice == 4 && s.drawChance(0.5):
-		s.runStep(ctx, "detach", director.Detach)
-		s.runStep(ctx, "retire", director.Retire)
-	case choice == 0 || isGuided && s.decision.IsStandbyReady && s.drawChance(0.2):
-		s.runStep(ctx, "takeover", func(ctx context.Context) error { return director.TakeOver(ctx, side) })
-	case choice == 1:
-		s.runStep(ctx, "detach", director.Detach)
-	case choice == 2:
-		s.runStep(ctx, "resume", director.Resume)
-	case choice == 3 || isGuided && s.decision.IsStandbyReady:
-		s.runStep(ctx, "handover", director.HandOver)
-	case choice > 4 && s.needsSeed():
-		s.runStep(ctx, "resume", director.Resume)
-		s.runStep(ctx, "seed", func(ctx context.Context) error { return s.seedStandby(ctx, director) })
-	default:
-		s.runStep(ctx, "synchronize", director.Synchronize)
+	if err != nil {
+		return
 	}
+	s.sleep(s.drawDuration(200 * time.Millisecond))
+	primary := s.clusters[saved.Standby.GetOther()].getState(saved.Standby.GetOther())
+	if primary.Epoch.Seed == saved.Seed && primary.Epoch.Mode == protocol.ModeSeeding {
+		s.logf("%v: restored %+v", s.now, saved)
+		snapshot.restartLeases(s.now)
+		s.clusters[saved.Standby] = simulatedCluster{model: snapshot}
+		s.stepCounts["restore"]++
+	}
+	// Under faults, the standby may take this long to be noticed.
+	for deadline := s.now + 5*time.Second; s.now < deadline && s.ctx.Err() == nil; s.sleep(tickInterval) {
+		if s.clusters[primary.Side].getState(primary.Side).Epoch != primary.Epoch {
+			s.sleep(4 * tickInterval)
+			return
+		}
+	}
+}
+
+// strayWrite is one that has bypassed the gateways.
+type strayWrite struct {
+	value    string
+	revision int64
+	time     time.Duration
 }
 
 func (s *simulation) injectStrayWrite(side protocol.Side) {
-	if cluster := s.clusters[side]; !cluster.isDestroyed && !cluster.getState(side).IsPrimary() {
-		_, _ = s.executeTxn(side, newTxn(newPut("stray", s.newValue(), 0)))
+	if cluster := &s.clusters[side]; !cluster.isDestroyed && !cluster.getState(side).IsPrimary() &&
+		cluster.getState(side).Epoch.Number != 0 {
+		value := s.newValue()
+		_, _ = s.executeTxn(side, newTxn(newPut("stray", value, 0)))
+		cluster.strays = append(cluster.strays, strayWrite{value, cluster.getRevision(), s.now})
 	}
 }
 
-func (s *simulation) cutBridges(side protocol.Side, end time.Duration) {
-	for _, bridge := range s.bridges {
-		bridge.cutUntil[side] = end
+// checkErasure requires that the standby, whose restore has been allowed, holds no stray write from before start that
+// the primary lacks and the operator has not discarded.
+func (s *simulation) checkErasure(standby protocol.Side, start time.Duration) {
+	history := s.clusters[standby.GetOther()].history
+	for _, stray := range s.clusters[standby].strays {
+		isKept := stray.revision < int64(len(history)) && slices.ContainsFunc(history[stray.revision].events,
+			func(event *mvccpb.Event) bool { return string(event.Kv.Value) == stray.value })
+		if stray.time < start && stray.revision > s.clusters[standby].discardedRevision && !isKept {
+			s.reportViolation("silent erasure: the %s has the stray write %s at revision %d", standby, stray.value,
+				stray.revision)
+		}
+	}
+}
+
+// takeGuidedStep takes the step that leads toward the next handover, and reports whether it was that handover.
+func (s *simulation) takeGuidedStep(timeout time.Duration) bool {
+	standby, status := s.getPrimary().GetOther(), s.getSiteStatus()
+	strays := s.leader.monitor.DescribeCluster(standby).Adapter.Strays
+	switch {
+	case strays.First != 0 && !s.clusters[standby].isDestroyed:
+		cluster := &s.clusters[standby]
+		cluster.discardedRevision = max(cluster.discardedRevision, int64(strays.Last))
+		s.runStep(core.Step{Action: core.ActionRecover, Discard: core.RevisionRange{First: strays.First, Last: strays.Last}},
+			timeout)
+	case status.Link != replication.LinkFollowing.String() || !status.Verified:
+		s.runStep(seedStep, timeout)
+	case standby == protocol.Target:
+		return s.runStep(promoteStep, timeout)
+	default:
+		return s.runStep(rollbackStep, timeout)
+	}
+	return false
+}
+
+// takeRandomStep prefers the step that leads on, but tries every step in every state.
+func (s *simulation) takeRandomStep() {
+	timeout := s.drawDuration(4 * time.Second)
+	switch choice := s.random.IntN(16); choice {
+	case 0, 1, 2, 3:
+		s.runStep([]core.Step{seedStep, promoteStep, rollbackStep, {Action: core.ActionCancel}}[choice], timeout)
+	default:
+		s.takeGuidedStep(timeout)
+	}
+}
+
+func (s *simulation) cutProcesses(processes []*process, side protocol.Side, end time.Duration) {
+	for _, p := range processes {
+		p.cutUntil[side] = end
 	}
 }
 
 // aimFault follows a decision. Random faults rarely hit the few milliseconds in which it takes effect.
-func (s *simulation) aimFault() {
-	switch choice := s.random.IntN(10); {
+func (s *simulation) aimFault(transition replication.Transition) {
+	isHandover := transition.Kind == replication.Promote || transition.Kind == replication.Rollback
+	switch choice, primary := s.random.IntN(10), s.getPrimary(); {
 	case !s.hasFaults || s.now > faultDuration:
-	case choice == 0 && s.decision.Transition == protocol.TransitionHandover:
-		s.injectStrayWrite(s.decision.Epoch.Primary)
-	case choice == 1 && s.decision.IsStandbyReady:
-		s.cutBridges(sides[s.random.IntN(2)], s.now+s.drawDuration(3*time.Second))
-	case choice < 5 && s.decision.Transition == protocol.TransitionTakeover:
-		gateway := s.processes[s.random.IntN(len(s.gateways))]
-		gateway.cutUntil[s.decision.Epoch.Primary] = s.now + s.drawDuration(3*time.Second)
+	case choice == 0 && isHandover:
+		s.schedule(s.drawDuration(300*time.Millisecond), func() { s.injectStrayWrite(primary) })
+	case choice == 1 && (isHandover || transition.Kind == replication.Reattach):
+		s.cutProcesses(s.bridges, sides[s.random.IntN(2)], s.now+s.drawDuration(3*time.Second))
+	case choice < 5 && transition.Kind == replication.ForcedRollback:
+		s.processes[s.random.IntN(len(s.gateways))].cutUntil[primary] = s.now + s.drawDuration(3*time.Second)
+	case choice < 8 && transition.To.Mode == replication.ModeSync:
+		kind := []replication.TransitionKind{replication.Detach, replication.ForcedRollback}[choice%2]
+		s.schedule(s.drawDuration(time.Second), func() { s.decideRecovery(kind) })
 	}
 }
 
 func (s *simulation) injectFault() {
 	p, side := s.processes[s.random.IntN(len(s.processes))], sides[s.random.IntN(2)]
 	cluster, end := &s.clusters[side], s.now+s.drawDuration(4*time.Second)
-	choice := s.random.IntN(14)
+	choice := s.random.IntN(16)
 	s.logf("%v: fault %d on the %s until %v", s.now, choice, side, end)
 	switch choice {
 	case 0, 1:
 		p.restart()
 	case 2, 3:
 		p.pausedUntil = end
-	case 4, 5, 6, 7:
+	case 4, 5, 6:
 		p.cutUntil[side] = end
+	case 7:
+		s.cutProcesses(s.processes[:len(s.gateways)], side, end)
 	case 8, 9:
-		s.cutBridges(side, end)
+		s.cutProcesses(s.bridges, side, end)
 	case 10:
 		cluster.leaderlessUntil = max(cluster.leaderlessUntil, s.now+s.drawDuration(time.Second))
 		cluster.restartLeases(cluster.leaderlessUntil)
@@ -117,31 +185,26 @@ func (s *simulation) injectFault() {
 		s.injectStrayWrite(side)
 	case 12:
 		_ = cluster.compactHistory(cluster.getRevision()) // etcd's automatic compaction ignores the mirror.
-	case 13:
+	case 13, 14:
 		// A cluster may be destroyed only while the other holds everything. The orchestrator then decides nothing else.
-		if next, err := s.decision.TakeOver(side.GetOther()); err == nil && !s.clusters[side.GetOther()].isDestroyed {
+		if s.decideRecovery([]replication.TransitionKind{replication.Detach, replication.ForcedRollback}[side]) {
 			cluster.isDestroyed = true
-			_ = s.Append(s.ctx, s.decision, next)
 			s.stepCounts["destruction"]++
 		}
+	case 15:
+		s.processes[len(s.processes)-1].restart()
 	}
 }
 
-// runFaults runs two orchestrators at once, which share only the log, and heals every fault at its end.
+// runFaults heals every fault at its end.
 func (s *simulation) runFaults() {
 	s.lossRate = []float64{0, 0.002, 0.01}[s.random.IntN(3)]
-	faultContext := s.withTimeout(s.ctx, faultDuration)
-	for _, idleLimit := range []time.Duration{500 * time.Millisecond, 3 * time.Second} {
-		s.addProcess(func(ctx context.Context, p *process) {
-			ctx = s.withTimeout(ctx, max(faultDuration-s.now, 0))
-			director := &etcd.Director{Site: p.getSite(), Log: s}
-			s.startLoop(ctx, func() {
-				s.takeRandomStep(ctx, director)
-				s.sleep(s.drawDuration(idleLimit))
-			})
-		})
-	}
-	for gapLimit := 400*time.Millisecond + s.drawDuration(2*time.Second); faultContext.Err() == nil; {
+	faultContext := s.withTimeout(s.ctx, faultDuration-s.now)
+	s.startLoop(faultContext, func() {
+		s.takeRandomStep()
+		s.sleep(s.drawDuration(500 * time.Millisecond))
+	})
+	for gapLimit := time.Second + s.drawDuration(3*time.Second); faultContext.Err() == nil; {
 		s.injectFault()
 		s.sleep(s.drawDuration(gapLimit))
 	}
@@ -151,55 +214,46 @@ func (s *simulation) runFaults() {
 	}
 }
 
-// finishMigration checks liveness. From any state it must reach a promote, a rollback and equal histories. Messages
+// finishMigration checks liveness. From any state it must reach a promote, a rollback, a promote and a retire. Messages
 // from before the faults ended may still cost seeds. Without faults the first seed must last through many handovers.
 func (s *simulation) finishMigration() {
-	director := &etcd.Director{Site: (&process{simulation: s}).getSite(), Log: s}
-	expectedCount, deadline := 2, s.now+time.Minute
+	expectedCount, deadline := 2, s.now+90*time.Second
 	if !s.hasFaults {
 		expectedCount = 24
 	}
-	for handoverCount := 0; handoverCount < expectedCount && s.ctx.Err() == nil; {
-		s.runStep(s.ctx, "resume", director.Resume)
-		primary := s.decision.Epoch.Primary
+	for handoverCount := 0; s.ctx.Err() == nil; s.sleep(s.drawDuration(400 * time.Millisecond)) {
 		switch {
 		case s.now > deadline:
-			s.reportViolation("no progress: the last decision is %+v", s.decision)
-		case !s.clusters[primary].getState(primary).IsPrimary() && !s.hasFaults:
-			s.reportViolation("disruption without a fault: the handover %+v failed", s.decision)
-		case !s.clusters[primary].getState(primary).IsPrimary():
-			s.runStep(s.ctx, "takeover",
-				func(ctx context.Context) error { return director.TakeOver(ctx, primary.GetOther()) })
-		case !s.decision.Epoch.RequiresAnchors():
-			s.runStep(s.ctx, "adopt", director.Adopt)
-		case s.needsSeed() && !s.hasFaults && s.stepCounts["seed"] > 0:
-			s.reportViolation("disruption without a fault: the standby of %+v needs a seed", s.decision)
-		case s.needsSeed():
-			handoverCount = 0
-			s.runStep(s.ctx, "seed", func(ctx context.Context) error { return s.seedStandby(ctx, director) })
-		case s.runStep(s.ctx, "synchronize", director.Synchronize) && s.runStep(s.ctx, "handover", director.HandOver):
+			s.reportViolation("no progress: %+v", s.getSiteStatus())
+		case !s.hasFaults && (s.stepCounts["restore"] > 1 || s.getRecord().LastRecovery != ""):
+			s.reportViolation("disruption without a fault: %d restores; %s", s.stepCounts["restore"],
+				s.getRecord().LastRecovery)
+		case handoverCount >= expectedCount && s.getPrimary() == protocol.Target &&
+			s.runStep(core.Step{Action: core.ActionRetire}, 70*time.Second):
+			s.checkRetiredSite()
+			return
+		case s.takeGuidedStep(10 * time.Second):
 			handoverCount++
-			if !s.hasFaults && s.drawChance(0.3) {
-				s.runStep(s.ctx, "detach", director.Detach)
+			if !s.hasFaults && s.getPrimary() == protocol.Source && s.drawChance(0.3) {
 				s.sleep(s.drawDuration(4 * time.Second))
 			}
 		}
-		s.sleep(s.drawDuration(400 * time.Millisecond))
 	}
-	for s.ctx.Err() == nil && s.decision.Epoch.Mode != protocol.ModeTransparent {
-		if s.now > deadline+time.Minute {
-			s.reportViolation("no progress: the retire fails after %+v", s.decision)
-		}
-		s.runStep(s.ctx, "detach", director.Detach)
-		s.runStep(s.ctx, "retire", director.Retire)
-	}
+}
+
+func (s *simulation) checkRetiredSite() {
+	target := s.clusters[protocol.Target]
 	s.sleep(time.Second)
-	for value := s.newValue(); s.ctx.Err() == nil; value = s.newValue() {
+	if pairs := target.history[target.getRevision()].pairs; len(pairs)-len(listClientPairs(pairs)) != 1 {
+		s.reportViolation("no progress: the retire has left %d reserved keys, expected the epoch",
+			len(pairs)-len(listClientPairs(pairs)))
+	}
+	ctx, cancel := context.WithCancel(s.ctx)
+	s.schedule(10*time.Second, cancel)
+	for value := s.newValue(); ctx.Err() == nil; value = s.newValue() {
 		if _, err := s.sendTxn(value, newTxn(newPut("last", value, 0))); err == nil {
 			return
 		}
-		if s.now > deadline {
-			s.reportViolation("no progress: writes fail after %+v", s.decision)
-		}
 	}
+	s.reportViolation("no progress: writes fail after the retire")
 }

@@ -4,15 +4,13 @@ package etcdmirror
 
 import (
 	"context"
-	"encoding/json"
 	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net/http"
-	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -22,9 +20,14 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/cluster/etcd"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/internal/harness/testbed"
+	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -110,36 +113,15 @@ func (c *realCluster) killLeader() {
 	c.tb.Fatal("the cluster has no leader")
 }
 
-// restoreSnapshot starts the cluster from a snapshot of primary, and returns the snapshot's revision.
-func (c *realCluster) restoreSnapshot(primary *realCluster) int64 {
-	member, err := clientv3.New(clientv3.Config{Endpoints: primary.addresses[:1], Logger: zap.NewNop()})
-	testsupport.RequireNoError(c.tb, err)
-	defer member.Close()
-	_, err = member.Get(c.tb.Context(), "linearizable")
-	testsupport.RequireNoError(c.tb, err)
-	stream, err := member.SnapshotWithVersion(c.tb.Context())
-	testsupport.RequireNoError(c.tb, err)
-	snapshot, err := io.ReadAll(stream.Snapshot)
-	testsupport.RequireNoError(c.tb, err)
-	path := filepath.Join(c.directory, "snapshot.db")
-	testsupport.RequireNoError(c.tb, os.WriteFile(path, snapshot, 0o600))
-	runEtcdutl := func(arguments ...string) []byte {
-		command := exec.CommandContext(c.tb.Context(), *etcdutlBinary, append([]string{"snapshot"}, arguments...)...)
-		var log strings.Builder
-		command.Stderr = &log
-		output, err := command.Output()
-		if err != nil {
-			c.tb.Fatalf("%v: %v\n%s", command, err, &log)
-		}
-		return output
-	}
-	var status struct{ Revision int64 }
-	testsupport.RequireNoError(c.tb, json.Unmarshal(runEtcdutl("status", path, "--write-out", "json"), &status))
+// restoreSnapshot starts the cluster from the snapshot at path.
+func (c *realCluster) restoreSnapshot(path string) {
 	for _, host := range c.hosts {
-		runEtcdutl(append([]string{"restore", path}, c.listMemberFlags(host)...)...)
+		arguments := append([]string{"snapshot", "restore", path}, c.listMemberFlags(host)...)
+		if output, err := exec.CommandContext(c.tb.Context(), *etcdutlBinary, arguments...).CombinedOutput(); err != nil {
+			c.tb.Fatalf("etcdutl %q: %v\n%s", arguments, err, output)
+		}
 	}
 	c.start()
-	return status.Revision
 }
 
 // realSite is two real clusters, with a gateway and an orchestrator in the test's process.
@@ -148,33 +130,74 @@ type realSite struct {
 	clusters [2]*realCluster
 	gateway  *etcd.Gateway
 	director *etcd.Director
-	decision protocol.Decision
+	// configuration is the latest that was decided.
+	configuration replication.Configuration
 	// bridgeErrors receives the bridges' errors, unless it is full.
 	bridgeErrors chan error
 }
 
-func (s *realSite) GetDecision() protocol.Decision { return s.decision }
+func (s *realSite) getPrimary() protocol.Side {
+	return protocol.Side(slices.Index(clusterNames[:], s.configuration.Primary))
+}
 
-func (s *realSite) Append(_ context.Context, _, next protocol.Decision) error {
-	s.decision = next
-	return nil
+// runTransition decides and executes a transition to the given primary and mode.
+func (s *realSite) runTransition(kind replication.TransitionKind, primary protocol.Side, mode replication.Mode) {
+	s.tb.Helper()
+	executor, from := s.getPrimary(), s.configuration.Epoch
+	if kind == replication.ForcedRollback {
+		executor = primary
+	}
+	s.configuration = replication.Configuration{Epoch: from + 1, Primary: clusterNames[primary], Mode: mode}
+	s.runCommand(executor, replication.Command{Transition: &replication.Transition{Kind: kind, From: from, To: s.configuration}})
+	testsupport.WaitUntil(s.tb, waitTimeout, "the primary applies the "+kind.String(),
+		func() bool { return s.readState(primary).IsPrimary() })
+	s.runCommand(primary, replication.Command{Prepare: &replication.PrepareCommand{Epoch: s.configuration.Epoch}})
+}
+
+func (s *realSite) handOver() {
+	s.tb.Helper()
+	if s.getPrimary() == protocol.Source {
+		s.runTransition(replication.Promote, protocol.Target, replication.ModeSync)
+	} else {
+		s.runTransition(replication.Rollback, protocol.Source, replication.ModeAsync)
+	}
+}
+
+func (s *realSite) runCommand(side protocol.Side, command replication.Command) {
+	s.tb.Helper()
+	s.runStep("execute a command", func(ctx context.Context) error { return s.director.Execute(ctx, side, &command) })
 }
 
 // startRealSite starts the source only.
 func startRealSite(tb testing.TB, memberCount int) *realSite {
-	s := &realSite{tb: tb, decision: protocol.NewDecision(1), bridgeErrors: make(chan error, 100)}
+	s := &realSite{tb: tb, configuration: replication.Configuration{Epoch: 1, Primary: clusterNames[protocol.Source]},
+		bridgeErrors: make(chan error, 100)}
 	s.clusters = [2]*realCluster{newRealCluster(tb, *sourceBinary, memberCount),
 		newRealCluster(tb, *targetBinary, memberCount)}
 	s.clusters[protocol.Source].start()
-	s.director, s.gateway = &etcd.Director{Site: s.newSite(), Log: s}, &etcd.Gateway{Site: s.newSite()}
-	s.runStep("adopt", s.director.Adopt)
+	s.director, s.gateway = &etcd.Director{Site: s.connect().Site}, &etcd.Gateway{Site: s.connect().Site}
+	s.runTransition(replication.Attach, protocol.Source, replication.ModeAsync)
 	s.startTasks(len(sides), func(ctx context.Context, index int) { s.gateway.PollEpoch(ctx, sides[index]) })
 	return s
 }
 
-func (s *realSite) newSite() etcd.Site {
-	return etcd.Site{Clock: etcd.SystemClock{},
-		Clusters: [2]etcd.Cluster{s.clusters[0].newClient(), s.clusters[1].newClient()}}
+func (c *realCluster) describe(name kv.ClusterName) plan.Cluster {
+	planned := plan.Cluster{Name: name, Version: codec.Etcd, Endpoints: c.addresses}
+	for _, host := range c.hosts {
+		planned.Peers = append(planned.Peers, host+":2480")
+	}
+	return planned
+}
+
+func (s *realSite) describe() plan.Site {
+	return plan.Site{Source: s.clusters[0].describe(clusterNames[0]), Target: s.clusters[1].describe(clusterNames[1])}
+}
+
+func (s *realSite) connect() *etcd.Connections {
+	connections, err := etcd.OpenSite(s.describe(), network.DialTCP)
+	testsupport.RequireNoError(s.tb, err)
+	s.tb.Cleanup(connections.Close)
+	return connections
 }
 
 // startTasks runs count goroutines until stop is called or the test ends.
@@ -195,7 +218,8 @@ func (s *realSite) startTasks(count int, task func(ctx context.Context, index in
 var transportNames = []string{"proposal", "api"}
 
 func (s *realSite) startBridge(transportName string) (stop func()) {
-	bridge := &etcd.Bridge{Site: s.newSite(), ReportError: func(_ protocol.Side, err error) {
+	connections := s.connect()
+	bridge := &etcd.Bridge{Site: connections.Site, ReportError: func(_ protocol.Side, err error) {
 		select {
 		case s.bridgeErrors <- err:
 		default:
@@ -204,8 +228,9 @@ func (s *realSite) startBridge(transportName string) (stop func()) {
 	for _, side := range sides {
 		bridge.Transports[side] = etcd.APITransport{Cluster: bridge.Clusters[side]}
 		if transportName == "proposal" {
-			bridge.Transports[side] = &etcd.ProposalTransport{Client: s.clusters[side].newClient(),
-				HTTPClient: &http.Client{}}
+			transport, err := connections.NewProposalTransport(side)
+			testsupport.RequireNoError(s.tb, err)
+			bridge.Transports[side] = transport
 		}
 	}
 	tasks := []func(context.Context, protocol.Side){bridge.Mirror, bridge.RenewLeases}
@@ -230,12 +255,15 @@ func (s *realSite) runStep(name string, step func(context.Context) error) {
 }
 
 // seedTarget returns the snapshot's revision.
-func (s *realSite) seedTarget() (base int64) {
-	testsupport.RequireNoError(s.tb, s.director.Seed(s.tb.Context(), func(standby protocol.Side) (int64, error) {
-		base = s.clusters[standby].restoreSnapshot(s.clusters[standby.GetOther()])
-		return base, nil
-	}))
-	return base
+func (s *realSite) seedTarget() int64 {
+	seed := &replication.SeedCommand{Configuration: s.configuration, Link: replication.Link{SeedID: 1, Keyspace: 1}}
+	s.runCommand(protocol.Source, replication.Command{OpenLink: seed})
+	path := filepath.Join(s.tb.TempDir(), "snapshot.db")
+	saved, err := s.connect().SaveSnapshot(s.tb.Context(), path)
+	testsupport.RequireNoError(s.tb, err)
+	s.clusters[protocol.Target].restoreSnapshot(path)
+	s.runCommand(protocol.Source, replication.Command{CompleteSeed: seed})
+	return int64(saved.Revision)
 }
 
 func (s *realSite) readState(side protocol.Side) (state protocol.State) {
@@ -249,10 +277,11 @@ func (s *realSite) readState(side protocol.Side) (state protocol.State) {
 // waitForMirror returns the primary's current revision once the standby holds it.
 func (s *realSite) waitForMirror() int64 {
 	s.tb.Helper()
-	primary := s.decision.Epoch.Primary
-	head := s.readState(primary).Revision
+	primary := s.getPrimary()
+	state := s.readState(primary)
+	head := state.Revision
 	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(10 * time.Millisecond) {
-		position, err := s.readState(primary.GetOther()).CheckStandby(s.decision.Epoch)
+		position, err := s.readState(primary.GetOther()).CheckStandby(state.Epoch)
 		testsupport.RequireNoError(s.tb, err)
 		if position >= head {
 			return head

@@ -9,13 +9,14 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // newLink returns a primary that holds keyCount keys, its freshly seeded standby, and their mirror.
 func newLink(t *testing.T, keyCount int) (primary, standby *model, mirror *protocol.Mirror) {
 	primary = newModel()
-	execute := func(_ protocol.Side, request *pb.TxnRequest) {
+	execute := func(request *pb.TxnRequest) {
 		_, err := primary.executeTxn(request)
 		testsupport.RequireNoError(t, err)
 	}
@@ -23,17 +24,18 @@ func newLink(t *testing.T, keyCount int) (primary, standby *model, mirror *proto
 	for index := range keyCount {
 		puts.Success = append(puts.Success, newPut(fmt.Sprintf("k%04d", index), "value", 0))
 	}
-	execute(protocol.Source, puts)
-	decision := protocol.NewDecision(1)
-	execute(decision.NewRequest())
-	for _, transition := range []protocol.Transition{protocol.TransitionUnlink, protocol.TransitionSeed,
-		protocol.TransitionFollow} {
-		standby = primary.takeSnapshot()
-		var err error
-		decision, err = decision.Advance(transition, primary.getState(protocol.Source), standby.getRevision())
+	execute(puts)
+	takeStep := func(step *protocol.Step, err error) {
 		testsupport.RequireNoError(t, err)
-		execute(decision.NewRequest())
+		execute(step.NewRequest())
 	}
+	attach := replication.Transition{Kind: replication.Attach, From: 1,
+		To: replication.Configuration{Epoch: 2, Mode: replication.ModeAsync}}
+	takeStep(primary.getState(protocol.Source).PlanTransition(attach))
+	takeStep(primary.getState(protocol.Source).PlanSeed(attach.To.Epoch, replication.Link{SeedID: 1}))
+	standby = primary.takeSnapshot()
+	takeStep(primary.getState(protocol.Source).PlanSnapshot(standby.getRevision()))
+	takeStep(primary.getState(protocol.Source).PlanFollow(1))
 	mirror, err := protocol.NewMirror(primary.getState(protocol.Source), standby.getState(protocol.Target))
 	testsupport.RequireNoError(t, err)
 	return primary, standby, mirror

@@ -2,7 +2,6 @@ package etcdmirror
 
 import (
 	"context"
-	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/orchestrator/core"
 )
 
 var (
@@ -27,6 +27,9 @@ type simulatedCluster struct {
 	*model
 	isDestroyed     bool
 	leaderlessUntil time.Duration
+	strays          []strayWrite
+	// discardedRevision is the last that the operator has given up.
+	discardedRevision int64
 }
 
 type simulation struct {
@@ -38,8 +41,11 @@ type simulation struct {
 	logf      func(format string, arguments ...any)
 	violation string
 
-	clusters  [2]simulatedCluster
-	decision  protocol.Decision
+	clusters [2]simulatedCluster
+	// log is the orchestrator's.
+	log    core.State
+	leader *leader
+	// processes holds the gateways, the bridges and the orchestrator, in that order.
 	processes []*process
 	gateways  [3]gatewayInstance
 	bridges   []*process
@@ -48,21 +54,9 @@ type simulation struct {
 	lossRate  float64
 	latency   time.Duration
 
-	valueCount int
-	// stepCounts counts the steps that succeeded.
+	valueCount, submissionCount int
+	// stepCounts counts the decided transitions, the restores and the destroyed clusters.
 	stepCounts map[string]int
-}
-
-func (s *simulation) GetDecision() protocol.Decision { return s.decision }
-
-func (s *simulation) Append(ctx context.Context, previous, next protocol.Decision) error {
-	if ctx.Err() != nil || previous != s.decision {
-		return errors.New("the orchestrator is not the leader")
-	}
-	s.logf("%v: decided %+v", s.now, next)
-	s.decision = next
-	s.aimFault()
-	return nil
 }
 
 // addProcess calls start with a new context at each restart.
@@ -99,10 +93,10 @@ func (s *simulation) startServers() {
 			}
 		})
 	}
-	for range 2 {
+	for rank := range 2 {
 		usesAPI := s.drawChance(0.25)
 		s.bridges = append(s.bridges, s.addProcess(func(ctx context.Context, p *process) {
-			bridge := &etcd.Bridge{Site: p.getSite(), ReportError: func(protocol.Side, error) {}}
+			bridge := &etcd.Bridge{Site: p.getSite(), Rank: rank, ReportError: func(protocol.Side, error) {}}
 			for _, side := range sides {
 				bridge.Transports[side] = connection{p, side}
 				if usesAPI {
@@ -113,6 +107,7 @@ func (s *simulation) startServers() {
 			}
 		}))
 	}
+	s.addProcess(s.startLeader)
 	for _, side := range sides {
 		s.startLoop(s.ctx, func() {
 			s.sleep(500 * time.Millisecond)
@@ -139,8 +134,7 @@ func (s *simulation) startClients() {
 
 // runSeed returns the finished simulation.
 func runSeed(seed uint64, logf func(string, ...any)) *simulation {
-	s := &simulation{logf: logf, hasFaults: seed%8 != 0, decision: protocol.NewDecision(1),
-		stepCounts: map[string]int{}}
+	s := &simulation{logf: logf, hasFaults: seed%8 != 0, stepCounts: map[string]int{}}
 	s.random = rand.New(rand.NewPCG(seed, 0))
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.latency = 4*time.Millisecond + s.drawDuration(16*time.Millisecond)
@@ -151,13 +145,14 @@ func runSeed(seed uint64, logf func(string, ...any)) *simulation {
 	s.startTask(func() {
 		defer s.stop()
 		s.sleep(s.drawDuration(2 * time.Second)) // Clients get leases before the first epoch.
+		s.startLoop(s.ctx, s.followInstruction)
 		if s.hasFaults {
 			s.runFaults()
 		}
 		s.finishMigration()
 	})
 	s.runEvents()
-	s.checkObservations(s.clusters[s.decision.Epoch.Primary].model)
+	s.checkObservations(s.clusters[s.getPrimary()].model)
 	return s
 }
 
@@ -190,7 +185,7 @@ func TestSimulation(t *testing.T) {
 			longestCall = max(longestCall, s.longestCall)
 		}
 	}
-	t.Logf("steps that succeeded: %v; longest call without a fault: %v", stepCounts, longestCall)
+	t.Logf("steps: %v; longest call without a fault: %v", stepCounts, longestCall)
 }
 
 func TestSeedIsDeterministic(t *testing.T) {

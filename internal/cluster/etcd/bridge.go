@@ -4,16 +4,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/replication"
 )
 
-// renewalInterval separates two looks at the standby's leases. etcd's shortest TTL is 2 s by default.
-const renewalInterval = 250 * time.Millisecond
+const (
+	// renewalInterval separates two looks at the standby's leases. etcd's shortest TTL is 2 s by default.
+	renewalInterval = 250 * time.Millisecond
+	// takeoverDelay times a bridge's rank is for how long it lets the others fall behind before it sends too.
+	takeoverDelay = 150 * time.Millisecond
+)
 
 // Transport sends replays to a standby. Only the cursor says whether they were applied.
 type Transport interface {
@@ -49,9 +55,14 @@ type Bridge struct {
 	Site
 	// Transports is indexed by the receiving side.
 	Transports [2]Transport
-	// ReportError gets each error that interrupts a task for the side standby. protocol.ErrDiverged,
-	// protocol.ErrReplayTooLarge and a repeated rpctypes.ErrGRPCCompacted call for a new seed.
+	// Rank is the bridge's index in the plan. Unless it is 0, the bridge sends only while no other keeps up, because
+	// each copy of a replay takes an entry of the standby's log.
+	Rank int
+	// ReportError gets each error that interrupts a task for the side standby.
 	ReportError func(standby protocol.Side, err error)
+
+	// isSending is false while the bridge leaves the mirror to another.
+	isSending atomic.Bool
 }
 
 // Mirror replays the other cluster's revisions on standby whenever that is the standby, until ctx ends.
@@ -71,21 +82,58 @@ func (b *Bridge) repeatTask(ctx context.Context, standby protocol.Side, interval
 	}
 }
 
-// followLink mirrors until the link ends or a call fails.
-func (b *Bridge) followLink(ctx context.Context, standby protocol.Side) error {
-	primary := b.Clusters[standby.GetOther()]
+// openMirror returns the mirror to standby, and the state of the other cluster.
+func (b *Bridge) openMirror(ctx context.Context, standby protocol.Side) (*protocol.Mirror, protocol.State, error) {
 	from, err := b.ReadState(ctx, standby.GetOther(), 0)
 	if err != nil {
-		return err
+		return nil, from, err
 	}
 	to, err := b.ReadState(ctx, standby, 0)
 	if err != nil {
-		return err
+		return nil, from, err
 	}
 	mirror, err := protocol.NewMirror(from, to)
+	return mirror, from, err
+}
+
+// followLink mirrors until the link ends, a call fails or another bridge takes over.
+func (b *Bridge) followLink(ctx context.Context, standby protocol.Side) error {
+	mirror, from, err := b.openMirror(ctx, standby)
+	for err == nil && b.Rank > 0 && !b.isSending.Load() {
+		position, head := mirror.GetPosition(), from.Revision
+		if err := b.Clock.Sleep(ctx, time.Duration(b.Rank)*takeoverDelay); err != nil {
+			return err
+		}
+		mirror, from, err = b.openMirror(ctx, standby)
+		if err == nil && mirror.GetPosition() < head && mirror.GetPosition()-position <= from.Revision-head {
+			b.isSending.Store(true) // The standby is behind, and is not gaining.
+		}
+	}
 	if err != nil {
 		return err
 	}
+	err = b.sendReplays(ctx, standby, mirror)
+	if errors.Is(err, protocol.ErrReplayTooLarge) ||
+		errors.Is(err, rpctypes.ErrGRPCCompacted) && b.isCursorCompacted(ctx, standby, mirror.GetPosition()) {
+		// No bridge can continue. In sync mode this is refused until the orchestrator has detached the standby.
+		command := &replication.Command{CloseLink: from.Epoch.Seed}
+		return errors.Join(err, (&Director{Site: b.Site}).Execute(ctx, from.Side, command))
+	}
+	return err
+}
+
+// isCursorCompacted reports whether the standby is still at position after the primary has compacted that revision.
+func (b *Bridge) isCursorCompacted(ctx context.Context, standby protocol.Side, position int64) bool {
+	_, err := newKeyCounter(ctx, b.Clusters[standby.GetOther()])([]byte(protocol.ReservedStart), nil, position)
+	if !errors.Is(err, rpctypes.ErrGRPCCompacted) {
+		return false
+	}
+	mirror, _, err := b.openMirror(ctx, standby)
+	return err == nil && mirror.GetPosition() == position
+}
+
+func (b *Bridge) sendReplays(ctx context.Context, standby protocol.Side, mirror *protocol.Mirror) (err error) {
+	primary := b.Clusters[standby.GetOther()]
 	reader := primary.OpenReader(ctx, mirror.GetPosition())
 	defer reader.Close()
 	countKeys := newKeyCounter(ctx, primary)
@@ -111,11 +159,16 @@ func (b *Bridge) followLink(ctx context.Context, standby protocol.Side) error {
 				return err
 			}
 		}
-		if to, err = b.ReadState(ctx, standby, 0); err != nil {
+		to, err := b.ReadState(ctx, standby, 0)
+		if err != nil {
 			return err
 		}
 		if err := mirror.Observe(to, b.Clock.GetTime()); err != nil {
 			return err
+		}
+		if b.Rank > 0 && mirror.IsOvertaken() {
+			b.isSending.Store(false)
+			return nil
 		}
 	}
 }

@@ -5,121 +5,125 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/replication"
 )
 
-// drainDuration lets every gateway see protocol.ModeDraining, and lets its revocations arrive.
-const drainDuration = 2 * idleInterval
+const (
+	// drainDuration lets every gateway see protocol.ModeDraining, and lets its revocations arrive.
+	drainDuration = 2 * idleInterval
+	// maxDrainAge is for how long the renewals before a drain cover a handover. etcd's shortest TTL is 2 s by default.
+	maxDrainAge = 500 * time.Millisecond
+)
 
-// DecisionLog is the orchestrator's durable record of the latest decision.
-type DecisionLog interface {
-	GetDecision() protocol.Decision
-	// Append fails unless previous is still the latest decision.
-	Append(ctx context.Context, previous, next protocol.Decision) error
-}
-
-// Director executes the orchestrator's steps. After an error or a restart, any step may follow.
+// Director executes the orchestrator's commands. Any number can run at once, and any command may follow an error.
 type Director struct {
 	Site
-	Log DecisionLog
+	// lastDrain only saves work: a handover after another director's drain renews and waits again.
+	lastDrain atomic.Pointer[drain]
 }
 
-// Resume executes the latest decision, which a restart or a lost request may have left undone.
-func (d *Director) Resume(ctx context.Context) error {
-	executor, request := d.Log.GetDecision().NewRequest()
-	_, err := d.Clusters[executor].Txn(ctx, request)
+type drain struct {
+	epoch protocol.Epoch
+	time  time.Duration
+}
+
+// planner returns the next step from a state, or nil if there is nothing left to do.
+type planner func(protocol.State) (*protocol.Step, error)
+
+// Execute returns once command has taken effect on side. It may take as long as a renewal of all leases, or a TTL.
+func (d *Director) Execute(ctx context.Context, side protocol.Side, command *replication.Command) error {
+	plan := func(state protocol.State) (*protocol.Step, error) {
+		switch {
+		case command.Transition != nil:
+			return state.PlanTransition(*command.Transition)
+		case command.Prepare != nil:
+			return state.PlanPreparation(*command.Prepare)
+		case command.OpenLink != nil:
+			return state.PlanSeed(command.OpenLink.Configuration.Epoch, command.OpenLink.Link)
+		case command.CompleteSeed != nil:
+			return state.PlanFollow(command.CompleteSeed.Link.SeedID)
+		case command.CloseLink != 0:
+			return state.PlanLinkEnd(command.CloseLink)
+		}
+		return nil, fmt.Errorf("%w: an etcd cluster has no such command", protocol.ErrRefused)
+	}
+	if command.Discard != nil {
+		standby, err := d.ReadState(ctx, side, 0)
+		if err != nil {
+			return err
+		}
+		side, plan = side.GetOther(), func(state protocol.State) (*protocol.Step, error) {
+			return state.PlanDiscard(standby, int64(command.Discard.Revision))
+		}
+	}
+	return d.executeSteps(ctx, side, plan)
+}
+
+// executeSteps gives up if another process changes the epoch, so two commands that undo each other cannot alternate.
+func (d *Director) executeSteps(ctx context.Context, side protocol.Side, plan planner) error {
+	state, err := d.ReadState(ctx, side, 0)
+	for err == nil {
+		var step *protocol.Step
+		if step, err = plan(state); step == nil || err != nil {
+			break
+		}
+		if err = d.executeStep(ctx, step); err == nil {
+			state, err = d.ReadState(ctx, side, 0)
+		}
+		if err == nil && state.Epoch != step.Next {
+			break
+		}
+	}
 	return err
 }
 
-func (d *Director) commitDecision(ctx context.Context, previous, next protocol.Decision) error {
-	if err := d.Log.Append(ctx, previous, next); err != nil {
+func (d *Director) executeStep(ctx context.Context, step *protocol.Step) error {
+	side := step.Previous.Side
+	if err := d.doWork(ctx, step.Work, step.Previous.Epoch); err != nil {
 		return err
 	}
-	return d.Resume(ctx)
+	response, err := d.Clusters[side].Txn(ctx, step.NewRequest())
+	switch {
+	case err != nil:
+		return err
+	case !response.Succeeded:
+		return fmt.Errorf("%w: the epoch of the %s has changed meanwhile", protocol.ErrRefused, side)
+	case step.Work == protocol.WorkRenewPrimary:
+		d.lastDrain.Store(&drain{step.Next, d.Clock.GetTime()})
+	}
+	return nil
 }
 
-// advanceEpoch logs and executes the decision after previous.
-func (d *Director) advanceEpoch(ctx context.Context, previous protocol.Decision, transition protocol.Transition,
-	base int64,
-) (protocol.Decision, error) {
-	primary, err := d.ReadState(ctx, previous.Epoch.Primary, 0)
-	if err != nil {
-		return previous, err
+func (d *Director) doWork(ctx context.Context, work protocol.Work, epoch protocol.Epoch) error {
+	switch work {
+	case protocol.WorkAnchorLeases:
+		return d.AnchorLeases(ctx, epoch)
+	case protocol.WorkProveStandby:
+		return d.proveStandby(ctx, epoch)
+	case protocol.WorkRenewPrimary:
+		return d.renewPrimary(ctx, epoch)
+	case protocol.WorkAwaitDrain:
+		return d.awaitDrain(ctx, epoch)
+	case protocol.WorkEndUnanchoredLeases:
+		return d.EndUnanchoredLeases(ctx, epoch)
+	case protocol.WorkDeleteAnchors:
+		return d.DeleteAnchors(ctx, epoch)
 	}
-	next, err := previous.Advance(transition, primary, base)
-	if err != nil {
-		return previous, err
-	}
-	return next, d.commitDecision(ctx, previous, next)
+	return nil
 }
 
-// Adopt anchors the leases that exist. Every client that grants leases must use the gateways by then.
-func (d *Director) Adopt(ctx context.Context) (err error) {
-	decision := d.Log.GetDecision()
-	if decision.Epoch.RequiresAnchors() {
-		return nil
-	}
-	if decision.Epoch.Mode == protocol.ModeTransparent {
-		decision, err = d.advanceEpoch(ctx, decision, protocol.TransitionAdopt, 0)
-	} else {
-		err = d.Resume(ctx)
-	}
-	if err != nil {
-		return err
-	}
-	if err := d.AnchorLeases(ctx, decision.Epoch); err != nil {
-		return err
-	}
-	_, err = d.advanceEpoch(ctx, decision, protocol.TransitionUnlink, 0)
-	return err
-}
-
-// Retire ends an async link, and removes the anchors. Clients may then bypass the gateways.
-func (d *Director) Retire(ctx context.Context) (err error) {
-	decision := d.Log.GetDecision()
-	if decision.Epoch.RequiresAnchors() {
-		if decision, err = d.advanceEpoch(ctx, decision, protocol.TransitionUnlink, 0); err != nil {
-			return err
-		}
-		if err := d.EndUnanchoredLeases(ctx, decision.Epoch); err != nil {
-			return err
-		}
-		if decision, err = d.advanceEpoch(ctx, decision, protocol.TransitionRetire, 0); err != nil {
-			return err
-		}
-	}
-	return d.DeleteAnchors(ctx, decision.Epoch)
-}
-
-// Seed starts a link. restoreSnapshot must replace the standby with one snapshot of the primary that it takes after a
-// linearizable read on the same member, and return that snapshot's revision.
-func (d *Director) Seed(ctx context.Context, restoreSnapshot func(standby protocol.Side) (int64, error)) error {
-	decision, err := d.advanceEpoch(ctx, d.Log.GetDecision(), protocol.TransitionSeed, 0)
-	if err != nil {
-		return err
-	}
-	base, err := restoreSnapshot(decision.Epoch.Primary.GetOther())
-	if err != nil {
-		return err
-	}
-	_, err = d.advanceEpoch(ctx, decision, protocol.TransitionFollow, base)
-	return err
-}
-
-// Synchronize enters sync mode, and returns once the standby is ready for a handover or a takeover.
-func (d *Director) Synchronize(ctx context.Context) error {
-	decision, err := d.advanceEpoch(ctx, d.Log.GetDecision(), protocol.TransitionSync, 0)
-	if err != nil || decision.IsStandbyReady {
-		return err
-	}
-	standby := decision.Epoch.Primary.GetOther()
-	if err := d.waitForState(ctx, standby, decision.CheckCaughtUp); err != nil {
+// proveStandby returns nil once the standby of the sync epoch holds every released revision, and every lease until its
+// acknowledged deadline.
+func (d *Director) proveStandby(ctx context.Context, epoch protocol.Epoch) error {
+	if err := d.waitForStandby(ctx, epoch); err != nil {
 		return err
 	}
 	// Renewals that were acknowledged in async mode reached only the primary. They all precede this pass.
-	uncoveredTTL, err := d.renewAllLeases(ctx, standby)
+	uncoveredTTL, err := d.renewAllLeases(ctx, epoch.Primary.GetOther())
 	if err != nil {
 		return err
 	}
@@ -127,68 +131,34 @@ func (d *Director) Synchronize(ctx context.Context) error {
 	if err := d.Clock.Sleep(ctx, uncoveredTTL); err != nil {
 		return err
 	}
-	if err := d.waitForState(ctx, standby, decision.CheckCaughtUp); err != nil {
-		return err
-	}
-	ready := decision
-	ready.IsStandbyReady = true
-	return d.Log.Append(ctx, decision, ready)
+	return d.waitForStandby(ctx, epoch)
 }
 
-// HandOver makes the ready standby the primary, in sync mode. Writes wait only while the seal is mirrored.
-// If it fails after the seal, neither cluster may be the primary until TakeOver.
-func (d *Director) HandOver(ctx context.Context) error {
-	decision := d.Log.GetDecision()
-	// An expiry after the seal would break the reverse mirror. This pass bridges the time until the bridges renew.
-	if _, err := d.renewAllLeases(ctx, decision.Epoch.Primary); err != nil {
-		return err
-	}
-	decision, err := d.advanceEpoch(ctx, decision, protocol.TransitionDrain, 0)
-	if err != nil {
-		return err
-	}
-	if err := d.Clock.Sleep(ctx, drainDuration); err != nil {
-		return err
-	}
-	standby := decision.Epoch.Primary.GetOther()
-	if err := d.waitForState(ctx, standby, decision.CheckCaughtUp); err != nil {
-		return err
-	}
-	sealed, err := d.advanceEpoch(ctx, decision, protocol.TransitionHandover, 0)
-	if err != nil {
-		return err
-	}
-	return d.waitForState(ctx, standby, func(state protocol.State) error {
-		if state.IsPrimary() {
-			return nil
-		}
-		_, err := state.CheckStandby(decision.Epoch)
-		return errors.Join(err, fmt.Errorf("%w: the standby lacks epoch %d", protocol.ErrRefused, sealed.Epoch.Number))
-	})
-}
-
-// Detach leaves sync mode. The standby cannot take over until the next Synchronize.
-func (d *Director) Detach(ctx context.Context) error {
-	_, err := d.advanceEpoch(ctx, d.Log.GetDecision(), protocol.TransitionDetach, 0)
+// renewPrimary covers the time from a seal until the bridges renew. An expiry in it would break the reverse mirror.
+func (d *Director) renewPrimary(ctx context.Context, epoch protocol.Epoch) error {
+	_, err := d.renewAllLeases(ctx, epoch.Primary)
 	return err
 }
 
-// TakeOver makes side the primary with one transaction, and ends the link. It loses nothing that was released.
-func (d *Director) TakeOver(ctx context.Context, side protocol.Side) error {
-	previous := d.Log.GetDecision()
-	next, err := previous.TakeOver(side)
-	if err != nil {
+func (d *Director) awaitDrain(ctx context.Context, epoch protocol.Epoch) error {
+	start := d.Clock.GetTime()
+	if last := d.lastDrain.Load(); last != nil && last.epoch == epoch && start-last.time < maxDrainAge {
+		start = last.time
+	} else if err := d.renewPrimary(ctx, epoch); err != nil {
 		return err
 	}
-	return d.commitDecision(ctx, previous, next)
+	if err := d.Clock.Sleep(ctx, max(0, start+drainDuration-d.Clock.GetTime())); err != nil {
+		return err
+	}
+	return d.waitForStandby(ctx, epoch)
 }
 
-// waitForState polls side until check passes, or fails in a way that waiting cannot mend.
-func (d *Director) waitForState(ctx context.Context, side protocol.Side, check func(protocol.State) error) error {
+// waitForStandby polls until the standby has replayed epoch, or never will.
+func (d *Director) waitForStandby(ctx context.Context, epoch protocol.Epoch) error {
 	for {
-		state, err := d.ReadState(ctx, side, 0)
+		state, err := d.ReadState(ctx, epoch.Primary.GetOther(), 0)
 		if err == nil {
-			err = check(state)
+			err = protocol.CheckCaughtUp(epoch, state)
 		}
 		if err == nil || errors.Is(err, protocol.ErrDiverged) || errors.Is(err, protocol.ErrNoLink) {
 			return err

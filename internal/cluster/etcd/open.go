@@ -15,10 +15,11 @@ import (
 // Connections is one process's access to the two real clusters of a plan's site.
 type Connections struct {
 	Site
-	// Clients is indexed by protocol.Side, as is planned.
-	Clients [2]*Client
-	planned [2]plan.Cluster
-	dial    network.DialFunc
+	// Clients is indexed by protocol.Side, as are the other arrays.
+	Clients     [2]*Client
+	planned     [2]plan.Cluster
+	httpClients [2]httpClient
+	dial        network.DialFunc
 }
 
 // OpenSite does not connect yet. dial must add no TLS, because the plan's tls is added here.
@@ -33,15 +34,16 @@ func OpenSite(site plan.Site, dial network.DialFunc) (*Connections, error) {
 			c.Close()
 			return nil, fmt.Errorf("cluster %s: %w", planned.Name, err)
 		}
-		c.Clusters[side] = c.Clients[side]
+		c.Clusters[side], c.httpClients[side] = c.Clients[side], newHTTPClient(config, dial)
 	}
 	return c, nil
 }
 
 // Close ends all connections.
 func (c *Connections) Close() {
-	for _, client := range c.Clients {
+	for side, client := range c.Clients {
 		if client != nil {
+			c.httpClients[side].CloseIdleConnections()
 			client.Close()
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -18,65 +19,63 @@ import (
 // proposalID is the request id of every proposed entry. A member's own ids hold a timestamp, so none equals it.
 const proposalID = 1
 
-// ProposalTransport sends a batch as one Raft proposal to a member's peer URL, which keeps the replays in order.
-// That is not a public interface of etcd. It checks nothing, and reports no error of an entry. It is for one task.
+// ProposalTransport sends a batch as one Raft proposal to a member's peer address, which keeps the replays in order.
+// That is not a public interface of etcd. It checks nothing, and reports no error of an entry.
 type ProposalTransport struct {
-	Client *Client
-	// HTTPClient needs a peer certificate if the members check those.
-	HTTPClient *http.Client
+	members *Client
+	// peers holds the peer address of each member.
+	peers  []string
+	client httpClient
+}
 
-	// member is nil before the first batch and after a failure.
-	member    *pb.Member
-	clusterID uint64
+// NewProposalTransport returns the transport to side. It reads the plan's peer_tls files.
+func (c *Connections) NewProposalTransport(side protocol.Side) (*ProposalTransport, error) {
+	planned := c.planned[side]
+	config, err := planned.PeerTLS.LoadClientConfig()
+	if err != nil {
+		return nil, fmt.Errorf("peer_tls of cluster %s: %w", planned.Name, err)
+	}
+	return &ProposalTransport{members: c.Clients[side], peers: planned.Peers, client: newHTTPClient(config, c.dial)}, nil
 }
 
 // Send returns once the member's Raft node has taken the proposal. A follower forwards it to its leader.
 func (t *ProposalTransport) Send(ctx context.Context, batch []protocol.Replay) error {
-	if t.member == nil {
-		if err := t.findMember(ctx); err != nil {
+	err := t.members.callMember(ctx, func(ctx context.Context, selected *member) error {
+		t.members.mutex.Lock()
+		header := selected.status.Header
+		t.members.mutex.Unlock()
+		body, err := encodeProposal(header.MemberId, batch)
+		if err != nil {
 			return err
 		}
-	}
-	body, err := encodeProposal(t.member.ID, batch)
+		return t.postMessage(ctx, slices.Index(t.members.members, selected), header.ClusterId, body)
+	})
 	if err != nil {
-		return err
-	}
-	if err := t.postProposal(ctx, body); err != nil {
-		t.member = nil
 		return fmt.Errorf("propose revisions from %d: %w", batch[0].Cursor.Revision, err)
 	}
 	return nil
 }
 
-// findMember selects the member that answers the client's calls.
-func (t *ProposalTransport) findMember(ctx context.Context) error {
-	var response pb.MemberListResponse
-	err := t.Client.invoke(ctx, pb.Cluster_MemberList_FullMethodName, &pb.MemberListRequest{}, &response)
+// probe sends the member a message that passes the same checks as a proposal, and that Raft ignores.
+func (t *ProposalTransport) probe(ctx context.Context, memberIndex int, header *pb.ResponseHeader) error {
+	body, err := proto.Marshal(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), To: &header.MemberId})
 	if err != nil {
 		return err
 	}
-	for _, member := range response.Members {
-		if member.ID == response.Header.MemberId && len(member.PeerURLs) > 0 {
-			t.member, t.clusterID = member, response.Header.ClusterId
-			return nil
-		}
-	}
-	return fmt.Errorf("member %x lists no peer URL for itself", response.Header.MemberId)
+	return t.postMessage(ctx, memberIndex, header.ClusterId, body)
 }
 
-func (t *ProposalTransport) postProposal(ctx context.Context, body []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, t.member.PeerURLs[0]+"/raft",
+func (t *ProposalTransport) postMessage(ctx context.Context, memberIndex int, clusterID uint64, body []byte) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, t.client.scheme+t.peers[memberIndex]+"/raft",
 		bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
-	request.Header.Set("X-Etcd-Cluster-ID", strconv.FormatUint(t.clusterID, 16))
+	request.Header.Set("X-Etcd-Cluster-ID", strconv.FormatUint(clusterID, 16))
 	// A member accepts a peer whose version is at least its own minimum, and whose minimum is at most its own version.
 	request.Header.Set("X-Server-Version", "3.4.0")
 	request.Header.Set("X-Min-Cluster-Version", "3.0.0")
-	response, err := t.HTTPClient.Do(request)
+	response, err := t.client.Do(request)
 	if err != nil {
 		return err
 	}

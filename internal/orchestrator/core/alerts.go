@@ -105,10 +105,15 @@ func (f *statusFacts) checkDisksHaveSpace() *refusal {
 }
 
 func (f *statusFacts) checkDatabaseHeadroom() *refusal {
-	if status := f.primary.getSpaceStatus(); !status.IsDatabaseFull() && status.DatabaseBytes > status.MaxDatabaseBytes/100*nearlyFullPercent && status.MaxDatabaseBytes > 0 {
+	if !f.primary.getSpaceStatus().IsDatabaseFull() && f.primary.isDatabaseNearlyFull() {
 		return refuseTemporarily(databaseRemedy, "%s", f.primary.describeDatabaseSize())
 	}
 	return nil
+}
+
+func (c *clusterFacts) isDatabaseNearlyFull() bool {
+	status := c.getSpaceStatus()
+	return status.MaxDatabaseBytes > 0 && status.DatabaseBytes > status.MaxDatabaseBytes/100*nearlyFullPercent
 }
 
 // getSpaceStatus returns the fresh status with the least room in its database, or a zero one. Each node applies its own limit.
@@ -149,7 +154,8 @@ func (f *statusFacts) checkCopyMatches() *refusal {
 // checkMirrorReported fails during a migration unless the link's state and the lag are current.
 // A primary without writes reports a lag of 0 whether or not anything mirrors them.
 func (f *statusFacts) checkMirrorReported() *refusal {
-	if f.isStandalone() {
+	// A standby that awaits its restore need not run.
+	if f.isStandalone() || f.needsRestore() {
 		return nil
 	}
 	failed := cmp.Or(f.primary.checkHealth(), f.standby.checkHealth(), f.checkContact())

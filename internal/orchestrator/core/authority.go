@@ -34,6 +34,7 @@ func (t *tick) runPromote() {
 	case t.primary == t.target:
 		t.finishTask("cluster %s is the primary at epoch %d, in sync mode", t.target.Name, t.configuration.Epoch)
 	case !t.record.Operation.TaskStarted && t.record.Operation.hasTask(taskBake) && t.checkCutover() == nil && !t.recordBaseline():
+	case t.checkCutover() == nil && !t.prepareHandover():
 	default:
 		t.startTransition(t.checkCutover(), replication.Promote, t.target, replication.ModeSync)
 	}
@@ -77,7 +78,9 @@ func (t *tick) runReturnAuthority() {
 			t.blockTask(refuseTemporarily(commandStatus, "cluster %s has not confirmed that it is ready", t.source.Name))
 			return
 		}
-		t.startTransition(nil, replication.Rollback, t.source, replication.ModeAsync)
+		if t.prepareHandover() {
+			t.startTransition(nil, replication.Rollback, t.source, replication.ModeAsync)
+		}
 	case t.measureDuration(t.getTaskTimer(timerUnhealthyTarget)) >= extendedStallTimeout:
 		t.startTask()
 		t.forceRollback(epoch, operatorReason+", and "+t.target.checkHealth().reason)
@@ -93,7 +96,9 @@ func (t *tick) runCloseLink() {
 		return
 	}
 	if t.isStandalone() {
-		t.finishTask("the migration is cancelled, and cluster %s is standalone", t.source.Name)
+		if !t.waitForCleanup() {
+			t.finishTask("the migration is cancelled, and cluster %s is standalone", t.source.Name)
+		}
 		return
 	}
 	t.startTransition(t.checkPrimary(), replication.Retire, t.source, replication.ModeStandalone)

@@ -65,6 +65,7 @@ func (t *tick) sendTransition() {
 		if t.checkCutover() != nil {
 			return
 		}
+		t.needsPreparation = true
 	case replication.Retire:
 		// A Reattach that this Retire superseded may have been executed first.
 		transition.From = max(transition.From, executor.getEpoch())

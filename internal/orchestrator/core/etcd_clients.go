@@ -59,6 +59,10 @@ func (f *siteFacts) listEtcdHosts() []EtcdHost {
 // isSourceNeeded reports whether a lost link calls for a rollback, not a detach. Any client of the source counts, unless
 // a rollback would leave every gateway without a primary. Then only those count that would lose service by a detach.
 func (f *siteFacts) isSourceNeeded() bool {
+	if !f.capabilities.ServesClients {
+		// The contact is the gateways', so this says that they reach only the source.
+		return f.source.getContactAge() > 2*f.target.getContactAge()+confirmationPeriod
+	}
 	gateways := f.listFreshGateways()
 	reachesSource := func(view NodeView) bool { return !view.Status.ReachesOnlyTarget }
 	if len(gateways) == 0 || slices.ContainsFunc(gateways, reachesSource) {

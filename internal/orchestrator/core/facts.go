@@ -12,9 +12,10 @@ import (
 
 // siteFacts is what the gates know about a site at one moment.
 type siteFacts struct {
-	site     plan.Site
-	settings plan.Settings
-	record   Record
+	site         plan.Site
+	settings     plan.Settings
+	capabilities plan.Capabilities
+	record       Record
 	// watermark is zero without an orchestrator.
 	watermark Watermark
 
@@ -28,7 +29,7 @@ type siteFacts struct {
 
 func newSiteFacts(site plan.Site, settings plan.Settings, record Record, observation Observation) *siteFacts {
 	f := &siteFacts{
-		site: site, settings: settings, record: record, gateways: observation[RoleGateway],
+		site: site, settings: settings, capabilities: site.GetCapabilities(), record: record, gateways: observation[RoleGateway],
 		source:        summarizeCluster(site.Source, RoleSource, observation[RoleSource]),
 		target:        summarizeCluster(site.Target, RoleTarget, observation[RoleTarget]),
 		configuration: record.Transition.To,

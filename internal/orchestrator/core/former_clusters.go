@@ -35,7 +35,7 @@ func (s SiteState) listFormerClusters(next SiteState) []FormerCluster {
 	isProvisional := s.Replaced != nil && former.Epoch <= s.Replaced.Record.Transition.To.Epoch &&
 		!standby.Equal(s.Replaced.Site.Source) && !standby.Equal(s.Replaced.Site.Target)
 	hasHeldCopy := role == RoleSource || s.Record.Seed > s.Record.EarlierPlanSeed
-	if former.Epoch == 0 || isProvisional || !hasHeldCopy || next.Record.Transition.To.Epoch > 0 && nextStandby.Equal(standby) {
+	if former.Epoch == 0 || !s.Site.GetCapabilities().TracksHistory || isProvisional || !hasHeldCopy || next.Record.Transition.To.Epoch > 0 && nextStandby.Equal(standby) {
 		return next.FormerClusters
 	}
 	kept := slices.DeleteFunc(slices.Clone(next.FormerClusters), func(earlier FormerCluster) bool {

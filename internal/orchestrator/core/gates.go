@@ -134,7 +134,9 @@ func (f *siteFacts) checkMirror() *refusal {
 }
 
 // checkCutover is the gate of a promote, a reattach and a move to the target.
-func (f *siteFacts) checkCutover() *refusal { return cmp.Or(f.checkMirror(), f.checkVerified()) }
+func (f *siteFacts) checkCutover() *refusal {
+	return cmp.Or(f.checkMirror(), f.checkVerified(), f.checkPreparation())
+}
 
 // checkMove is the gate of a move in either direction.
 func (f *siteFacts) checkMove(destination *clusterFacts) *refusal {
@@ -167,6 +169,9 @@ func (f *siteFacts) checkClientCounts(cluster *clusterFacts) *refusal {
 
 // checkSeed is the gate of a seed, which erases the standby.
 func (f *siteFacts) checkSeed() *refusal {
+	if !f.capabilities.InstallsSeeds {
+		return f.checkSnapshotSeed()
+	}
 	return cmp.Or(f.checkIdentity(), f.checkClusters(), f.checkOwnership(), f.checkQuarantine(), f.checkDiskSpace(), f.checkMemory(), f.checkBuilds())
 }
 

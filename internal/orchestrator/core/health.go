@@ -67,6 +67,15 @@ func (r *rateTracker) addSample(now time.Time, facts *siteFacts) {
 			}
 		}
 	}
+	if !facts.capabilities.ServesClients {
+		for _, view := range facts.listFreshGateways() {
+			current := counters{errorCount: view.Status.FailedRequestCount}
+			if previous, found := r.nodes[view.Address]; found {
+				latest.errorCount += max(0, current.errorCount-previous.errorCount)
+			}
+			nodes[view.Address] = current
+		}
+	}
 	latest.time = now
 	r.nodes = nodes
 	r.samples = append(r.samples[max(0, len(r.samples)+1-maxSampleCount):], latest)

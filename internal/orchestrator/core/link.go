@@ -81,6 +81,9 @@ func (t *tick) verifyAutomatically() {
 // checkReseed fails if the standby needs a seed that a gate keeps maintainLink from opening.
 // Unhealthy clusters and a quarantine are reported by their own checks.
 func (f *siteFacts) checkReseed() *refusal {
+	if !f.capabilities.InstallsSeeds {
+		return f.checkLinkIsIntact()
+	}
 	// A status cannot see that the standby is rewound, but a quorum of older builds proves it.
 	required := f.primary.latest.Control.FeatureVersion
 	isOutdated := f.standby.countNodes(func(status *replication.Status) bool { return status.BuildVersion < required }) >= f.standby.getQuorumSize()
@@ -100,7 +103,7 @@ func (f *siteFacts) findReseedReason() string {
 	hasSeed := f.standby.getLink().SeedID == link.SeedID
 	isInstalled := hasSeed && f.standby.getPhase() == replication.PhaseReady
 	switch {
-	case f.configuration.Mode != replication.ModeAsync || f.isSeedPending() || link.State == replication.LinkNone:
+	case !f.capabilities.InstallsSeeds, f.configuration.Mode != replication.ModeAsync, f.isSeedPending(), link.State == replication.LinkNone:
 		return ""
 	case link.State == replication.LinkBroken:
 		return "the link is broken"
@@ -150,7 +153,7 @@ func (f *siteFacts) findSeedReason() string {
 		return "the link is broken"
 	case f.isMismatched():
 		return "the verification found keys that differ"
-	case !hasPlannedRelays && f.configuration.Mode == replication.ModeAsync:
+	case f.capabilities.InstallsSeeds && !hasPlannedRelays && f.configuration.Mode == replication.ModeAsync:
 		return "the plan names other bridges than the link"
 	}
 	return ""
@@ -159,6 +162,10 @@ func (f *siteFacts) findSeedReason() string {
 func (t *tick) runSeed() {
 	if t.isRetired() {
 		t.finishTask(retiredNote)
+		return
+	}
+	if !t.capabilities.InstallsSeeds {
+		t.runSnapshotSeed()
 		return
 	}
 	if t.trackSeed().overflowCount >= maxOverflowCount {

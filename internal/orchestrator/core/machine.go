@@ -21,7 +21,7 @@ const (
 // CommandID pairs a Result with its Command.
 type CommandID uint64
 
-// Command is a call to make on one cluster. Either Execute or Scan is set.
+// Command is a call to make on one cluster. One of Execute, Scan and Inspect is set.
 type Command struct {
 	ID      CommandID
 	Cluster Role
@@ -31,6 +31,8 @@ type Command struct {
 	// Scan goes to the node at NodeIndex.
 	Scan      *replication.ScanRequest
 	NodeIndex int
+	// Inspect asks for Result.Findings about both clusters.
+	Inspect bool
 }
 
 // Result is the answer to a Command. Results may be lost, repeated or late.
@@ -38,8 +40,9 @@ type Result struct {
 	ID   CommandID
 	Scan *replication.ScanResult
 	// Status is the answer to an Execute.
-	Status *replication.Status
-	Err    error
+	Status   *replication.Status
+	Findings []replication.Finding
+	Err      error
 }
 
 // Input is everything that a tick depends on.
@@ -77,7 +80,7 @@ type Machine struct {
 	lastCommandID CommandID
 	proposal      proposal
 
-	transitionSender, linkSender, routeSender sender
+	transitionSender, linkSender, routeSender, preparationSender sender
 	// restartSenders, diskProbeSenders and probes are indexed by Role.
 	restartSenders, diskProbeSenders [2]sender
 	probes                           [2]probe
@@ -127,6 +130,8 @@ type tick struct {
 	failedGate *refusal
 	// isMovingForward is true once the tick has turned to a step that a pause holds.
 	isMovingForward bool
+	// needsPreparation is true if the tick is working toward sync mode or a handover.
+	needsPreparation bool
 
 	// next is the record to decide. Its Operation is a copy that may be modified.
 	next     Record
@@ -141,11 +146,21 @@ func (m *Machine) Tick(input Input) Output {
 		return Output{}
 	}
 	t := m.beginTick(input)
-	t.advanceWatermark()
-	t.fenceOutdatedClusters()
-	t.sendLastStep()
-	t.sendTopology()
-	for _, stage := range []func(){t.adoptClusters, t.adoptLateStep, t.confirmTransition, t.reconcileClusters, t.compareDisks, t.recoverWrites, t.sendDecided, t.quarantineFork, t.maintainLink, t.advanceOperation} {
+	stages := []func(){
+		t.adoptClusters, t.confirmTransition, t.recoverWrites, t.sendDecided, t.maintainSnapshotLink, t.maintainLink,
+		t.advanceOperation, t.undoPreparation,
+	}
+	if t.capabilities.TracksHistory {
+		t.advanceWatermark()
+		t.fenceOutdatedClusters()
+		t.sendLastStep()
+		t.sendTopology()
+		stages = []func(){
+			t.adoptClusters, t.adoptLateStep, t.confirmTransition, t.reconcileClusters, t.compareDisks, t.recoverWrites,
+			t.sendDecided, t.quarantineFork, t.maintainLink, t.advanceOperation,
+		}
+	}
+	for _, stage := range stages {
 		if stage(); t.hasDecided() {
 			break
 		}
@@ -175,7 +190,7 @@ func (m *Machine) beginTick(input Input) *tick {
 		t.output.Progress, _ = durable.FindProgress(operation.ID)
 	}
 	for _, result := range input.Results {
-		for _, sender := range []*sender{&m.transitionSender, &m.linkSender, &m.routeSender, &m.restartSenders[RoleSource], &m.restartSenders[RoleTarget]} {
+		for _, sender := range []*sender{&m.transitionSender, &m.linkSender, &m.routeSender, &m.preparationSender, &m.restartSenders[RoleSource], &m.restartSenders[RoleTarget]} {
 			sender.receiveResult(result, t.now)
 		}
 		for role := range m.probes {
@@ -185,6 +200,7 @@ func (m *Machine) beginTick(input Input) *tick {
 			m.stepSenders[role].receiveResult(result, t.now)
 			m.topologySenders[role].receiveResult(result, t.now)
 		}
+		m.task.inspection.receiveResult(result)
 		if m.verification != nil {
 			m.verification.receiveResult(result)
 		}
@@ -193,7 +209,9 @@ func (m *Machine) beginTick(input Input) *tick {
 	sourceElecting, targetElecting := t.isElecting(t.source), t.isElecting(t.target)
 	t.electing = sourceElecting || targetElecting
 	t.source.isRewound, t.target.isRewound = t.detectRewind(t.source), t.detectRewind(t.target)
-	t.source.uncountedNodes, t.target.uncountedNodes = t.detectUncountedNodes(t.source), t.detectUncountedNodes(t.target)
+	if t.capabilities.ServesClients {
+		t.source.uncountedNodes, t.target.uncountedNodes = t.detectUncountedNodes(t.source), t.detectUncountedNodes(t.target)
+	}
 	return t
 }
 

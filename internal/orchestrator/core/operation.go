@@ -178,6 +178,7 @@ type taskMemory struct {
 	firstCountTime time.Time
 	seed           seedProgress
 	wasPaused      bool
+	inspection     inspection
 }
 
 // isOperationPaused reports whether a pause keeps the running operation from starting its task.
@@ -205,12 +206,21 @@ func (t *tick) advanceOperation() {
 		return
 	}
 	if operation.TaskIndex == len(operation.Tasks) {
-		t.endOperation(OutcomeDone, "nothing to do: the plan lists no groups")
+		reason := "the plan lists no groups"
+		if !t.capabilities.ServesClients {
+			reason = "the gateways send every client to the primary, so all move with the promote"
+		}
+		t.endOperation(OutcomeDone, "nothing to do: "+reason)
 		return
 	}
 	task := operation.Tasks[operation.TaskIndex]
 	if t.task.operation != operation.ID || t.task.index != operation.TaskIndex {
 		t.resetTaskMemory(task)
+	}
+	if task.Kind == taskTakeover && !t.capabilities.TracksHistory {
+		t.blockTask(refusePermanently("bring back the primary; or see \"Losing a cluster\" in docs/etcd-migration.md",
+			"a cluster of version %s cannot skip the revisions that an override may lose", t.source.Version))
+		return
 	}
 	if task.Kind == taskTakeover {
 		t.runTakeover(operation.Step)

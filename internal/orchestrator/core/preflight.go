@@ -59,25 +59,48 @@ func RunPreflight(site plan.Site, settings plan.Settings, observation Observatio
 	return report
 }
 
+type checkList struct {
+	checks       []Check
+	firstFailure *refusal
+}
+
+// addGate takes the message of a gate that has passed.
+func (l *checkList) addGate(name string, failed *refusal, format string, arguments ...any) {
+	check := Check{Name: name, Severity: SeverityPassed, Message: fmt.Sprintf(format, arguments...)}
+	if failed != nil {
+		check.Severity, check.Message = SeverityFailed, failed.String()
+	}
+	l.checks, l.firstFailure = append(l.checks, check), cmp.Or(l.firstFailure, failed)
+}
+
+func (l *checkList) addWarning(name, format string, arguments ...any) {
+	l.checks = append(l.checks, Check{Name: name, Severity: SeverityWarning, Message: fmt.Sprintf(format, arguments...)})
+}
+
+func (l *checkList) addQuorumGate(cluster *clusterFacts) {
+	l.addGate("quorum", cluster.checkHealth(), "cluster %s (%s) has %d of %d nodes ready", cluster.Name, cluster.Version,
+		cluster.countReadyNodes(), len(cluster.Endpoints))
+	for _, view := range cluster.views {
+		if problem := cluster.describeUnreadyNode(view); problem != "" && cluster.hasQuorum() {
+			l.addWarning("node", "%s", problem)
+		}
+	}
+}
+
 // listChecks returns the checks and the first that failed. It omits those that need an unreachable cluster.
 func (f *siteFacts) listChecks() (checks []Check, firstFailure *refusal) {
-	addGate := func(name string, failed *refusal, format string, arguments ...any) {
-		check := Check{Name: name, Severity: SeverityPassed, Message: fmt.Sprintf(format, arguments...)}
-		if failed != nil {
-			check.Severity, check.Message = SeverityFailed, failed.String()
-		}
-		checks, firstFailure = append(checks, check), cmp.Or(firstFailure, failed)
+	if !f.capabilities.InstallsSeeds && !f.isRetired() {
+		return f.listSnapshotChecks()
 	}
-	addWarning := func(name, format string, arguments ...any) {
-		checks = append(checks, Check{Name: name, Severity: SeverityWarning, Message: fmt.Sprintf(format, arguments...)})
-	}
+	var list checkList
+	addGate, addWarning := list.addGate, list.addWarning
 	addKeyspaceGate := func() {
 		addGate("keyspace", f.checkSingleKeyspace(), "the site has one keyspace, and one cluster that assigns its revisions")
 	}
 	if f.isRetired() {
 		addGate("primary", f.checkPrimary(), "cluster %s is standalone: the migration is finished", f.target.Name)
 		addKeyspaceGate()
-		return checks, firstFailure
+		return list.checks, list.firstFailure
 	}
 
 	views := slices.Concat(f.source.views, f.target.views)
@@ -86,15 +109,10 @@ func (f *siteFacts) listChecks() (checks []Check, firstFailure *refusal) {
 		addGate("identity", f.checkIdentity(), "%d of %d nodes answered, each with the planned cluster name and version", answeredCount, len(views))
 	}
 	for _, cluster := range []*clusterFacts{f.source, f.target} {
-		addGate("quorum", cluster.checkHealth(), "cluster %s (%s) has %d of %d nodes ready", cluster.Name, cluster.Version, cluster.countReadyNodes(), len(cluster.Endpoints))
-		for _, view := range cluster.views {
-			if problem := cluster.describeUnreadyNode(view); problem != "" && cluster.hasQuorum() {
-				addWarning("node", "%s", problem)
-			}
-		}
+		list.addQuorumGate(cluster)
 	}
-	if firstFailure != nil {
-		return checks, firstFailure
+	if list.firstFailure != nil {
+		return list.checks, list.firstFailure
 	}
 
 	addGate("primary", f.checkPrimary(), "cluster %s accepts writes at epoch %d (%s)", f.primary.Name, f.configuration.Epoch, f.configuration.Mode)
@@ -138,7 +156,7 @@ func (f *siteFacts) listChecks() (checks []Check, firstFailure *refusal) {
 	}
 	addGate("scope", nil, "%d clients, %d watches, %d leases and %d keys (%s) would move",
 		moving.ActiveCount, moving.WatchCount, f.primary.latest.LeaseCount, f.primary.latest.KeyCount, FormatBytes(f.primary.latest.DataBytes))
-	return checks, firstFailure
+	return list.checks, list.firstFailure
 }
 
 func quoteAll(names []string) []string {
@@ -182,11 +200,17 @@ func (t *tick) runPreflight() {
 		t.reportActivity("preflight: waiting for each node's first answer")
 		return
 	}
+	inspected, inspectionFailure, isInspected := t.inspectClusters(&t.task.inspection)
+	if !isInspected {
+		t.reportActivity("preflight: inspecting each node")
+		return
+	}
 	checks, failed := t.listChecks()
-	if failed != nil {
+	if failed := cmp.Or(inspectionFailure, failed); failed != nil {
 		t.blockTask(failed)
 		return
 	}
+	checks = append(inspected, checks...)
 	notes := []string{"preflight passed"}
 	for index, check := range checks {
 		if check.Severity == SeverityWarning || index == len(checks)-1 {

@@ -10,6 +10,9 @@ import (
 // checkProof fails while writes wait for evidence that only a missing party or the operator can give.
 // Its next command is the override.
 func (f *siteFacts) checkProof() *refusal {
+	if !f.capabilities.TracksHistory {
+		return nil
+	}
 	if failed := f.checkPlanIsCurrent(); failed != nil && f.needsAdoption() {
 		return failed
 	}
@@ -52,7 +55,7 @@ func (f *siteFacts) describeOverride(cluster *clusterFacts) string {
 
 // isAsyncPrimaryLost reports whether writes wait for a primary that only the operator can give up, and none of whose nodes is starting.
 func (f *siteFacts) isAsyncPrimaryLost() bool {
-	return f.configuration.Mode == replication.ModeAsync && !f.primary.hasQuorum() && f.primary.countVoters() == len(f.primary.fresh) &&
+	return f.capabilities.TracksHistory && f.configuration.Mode == replication.ModeAsync && !f.primary.hasQuorum() && f.primary.countVoters() == len(f.primary.fresh) &&
 		f.standby.isHealthy() && f.holdsCopy(f.standby, f.standby.latest)
 }
 

@@ -46,6 +46,9 @@ func (f *siteFacts) isLossFinal() bool {
 
 // checkQuarantine fails while a seed would erase the only copy of a released change.
 func (f *siteFacts) checkQuarantine() *refusal {
+	if !f.capabilities.TracksHistory {
+		return f.checkStrayWrites()
+	}
 	loss, found := f.findLoss()
 	if !found {
 		return nil
@@ -89,14 +92,15 @@ func (t *tick) quarantineFork() {
 
 // runDiscard erases a quarantined standby if revisions are exactly those that only it holds.
 func (t *tick) runDiscard(revisions RevisionRange) {
+	if !t.capabilities.TracksHistory {
+		t.runStrayDiscard(revisions)
+		return
+	}
 	loss, found := t.findLoss()
-	isRepeated := slices.ContainsFunc(t.durable.History, func(earlier Progress) bool {
-		return earlier.Step.Discard == revisions && earlier.Outcome == OutcomeDone
-	})
 	switch failed := t.checkClusters(); {
 	case failed != nil:
 		t.blockTask(failed)
-	case !found && (t.record.Operation.TaskStarted || isRepeated):
+	case !found && (t.record.Operation.TaskStarted || t.hasDiscarded(revisions)):
 		t.finishTask("revisions %s are discarded from cluster %s", revisions, t.standby.Name)
 	case !found:
 		t.blockTask(refusePermanently("cutover status", "cluster %s is not quarantined", t.standby.Name))
@@ -109,4 +113,10 @@ func (t *tick) runDiscard(revisions RevisionRange) {
 		t.executeCommand(&t.restartSenders[t.standby.role], 0, repeatInterval, t.standby, replication.Command{Discard: &loss.Through})
 		t.reportActivity("erasing cluster %s", t.standby.Name)
 	}
+}
+
+func (t *tick) hasDiscarded(revisions RevisionRange) bool {
+	return slices.ContainsFunc(t.durable.History, func(earlier Progress) bool {
+		return earlier.Step.Discard == revisions && earlier.Outcome == OutcomeDone
+	})
 }

@@ -48,6 +48,10 @@ func (t *tick) waitForRetiredSource() {
 	idleCount := t.source.countIdleSessions()
 	forwardingCount, readyCount := t.countForwardingNodes()
 	switch {
+	case t.waitForCleanup():
+	case !t.capabilities.ServesClients:
+		t.finishTask("cluster %s is retired; stop its nodes and the bridges; clients may now use cluster %s directly, "+
+			"and each gateway can stop once it has none", t.source.Name, t.target.Name)
 	case t.isWithin(t.getTaskTimer(timerRetireFence), t.isSourceUnawareOfRetire(), retireRecordTimeout):
 		t.reportActivity("waiting for cluster %s to record its retire", t.source.Name)
 	case t.isWithin(t.getTaskTimer(timerRetireForwarding), forwardingCount < readyCount, retireRecordTimeout):
@@ -62,7 +66,7 @@ func (t *tick) waitForRetiredSource() {
 // isRetireWaitingForGateways reports whether the gateways are the last group on the source.
 // An operator who moved each group by name has not moved them.
 func (f *siteFacts) isRetireWaitingForGateways() bool {
-	return len(f.site.ListGateways()) > 0 && f.primary == f.target && f.checkPrimary() == nil &&
+	return f.capabilities.ServesClients && len(f.site.ListGateways()) > 0 && f.primary == f.target && f.checkPrimary() == nil &&
 		!f.isRoutedTo(kv.GatewayGroup, f.target) &&
 		!slices.ContainsFunc(f.source.listActiveGroups(), func(group string) bool { return group != kv.GatewayGroup })
 }

@@ -249,7 +249,7 @@ func DescribeSite(site plan.Site, settings plan.Settings, observation Observatio
 		Link: Unknown, Seed: f.primary.getLink().SeedID, RetainedBytes: f.primary.latest.RetainedBytes,
 		Verified: f.isVerified(), WritesBlocked: f.applied.describeWriteBlock(), Alerts: f.listAlerts(),
 		Source: f.source.describeCluster(), Target: f.target.describeCluster(), EtcdHosts: f.listEtcdHosts(),
-		Gateways:      f.describeGateways(),
+		Gateways: f.describeGateways(), Instruction: f.findInstruction(),
 		Orchestration: orchestrator.Orchestration, Next: f.suggestCommand(orchestrator.Orchestration),
 	}
 	if f.primary.getLink().IsRetaining() {
@@ -382,8 +382,12 @@ func (f *siteFacts) suggestCommand(orchestration *Orchestration) string {
 		return fmt.Sprintf("bring back cluster %s; only if it is lost for good, %s", f.primary.Name, f.describeOverride(f.standby))
 	case orchestration != nil && orchestration.Paused:
 		return "cutover resume"
+	case f.findInstruction() != nil:
+		return f.findInstruction().Message
 	case orchestration != nil && orchestration.Running != nil, f.checkPrimary() != nil:
 		return commandStatus
+	case f.needsRestore():
+		return cmp.Or(f.checkStandbyIsErasable(), &refusal{next: commandSeed}).next
 	case f.isRetired():
 		return ""
 	}

@@ -37,7 +37,7 @@ func (s SiteState) getStepStamp() replication.StepStamp {
 
 // canStoreStep reports whether cluster would store the stamp of a command.
 func (f *siteFacts) canStoreStep(cluster *clusterFacts) bool {
-	return cluster.isHealthy() && f.holdsCopy(cluster, cluster.latest)
+	return f.capabilities.TracksHistory && cluster.isHealthy() && f.holdsCopy(cluster, cluster.latest)
 }
 
 func (f *siteFacts) lacksLastStep(cluster *clusterFacts) bool {

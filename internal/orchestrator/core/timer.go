@@ -42,6 +42,8 @@ const (
 	timerIdleSessions
 	timerSeedProgress
 	timerNodeDowntime
+	timerPreparation
+	timerBrokenLink
 )
 
 // timerKey identifies a timer. A change of value restarts it.

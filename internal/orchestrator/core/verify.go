@@ -30,6 +30,7 @@ type verdict struct {
 // all buckets, and then, if some differ, the keys of those buckets.
 type verification struct {
 	seed         replication.SeedID
+	inspection   inspection
 	attemptCount int
 	// request is nil between attempts.
 	request *replication.ScanRequest
@@ -48,6 +49,7 @@ type scan struct {
 }
 
 func (v *verification) receiveResult(result Result) {
+	v.inspection.receiveResult(result)
 	for role := range v.scans {
 		if pending := &v.scans[role]; pending.id == result.ID && pending.result == nil {
 			pending.result, pending.err = result.Scan, result.Err
@@ -63,6 +65,13 @@ func (t *tick) advanceVerification() *verdict {
 	}
 	v := t.verification
 	if v.verdict != nil {
+		return v.verdict
+	}
+	// The standby's settings are known only now that it runs.
+	if _, failed, isDone := t.inspectClusters(&v.inspection); !isDone || failed != nil {
+		if failed != nil {
+			v.verdict = &verdict{message: fmt.Sprintf("%s; to correct that: %s", failed.reason, failed.next)}
+		}
 		return v.verdict
 	}
 	if v.request == nil {

@@ -5,131 +5,236 @@ import (
 	"fmt"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/zorvanne/cutover/internal/replication"
 )
 
-// Transition is a change of epoch.
-type Transition uint8
+// One epoch of the orchestrator takes several values of the epoch key. The first follows a logged transition, and the
+// log admits one transition for each epoch, which excludes a detach together with a takeover. Every other step is a
+// compare-and-swap on the primary that keeps the primary, so any process may take it at any time.
 
-// The transitions. A promote is a TransitionSync, a TransitionDrain and a TransitionHandover. A rollback is the last
-// two and a TransitionDetach. A forced rollback, and the cancellation of a handover, are a TransitionTakeover.
-const (
-	TransitionInitialize Transition = iota
-	// TransitionSeed starts a link. The snapshot is taken after it, once.
-	TransitionSeed
-	// TransitionFollow publishes the snapshot's revision.
-	TransitionFollow
-	TransitionSync
-	TransitionDrain
-	// TransitionHandover seals the primary. The standby becomes the primary by replaying it.
-	TransitionHandover
-	TransitionDetach
-	// TransitionTakeover makes either cluster the primary, without the other.
-	TransitionTakeover
-	// TransitionUnlink enters ModeStandalone in the same tenure, after an adoption or before a retire.
-	TransitionUnlink
-	// TransitionRetire enters ModeTransparent, and TransitionAdopt leaves it.
-	TransitionRetire
-	TransitionAdopt
-)
+// stepBits is the width of the low part of Epoch.Number, which counts the steps within an epoch of the orchestrator.
+const stepBits = 32
 
-// ErrRefused means that a transition does not fit the logged decision or the observed state.
+// ErrRefused means that a command does not fit the cluster's state.
 var ErrRefused = errors.New("transition refused")
 
-// Decision is the orchestrator's latest epoch. It must be in the orchestrator's log before its request is sent, and the
-// log must accept only one successor: a detach and a takeover from the same decision would make two primaries.
-type Decision struct {
-	Transition Transition
-	Epoch      Epoch
-	// IsStandbyReady means that both clusters hold every released revision, and every lease until its acknowledged
-	// deadline. It stays true until a detach, without any timer.
-	IsStandbyReady bool
+// Work is what must succeed between the read of a State and the transaction of its Step.
+type Work uint8
+
+// The kinds of work.
+const (
+	WorkNone Work = iota
+	WorkAnchorLeases
+	// WorkProveStandby renews the standby's leases, between two reads that pass CheckCaughtUp.
+	WorkProveStandby
+	WorkRenewPrimary
+	// WorkAwaitDrain lets the gateways' revocations arrive, and the standby catch up.
+	WorkAwaitDrain
+	WorkEndUnanchoredLeases
+	WorkDeleteAnchors
+)
+
+// Step is one write of the epoch key.
+type Step struct {
+	Work Work
+	// Previous is the state from which the step was planned.
+	Previous State
+	Next     Epoch
+	// cursorOperation is nil if the cursor stays.
+	cursorOperation *pb.RequestOp
+	isTakeover      bool
 }
 
-// NewDecision returns the first decision of a migration. number must exceed the epochs of any earlier one.
-func NewDecision(number uint64) Decision {
-	return Decision{Epoch: Epoch{Number: number, Mode: ModeAdopting, Tenure: number, Link: number}}
-}
-
-// Advance returns the decision after d, given a state of its primary. base is the snapshot's revision for
-// TransitionFollow, and is otherwise ignored. It must come from the snapshot: a restored cluster may have expired a
-// lease.
-func (d Decision) Advance(transition Transition, primary State, base int64) (Decision, error) {
-	if !primary.IsPrimary() || primary.Epoch.Tenure != d.Epoch.Tenure {
-		return d, fmt.Errorf("%w: the %s has not become the primary of epoch %d", ErrRefused, d.Epoch.Primary,
-			d.Epoch.Number)
-	}
-	next := Decision{Transition: transition, Epoch: d.Epoch, IsStandbyReady: d.IsStandbyReady}
-	epoch := &next.Epoch
-	epoch.Number++
-	// A seed and a follow write the cursor, so no later transition of their link may overtake them.
-	hasLink := d.Epoch.Mode >= ModeAsync && (d.Transition != TransitionFollow || primary.Epoch == d.Epoch)
+// NewRequest returns the step's transaction. It succeeds at most once.
+func (s *Step) NewRequest() *pb.TxnRequest {
+	guard := compareValue(epochKey, pb.Compare_EQUAL, s.Previous.Epoch)
 	switch {
-	case transition == TransitionAdopt && d.Epoch.Mode == ModeTransparent:
-		epoch.Mode = ModeAdopting
-	case transition == TransitionUnlink && d.Epoch.Mode != ModeTransparent && !d.Epoch.IsSync():
-		epoch.Mode, epoch.Link, epoch.Base = ModeStandalone, epoch.Number, 0
-	case transition == TransitionRetire && d.Epoch.Mode == ModeStandalone && primary.Epoch == d.Epoch:
-		epoch.Mode = ModeTransparent
-	case transition == TransitionSeed && d.Epoch.RequiresAnchors():
-		epoch.Mode, epoch.Link, epoch.Base, next.IsStandbyReady = ModeSeeding, epoch.Number, 0, false
-	case transition == TransitionFollow && d.Epoch.Mode == ModeSeeding && primary.Epoch == d.Epoch:
-		epoch.Mode, epoch.Base = ModeAsync, base
-	case transition == TransitionSync && hasLink:
-		epoch.Mode = ModeSync
-	case transition == TransitionDetach && hasLink:
-		epoch.Mode, next.IsStandbyReady = ModeAsync, false
-	case transition == TransitionDrain && d.IsStandbyReady:
-		epoch.Mode = ModeDraining
-	case transition == TransitionHandover && d.IsStandbyReady:
-		number := epoch.Number
-		*epoch = Epoch{Number: number, Primary: epoch.Primary.GetOther(), Mode: ModeSync, Tenure: number, Link: number}
-	default:
-		return d, fmt.Errorf("%w: transition %d cannot follow %+v", ErrRefused, transition, d)
+	case s.isTakeover:
+		guard = compareValue(epochKey, pb.Compare_LESS, s.Next.Number) // The mirror may still change the key.
+	case s.Previous.Epoch.Number == 0:
+		guard = compareModRevision(epochKey, pb.Compare_EQUAL, 0)
 	}
-	return next, nil
+	operations := []*pb.RequestOp{newPut(epochKey, encodeValue(s.Next), 0)}
+	if s.cursorOperation != nil {
+		operations = append(operations, s.cursorOperation)
+	}
+	return &pb.TxnRequest{Compare: []*pb.Compare{guard}, Success: operations}
 }
 
-// TakeOver returns the decision that makes side the primary, whatever the other cluster does.
-func (d Decision) TakeOver(side Side) (Decision, error) {
-	if !d.IsStandbyReady {
-		return d, fmt.Errorf("%w: the standby of epoch %d may lack released writes", ErrRefused, d.Epoch.Number)
-	}
-	next := NewDecision(d.Epoch.Number + 1)
-	next.Transition, next.Epoch.Primary, next.Epoch.Mode = TransitionTakeover, side, ModeStandalone
-	return next, nil
+func newStep(state State, work Work, mode Mode) *Step {
+	step := &Step{Work: work, Previous: state, Next: state.Epoch}
+	step.Next.Number++
+	step.Next.Mode, step.Next.IsStandbyReady = mode, state.Epoch.IsStandbyReady && mode >= ModeSync
+	return step
 }
 
-// CheckCaughtUp returns nil if standby has replayed d's change to sync mode, and has no stray revision.
-// If that holds before and after a renewal of all the standby's leases, IsStandbyReady may be set.
-func (d Decision) CheckCaughtUp(standby State) error {
-	if _, err := standby.CheckStandby(d.Epoch); err != nil {
-		return err
+// newDecidedStep returns the first step of the epoch to.
+func newDecidedStep(state State, work Work, mode Mode, to replication.Configuration) *Step {
+	step := newStep(state, work, mode)
+	step.Next.Number, step.Next.DecidedMode = uint64(to.Epoch)<<stepBits, to.Mode
+	return step
+}
+
+// replaceLink ends the link. Without a cursor, a primary accepts no replay and confirms nothing for the other cluster.
+func (s *Step) replaceLink() *Step {
+	previous := s.Previous.Epoch
+	if shared := max(previous.Base, s.Previous.getReplayedRevision()); previous.HasLink() && shared != 0 {
+		s.Next.Fork = previous.Fork.raise(previous.Link, shared)
 	}
-	if !d.Epoch.IsSync() || standby.Epoch != d.Epoch {
-		return fmt.Errorf("%w: the standby is in epoch %d, expected %d in sync mode", ErrRefused, standby.Epoch.Number,
-			d.Epoch.Number)
+	s.Next.Link, s.Next.Base, s.cursorOperation = s.Next.Number, 0, newDelete(cursorKey, "")
+	return s
+}
+
+func (s *Step) startCursor() *Step {
+	s.cursorOperation = newPut(cursorKey, encodeValue(Cursor{Link: s.Next.Link}), 0)
+	return s
+}
+
+// GetDecidedEpoch returns the orchestrator's epoch. A source without an epoch key is at epoch 1.
+func (e Epoch) GetDecidedEpoch() replication.Epoch {
+	return max(1, replication.Epoch(e.Number>>stepBits))
+}
+
+// GetPreparation returns how far the primary is from the rest state of its decided mode.
+func (e Epoch) GetPreparation() replication.Preparation {
+	switch {
+	case e.DecidedMode == replication.ModeStandalone && (e.Mode != ModeTransparent || e.MayHaveAnchors):
+		return replication.PreparationPartial
+	case e.Mode == ModeDraining:
+		return replication.PreparationHandover
+	case !e.IsSync() || e.DecidedMode == replication.ModeSync:
+		return replication.PreparationNone
+	case e.IsStandbyReady:
+		return replication.PreparationSync
+	}
+	return replication.PreparationPartial
+}
+
+// IsUnclaimedSource reports whether s is of a source on which no migration has begun. It may have been the target of an
+// earlier one. No link of this migration brings it that epoch, because a retire ends the link.
+func (s State) IsUnclaimedSource() bool {
+	return s.Side == Source && (s.Epoch.Number == 0 || s.Epoch.Mode == ModeTransparent && s.Epoch.Primary == Target)
+}
+
+func (s State) requirePrimary(epoch replication.Epoch) error {
+	if !s.IsPrimary() && !s.IsUnclaimedSource() || s.Epoch.GetDecidedEpoch() != epoch {
+		return fmt.Errorf("%w: the %s is at epoch %d with the %s as primary, expected it to be the primary of epoch %d",
+			ErrRefused, s.Side, s.Epoch.GetDecidedEpoch(), s.Epoch.Primary, epoch)
 	}
 	return nil
 }
 
-// NewRequest returns the transaction that executes d, and its cluster. It does nothing in d's epoch or a later one.
-func (d Decision) NewRequest() (Side, *pb.TxnRequest) {
-	executor := d.Epoch.Primary
-	request := &pb.TxnRequest{
-		Compare: []*pb.Compare{compareValue(epochKey, pb.Compare_LESS, d.Epoch.Number)},
-		Success: []*pb.RequestOp{newPut(epochKey, encodeValue(d.Epoch), 0)},
+func (s State) refuse(action string) error {
+	return fmt.Errorf("%w: %s is impossible in mode %d of epoch %d (%s)", ErrRefused, action, s.Epoch.Mode,
+		s.Epoch.GetDecidedEpoch(), s.Epoch.DecidedMode)
+}
+
+// PlanTransition returns the next step toward transition, which the orchestrator has logged, or nil if it is done.
+func (s State) PlanTransition(transition replication.Transition) (*Step, error) {
+	epoch, to := s.Epoch, transition.To
+	if epoch.GetDecidedEpoch() >= to.Epoch {
+		return nil, nil
 	}
-	startCursor := newPut(cursorKey, encodeValue(Cursor{Link: d.Epoch.Link}), 0)
-	switch d.Transition {
-	case TransitionInitialize:
-		request.Compare = []*pb.Compare{compareModRevision(epochKey, pb.Compare_EQUAL, 0)}
-	case TransitionSeed:
-		request.Success = append(request.Success, startCursor)
-	case TransitionHandover:
-		executor, request.Success = executor.GetOther(), append(request.Success, startCursor)
-	case TransitionUnlink, TransitionFollow, TransitionTakeover:
-		// Without a cursor, a primary accepts no replay and confirms nothing for the other cluster.
-		request.Success = append(request.Success, newDelete(cursorKey, ""))
+	if transition.Kind == replication.ForcedRollback {
+		return s.planForcedRollback(transition)
 	}
-	return executor, request
+	if err := s.requirePrimary(transition.From); err != nil {
+		return nil, err
+	}
+	switch kind := transition.Kind; {
+	case kind == replication.Attach && epoch.DecidedMode == replication.ModeStandalone:
+		step := newDecidedStep(s, WorkNone, max(epoch.Mode, ModeAdopting), to)
+		step.Next.MayHaveAnchors = true
+		if s.IsUnclaimedSource() {
+			step.Next.Primary, step.Next.Tenure, step.Next.Fork = Source, step.Next.Number, Fork{}
+		}
+		return step.replaceLink(), nil
+	case kind == replication.Promote || kind == replication.Rollback:
+		if epoch.Mode != ModeDraining {
+			return s.planPreparation(replication.PreparationHandover)
+		}
+		step := newDecidedStep(s, WorkAwaitDrain, ModeSync, to)
+		next := &step.Next
+		next.Primary, next.Tenure, next.Link, next.Base, next.Fork = s.Side.GetOther(), next.Number, next.Number, 0, Fork{}
+		return step.startCursor(), nil
+	case kind == replication.Reattach && !epoch.IsStandbyReady:
+		return s.planPreparation(replication.PreparationSync)
+	case kind == replication.Reattach:
+		return newDecidedStep(s, WorkNone, ModeSync, to), nil
+	case kind == replication.Detach:
+		return newDecidedStep(s, WorkNone, min(epoch.Mode, ModeAsync), to), nil
+	case kind == replication.Retire && epoch.RequiresAnchors():
+		return newDecidedStep(s, WorkNone, ModeStandalone, to).replaceLink(), nil
+	case kind == replication.Retire:
+		return newDecidedStep(s, WorkNone, ModeTransparent, to), nil
+	}
+	return nil, s.refuse(transition.Kind.String())
+}
+
+// planForcedRollback keeps the link if the source is the primary, as before the seal of a promote.
+func (s State) planForcedRollback(transition replication.Transition) (*Step, error) {
+	if s.IsPrimary() {
+		return newDecidedStep(s, WorkNone, min(s.Epoch.Mode, ModeAsync), transition.To), nil
+	}
+	if !s.Epoch.IsStandbyReady || s.Epoch.GetDecidedEpoch() < transition.From {
+		return nil, fmt.Errorf("%w: the %s has not applied sync epoch %d, so it may lack released writes", ErrRefused,
+			s.Side, transition.From)
+	}
+	step := newDecidedStep(s, WorkNone, ModeStandalone, transition.To).replaceLink()
+	step.isTakeover, step.Next.Primary, step.Next.Tenure = true, s.Side, step.Next.Number
+	step.Next.Fork = Fork{Link: s.Cursor.Link, Revision: s.getReplayedRevision()}
+	if s.Cursor.Revision == 0 {
+		step.Next.Fork.Revision = s.CursorModRevision
+	}
+	return step, nil
+}
+
+// PlanPreparation returns the next step toward command's level, or nil if the primary is there.
+func (s State) PlanPreparation(command replication.PrepareCommand) (*Step, error) {
+	if err := s.requirePrimary(command.Epoch); err != nil {
+		return nil, err
+	}
+	switch epoch := s.Epoch; {
+	case command.Level != replication.PreparationNone:
+		return s.planPreparation(command.Level)
+	case epoch.GetPreparation() == replication.PreparationNone:
+		return nil, nil
+	case epoch.DecidedMode == replication.ModeSync:
+		return newStep(s, WorkNone, ModeSync), nil
+	case epoch.DecidedMode == replication.ModeAsync:
+		return newStep(s, WorkNone, ModeAsync), nil
+	case epoch.Mode == ModeStandalone:
+		return newStep(s, WorkEndUnanchoredLeases, ModeTransparent), nil
+	}
+	step := newStep(s, WorkDeleteAnchors, ModeTransparent)
+	step.Next.MayHaveAnchors = false
+	return step, nil
+}
+
+func (s State) planPreparation(level replication.Preparation) (*Step, error) {
+	switch epoch := s.Epoch; {
+	case epoch.Mode < ModeAsync:
+		return nil, s.refuse("sync mode without a standby")
+	case epoch.Mode == ModeAsync:
+		return newStep(s, WorkNone, ModeSync), nil
+	case !epoch.IsStandbyReady:
+		step := newStep(s, WorkProveStandby, ModeSync)
+		step.Next.IsStandbyReady = true
+		return step, nil
+	case level == replication.PreparationHandover && epoch.Mode != ModeDraining:
+		return newStep(s, WorkRenewPrimary, ModeDraining), nil
+	}
+	return nil, nil
+}
+
+// CheckCaughtUp returns nil if standby has replayed epoch, and has no stray revision.
+func CheckCaughtUp(epoch Epoch, standby State) error {
+	if _, err := standby.CheckStandby(epoch); err != nil {
+		return err
+	}
+	if standby.Epoch.Number < epoch.Number {
+		return fmt.Errorf("the standby is in epoch %d, expected %d", standby.Epoch.Number, epoch.Number)
+	}
+	return nil
 }

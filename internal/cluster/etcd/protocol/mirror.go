@@ -33,6 +33,7 @@ type Mirror struct {
 	lastCursor   Cursor
 	windowBytes  int
 	sentCount    int
+	isOvertaken  bool
 	// progressTime is the time of the last advance of position, or of the last send of the window's first replay.
 	progressTime time.Duration
 }
@@ -59,6 +60,9 @@ func (m *Mirror) GetPosition() int64 { return m.position }
 
 // IsIdle reports whether the standby holds every added revision.
 func (m *Mirror) IsIdle() bool { return len(m.window) == 0 }
+
+// IsOvertaken reports whether another bridge has replayed a revision before this one had read it.
+func (m *Mirror) IsOvertaken() bool { return m.isOvertaken }
 
 // HasRoom reports whether Add may be called. A mirror that has reached a handover takes nothing more.
 func (m *Mirror) HasRoom() bool { return m.windowBytes < WindowBytes && !m.lastCursor.IsClosed }
@@ -108,7 +112,7 @@ func (m *Mirror) Observe(standby State, now time.Duration) error {
 	m.window, m.sentCount = m.window[appliedCount:], max(m.sentCount-appliedCount, 0)
 	m.position, m.progressTime = position, now
 	if position > m.lastRevision {
-		m.lastRevision, m.lastCursor = position, standby.Cursor // Another bridge is ahead.
+		m.lastRevision, m.lastCursor, m.isOvertaken = position, standby.Cursor, true
 	}
 	return nil
 }

@@ -9,6 +9,9 @@ import (
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
 )
 
 // ReservedStart is the first reserved key. Every later key is reserved too, so a clipped range is still one range.
@@ -68,6 +71,17 @@ type Epoch struct {
 	Link uint64
 	// Base is the revision of Link's snapshot, or 0 if Link has none.
 	Base int64
+	// DecidedMode is the mode in the orchestrator's log. Mode departs from it while a handover is prepared.
+	DecidedMode replication.Mode
+	// IsStandbyReady means that both clusters hold every released revision, and every lease until its acknowledged
+	// deadline. It stays true until the primary leaves sync mode, without any timer.
+	IsStandbyReady bool
+	// MayHaveAnchors is true from an adoption until a retire has deleted the anchors.
+	MayHaveAnchors bool
+	// Keyspace and Seed are those of the latest seed. A handover keeps them.
+	Keyspace kv.KeyspaceID
+	Seed     replication.SeedID
+	Fork     Fork
 }
 
 // IsSync reports whether results wait for the standby.
@@ -90,8 +104,9 @@ type Cursor struct {
 
 // State is the result of one linearizable read of a cluster's reserved keys.
 type State struct {
-	Side     Side
-	Revision int64
+	Side      Side
+	ClusterID uint64
+	Revision  int64
 	// Epoch and Cursor are zero if their keys are absent.
 	Epoch             Epoch
 	Cursor            Cursor
@@ -154,7 +169,7 @@ var stateRequest = &pb.TxnRequest{Success: []*pb.RequestOp{newRange(epochKey, ""
 
 // ParseState decodes side's response to NewStateRequest.
 func ParseState(side Side, response *pb.TxnResponse) (State, error) {
-	state := State{Side: side, Revision: response.Header.Revision}
+	state := State{Side: side, ClusterID: response.Header.ClusterId, Revision: response.Header.Revision}
 	for index, value := range []any{&state.Epoch, &state.Cursor, &state.AnchorTTL}[:len(response.Responses)] {
 		for _, pair := range response.Responses[index].GetResponseRange().Kvs {
 			if err := decodeValue(pair.Key, pair.Value, value); err != nil {

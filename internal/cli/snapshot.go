@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zorvanne/cutover/internal/base/quote"
+	"github.com/zorvanne/cutover/internal/cluster/etcd"
+	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// snapshotReport is the output of snapshot, in both forms.
+type snapshotReport struct {
+	File     string             `json:"file"`
+	Seed     replication.SeedID `json:"seed"`
+	Revision kv.Revision        `json:"revision"`
+	// Cluster is the one to restore.
+	Cluster kv.ClusterName  `json:"cluster"`
+	Members []restoreMember `json:"members"`
+}
+
+type restoreMember struct {
+	Endpoint string `json:"endpoint"`
+	// Command is a program and its arguments.
+	Command []string `json:"command"`
+}
+
+func newSnapshotCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "snapshot FILE",
+		Short: "Save the snapshot from which an etcd standby is seeded",
+		Long: `Save the one snapshot of the primary from which the seed of a site with version etcd
+continues, and print how to restore it. Run it when "run", "seed" or "status" asks for it.
+Running it again starts a new seed, and makes the earlier file useless. That is refused
+while the standby follows, or holds writes that a restore would erase.`,
+		Example: "  cutover snapshot --plan plan.yaml seed.db",
+		Args:    cobra.ExactArgs(1),
+	}
+	options := addPlanFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		_, sites, err := options.loadSites(false)
+		if err != nil {
+			return err
+		}
+		site := sites[0]
+		if site.GetCapabilities().InstallsSeeds {
+			return fmt.Errorf("the bridges seed a cluster of version %s by themselves; for a backup, see cutover backup --help",
+				site.Target.Version)
+		}
+		connections, err := etcd.OpenSite(site, network.DialTCP)
+		if err != nil {
+			return err
+		}
+		defer connections.Close()
+		saved, err := connections.SaveSnapshot(command.Context(), arguments[0])
+		if err != nil {
+			return err
+		}
+		report := newSnapshotReport(arguments[0], saved, []plan.Cluster{site.Source, site.Target}[saved.Standby])
+		if options.asJSON {
+			return printIndentedJSON(command.OutOrStdout(), report)
+		}
+		writeSnapshotText(command.OutOrStdout(), report)
+		return nil
+	}
+	return command
+}
+
+func newSnapshotReport(path string, saved etcd.SavedSnapshot, standby plan.Cluster) snapshotReport {
+	report := snapshotReport{File: path, Seed: saved.Seed, Revision: saved.Revision, Cluster: standby.Name}
+	scheme := "https://"
+	if standby.PeerTLS == (plan.TLSFiles{}) {
+		scheme = "http://"
+	}
+	var names, peers []string
+	for index, peer := range standby.Peers {
+		names = append(names, fmt.Sprintf("%s-%d", standby.Name, index+1))
+		peers = append(peers, names[index]+"="+scheme+peer)
+	}
+	// The token changes the cluster's id, so a member that was not restored cannot join the others.
+	token := fmt.Sprintf("%s-seed-%d", standby.Name, saved.Seed)
+	for index, endpoint := range standby.Endpoints {
+		report.Members = append(report.Members, restoreMember{Endpoint: endpoint, Command: []string{
+			"etcdutl", "snapshot", "restore", path, "--name", names[index], "--data-dir", names[index] + ".etcd",
+			"--initial-advertise-peer-urls", scheme + standby.Peers[index], "--initial-cluster", strings.Join(peers, ","),
+			"--initial-cluster-token", token,
+		}})
+	}
+	return report
+}
+
+func writeSnapshotText(writer io.Writer, report snapshotReport) {
+	printLine(writer, "saved seed %d at revision %d in %s", report.Seed, report.Revision, report.File)
+	printLine(writer, "1. Keep the bridges running, and stop every member of cluster %s.", report.Cluster)
+	printLine(writer, "2. Copy the file to each member's machine, and restore it there. Names and data directories are yours to choose.")
+	for _, member := range report.Members {
+		words := make([]string, len(member.Command))
+		for index, word := range member.Command {
+			words[index] = quote.FormatShellWord(word)
+		}
+		printLine(writer, "   # for %s", member.Endpoint)
+		printLine(writer, "   %s", strings.Join(words, " "))
+	}
+	printLine(writer, "3. Start each member with that --name and --data-dir, and without automatic compaction. No client may use it.")
+	printLine(writer, "The seed continues by itself once all %d run; next: cutover status --watch", len(report.Members))
+}
+
+// refuseEtcdSite fails for a command that needs the nodes of v1 or v2. alternative says what to do instead.
+func refuseEtcdSite(site plan.Site, alternative string) error {
+	if site.IsEtcd() {
+		return fmt.Errorf("this command does not apply to site %s, which has version etcd; %s", site.Name, alternative)
+	}
+	return nil
+}

@@ -1,0 +1,124 @@
+package etcd
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/cluster"
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/replication"
+)
+
+const (
+	firstViewTimeout = 400 * time.Millisecond
+	metricsInterval  = time.Second
+	// A count walks the member's whole index, so the next one waits countRestFactor times as long as it took.
+	countRestFactor = 200
+)
+
+// contentCounts describes the clients' data on one cluster.
+type contentCounts struct{ keyCount, leaseCount int64 }
+
+func formatMemberID(id uint64) string {
+	if id == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%x", id)
+}
+
+func (a *Adapter) pollMember(ctx context.Context, side protocol.Side, polled *member) {
+	// A command that reads the first views then gets whatever the cluster can tell.
+	completeFirstView := sync.OnceFunc(func() {
+		ctx, cancel := context.WithTimeout(ctx, firstViewTimeout)
+		defer cancel()
+		_ = a.monitor.Refresh(ctx, side)
+		a.refreshMetrics(ctx, side, polled.address)
+		select {
+		case <-a.counted[side]:
+		case <-ctx.Done():
+		}
+	})
+	for isRunning := true; isRunning; isRunning = wakeup.Sleep(ctx, a.PollInterval) {
+		callContext, cancel := context.WithTimeout(ctx, callTimeout)
+		response, err := pb.NewMaintenanceClient(polled).Status(callContext, &pb.StatusRequest{})
+		cancel()
+		if err == nil {
+			completeFirstView()
+		}
+		a.recordPoll(polled.address, err, func(server *polledServer) {
+			header := response.Header
+			server.view.Status = &replication.Status{
+				Node: formatMemberID(header.MemberId), Leader: formatMemberID(response.Leader), Term: response.RaftTerm,
+				Instance: replication.InstanceID(header.ClusterId), Position: newPosition(header.Revision),
+				DatabaseBytes: response.DbSizeInUse, DataBytes: response.DbSize,
+			}
+		})
+	}
+}
+
+// refreshMetrics ignores an error, which an inspection reports.
+func (a *Adapter) refreshMetrics(ctx context.Context, side protocol.Side, address string) {
+	if metrics, err := a.connections.readMetrics(ctx, side, address); err == nil {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.servers[address].metrics = metrics
+	}
+}
+
+func (a *Adapter) pollCounts(ctx context.Context, side protocol.Side) {
+	markCounted := sync.OnceFunc(func() { close(a.counted[side]) })
+	for rest := time.Duration(0); wakeup.Sleep(ctx, rest); {
+		start := time.Now()
+		counts, err := a.connections.countContents(ctx, side)
+		if err != nil {
+			rest = a.PollInterval
+			continue
+		}
+		rest = min(max(metricsInterval, countRestFactor*time.Since(start)), time.Minute)
+		a.mutex.Lock()
+		a.counts[side] = counts
+		a.mutex.Unlock()
+		markCounted()
+	}
+}
+
+func (s Site) countContents(ctx context.Context, side protocol.Side) (contentCounts, error) {
+	leaseIDs, err := s.Clusters[side].ListLeaseIDs(ctx)
+	if err != nil {
+		return contentCounts{}, err
+	}
+	keyCount, err := newKeyCounter(ctx, s.Clusters[side])([]byte{0}, []byte(protocol.ReservedStart), 0)
+	return contentCounts{keyCount, int64(len(leaseIDs))}, err
+}
+
+// GetView returns the latest status of each member of side.
+func (a *Adapter) GetView(side protocol.Side) (view cluster.View) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	var shared replication.Status
+	if a.monitor != nil {
+		shared = a.monitor.DescribeCluster(side)
+		a.addGatewayReports(&shared, side)
+	}
+	shared.KeyCount, shared.LeaseCount = a.counts[side].keyCount, a.counts[side].leaseCount
+	for _, address := range [][]string{a.site.Source.Endpoints, a.site.Target.Endpoints}[side] {
+		node := a.getView(address)
+		if own := node.Status; own != nil {
+			status, metrics := shared, a.servers[address].metrics
+			status.Node, status.Leader, status.Term, status.Instance = own.Node, own.Leader, own.Term, own.Instance
+			status.IsLeader, status.Serving = own.Leader == own.Node, own.Leader != ""
+			status.DatabaseBytes, status.DataBytes = own.DatabaseBytes, own.DataBytes
+			status.MaxDatabaseBytes, status.ExpiredLeaseCount = metrics.quotaBytes, metrics.expiredLeaseCount
+			// A member that was restored from another snapshot has another revision.
+			status.Staged.Complete = status.Staged.Complete && own.Position == shared.Position
+			node.Status = &status
+		}
+		view.Nodes = append(view.Nodes, node)
+	}
+	return view
+}

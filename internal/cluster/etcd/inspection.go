@@ -1,0 +1,225 @@
+package etcd
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/replication"
+)
+
+// hashAttemptCount bounds the comparisons of members that a compaction may interrupt.
+const hashAttemptCount = 5
+
+// supportedVersions is in ascending order.
+var supportedVersions = []string{"3.4", "3.5", "3.6", "3.7"}
+
+// inspection checks what the polls do not show. It changes nothing, and skips the members that do not answer.
+type inspection struct {
+	*Connections
+	findings []replication.Finding
+	// members is indexed by protocol.Side.
+	members [2][]inspectedMember
+}
+
+type inspectedMember struct {
+	*member
+	index  int
+	status *pb.StatusResponse
+	limits memberLimits
+}
+
+// Inspect returns the findings about both clusters. It hashes one member at a time, which can take a minute.
+func (a *Adapter) Inspect(ctx context.Context) ([]replication.Finding, error) {
+	if err := a.waitForStart(ctx); err != nil {
+		return nil, err
+	}
+	i := inspection{Connections: a.connections}
+	for _, side := range sides {
+		i.inspectCluster(ctx, side)
+	}
+	i.compareClusters(ctx)
+	return i.findings, ctx.Err()
+}
+
+func (i *inspection) pass(name, format string, arguments ...any) {
+	i.findings = append(i.findings, replication.Finding{Name: name, Message: fmt.Sprintf(format, arguments...)})
+}
+
+func (i *inspection) warn(name, format string, arguments ...any) {
+	i.pass(name, format, arguments...)
+	i.findings[len(i.findings)-1].IsWarning = true
+}
+
+func (i *inspection) fail(name, remedy, format string, arguments ...any) {
+	i.pass(name, format, arguments...)
+	i.findings[len(i.findings)-1].Remedy = remedy
+}
+
+func (i *inspection) inspectCluster(ctx context.Context, side protocol.Side) {
+	name := i.planned[side].Name
+	for index, candidate := range i.Clients[side].members {
+		callContext, cancel := context.WithTimeout(ctx, callTimeout)
+		// No user has an empty name, so this only tells whether authentication is enabled.
+		_, authErr := pb.NewAuthClient(candidate).Authenticate(callContext, &pb.AuthenticateRequest{})
+		status, err := pb.NewMaintenanceClient(candidate).Status(callContext, &pb.StatusRequest{})
+		cancel()
+		if errors.Is(authErr, rpctypes.ErrGRPCAuthFailed) {
+			i.fail("authentication", "etcdctl auth disable, and restrict access with client certificates",
+				"cluster %s has etcd's own authentication enabled, whose users and roles the mirror cannot carry", name)
+			return
+		}
+		if err == nil && errors.Is(authErr, rpctypes.ErrGRPCAuthNotEnabled) {
+			i.members[side] = append(i.members[side], inspectedMember{member: candidate, index: index, status: status})
+		}
+	}
+	if len(i.members[side]) == 0 {
+		return // The check of its quorum reports that.
+	}
+	i.pass("authentication", "cluster %s does not use etcd's own authentication", name)
+	for _, check := range []struct {
+		name string
+		run  func(context.Context, protocol.Side) error
+	}{
+		{"alarms", i.checkAlarms}, {"members", i.checkMembership}, {"members", i.compareHashes},
+		{"reserved keys", i.checkReservedKeys}, {"limits", i.readLimits}, {"peers", i.checkPeers},
+	} {
+		if err := check.run(ctx, side); err != nil {
+			i.fail(check.name, "cutover preflight", "cluster %s could not be checked: %v", name, err)
+		}
+	}
+}
+
+// checkAlarms uses the statuses, because etcd's own list of alarms takes a log entry.
+func (i *inspection) checkAlarms(_ context.Context, side protocol.Side) error {
+	for _, inspected := range i.members[side] {
+		for _, text := range inspected.status.Errors {
+			if strings.Contains(text, "alarm:") {
+				i.fail("alarms", "remove its cause, then etcdctl alarm disarm", "cluster %s has an alarm: %q",
+					i.planned[side].Name, text)
+				return nil
+			}
+		}
+	}
+	i.pass("alarms", "cluster %s has no alarm", i.planned[side].Name)
+	return nil
+}
+
+func getMinorVersion(version string) string {
+	return version[:max(0, strings.LastIndex(strings.Split(version, "-")[0], "."))]
+}
+
+func (i *inspection) checkMembership(ctx context.Context, side protocol.Side) error {
+	planned, first := i.planned[side], i.members[side][0]
+	var list pb.MemberListResponse
+	if err := i.Clients[side].invoke(ctx, pb.Cluster_MemberList_FullMethodName, &pb.MemberListRequest{}, &list); err != nil {
+		return err
+	}
+	if len(list.Members) != len(planned.Endpoints) || slices.ContainsFunc(list.Members, (*pb.Member).GetIsLearner) {
+		i.fail("members", "list every member in the plan, and promote or remove each learner",
+			"cluster %s has %d members, expected the plan's %d and no learner", planned.Name, len(list.Members),
+			len(planned.Endpoints))
+	}
+	for _, inspected := range i.members[side] {
+		switch version := getMinorVersion(inspected.status.Version); {
+		case !slices.Contains(supportedVersions, version):
+			i.fail("version", "run a supported release", "%s runs etcd %q, expected one of %s", inspected.address,
+				inspected.status.Version, strings.Join(supportedVersions, ", "))
+		case version != getMinorVersion(first.status.Version):
+			i.fail("members", "finish that upgrade", "the members of cluster %s differ: %s runs etcd %q, and %s runs %q",
+				planned.Name, first.address, first.status.Version, inspected.address, inspected.status.Version)
+		}
+	}
+	return nil
+}
+
+func (i *inspection) compareHashes(ctx context.Context, side protocol.Side) (err error) {
+	for range hashAttemptCount {
+		if err = i.compareHashesOnce(ctx, side); !errors.Is(err, rpctypes.ErrGRPCCompacted) {
+			break
+		}
+	}
+	return err
+}
+
+// compareHashesOnce hashes one member at a time, so that the others form a quorum without the one that it slows.
+func (i *inspection) compareHashesOnce(ctx context.Context, side protocol.Side) error {
+	state, err := i.ReadState(ctx, side, 0)
+	if err != nil {
+		return err
+	}
+	var first *pb.HashKVResponse
+	for _, inspected := range i.members[side] {
+		hash, err := inspected.readHash(ctx, state.Revision)
+		first = cmp.Or(first, hash)
+		isDifferent := errors.Is(err, rpctypes.ErrGRPCFutureRev)
+		switch {
+		case isDifferent:
+		case err != nil:
+			return fmt.Errorf("hash %s: %w", inspected.address, err)
+		case hash.CompactRevision != first.CompactRevision:
+			return fmt.Errorf("hash %s: %w", inspected.address, rpctypes.ErrGRPCCompacted)
+		}
+		if isDifferent || hash.Hash != first.Hash {
+			i.fail("members", "replace the damaged member, as etcd's guide to data corruption describes",
+				"the members of cluster %s differ: %s does not hold the same keys as the others at revision %d",
+				i.planned[side].Name, inspected.address, state.Revision)
+			return nil
+		}
+	}
+	i.pass("members", "%d members of cluster %s run etcd %s, and have the same hash at revision %d", len(i.members[side]),
+		i.planned[side].Name, getMinorVersion(i.members[side][0].status.Version), state.Revision)
+	return nil
+}
+
+// readHash follows a linearizable read, after which a member that lacks revision has diverged.
+func (m *member) readHash(ctx context.Context, revision int64) (*pb.HashKVResponse, error) {
+	readContext, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if _, err := m.readHeader(readContext); err != nil {
+		return nil, err
+	}
+	return pb.NewMaintenanceClient(m).HashKV(ctx, &pb.HashKVRequest{Revision: revision})
+}
+
+func (i *inspection) checkReservedKeys(ctx context.Context, side protocol.Side) error {
+	response, err := i.Clusters[side].Txn(ctx, protocol.NewForeignKeysRequest())
+	if err != nil {
+		return err
+	}
+	key := protocol.FindForeignKey(response)
+	if key != nil {
+		i.fail("reserved keys", "rename or delete it", "cluster %s holds the key %.100q, and every key from %q on is reserved",
+			i.planned[side].Name, key, protocol.ReservedStart)
+		return nil
+	}
+	i.pass("reserved keys", "cluster %s holds no other key in the reserved range", i.planned[side].Name)
+	return nil
+}
+
+// checkPeers uses this process's peer_tls files and route, which the bridges are assumed to share.
+func (i *inspection) checkPeers(ctx context.Context, side protocol.Side) error {
+	planned := i.planned[side]
+	transport, err := i.NewProposalTransport(side)
+	if err != nil {
+		i.warn("peers", "cannot check the peer addresses of cluster %s from here: %v", planned.Name, err)
+		return nil
+	}
+	defer transport.client.CloseIdleConnections()
+	for _, inspected := range i.members[side] {
+		if err := transport.probe(ctx, inspected.index, inspected.status.Header); err != nil {
+			i.warn("peers", "the bridges must reach each peer address of cluster %s, and this process cannot: %v",
+				planned.Name, err)
+			return nil
+		}
+	}
+	i.pass("peers", "the peer addresses of cluster %s accept proposals", planned.Name)
+	return nil
+}

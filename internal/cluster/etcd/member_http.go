@@ -1,0 +1,77 @@
+package etcd
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/network"
+)
+
+// maxPageBytes bounds a member's /metrics and /debug/vars, which have about 200 KiB.
+const maxPageBytes = 16 << 20
+
+// httpClient calls members over HTTP, with or without TLS. It uses no proxy and follows no redirect.
+type httpClient struct {
+	*http.Client
+	scheme string
+}
+
+// newHTTPClient takes a nil config for plaintext.
+func newHTTPClient(config *tls.Config, dial network.DialFunc) httpClient {
+	client := httpClient{scheme: "http://", Client: &http.Client{
+		Timeout:       callTimeout,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		Transport: &http.Transport{
+			TLSClientConfig: config, IdleConnTimeout: time.Minute, DisableCompression: true,
+			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) },
+		},
+	}}
+	if config != nil {
+		client.scheme = "https://"
+	}
+	return client
+}
+
+func (c httpClient) getPage(ctx context.Context, address, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.scheme+address+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s answered %s", request.URL, response.Status)
+	}
+	return io.ReadAll(io.LimitReader(response.Body, maxPageBytes))
+}
+
+// memberMetrics holds what etcd 3.4 and 3.5 report only as metrics.
+type memberMetrics struct{ quotaBytes, expiredLeaseCount int64 }
+
+func (c *Connections) readMetrics(ctx context.Context, side protocol.Side, address string) (memberMetrics, error) {
+	var metrics memberMetrics
+	page, err := c.httpClients[side].getPage(ctx, address, "/metrics")
+	fields := map[string]*int64{
+		"etcd_server_quota_backend_bytes":           &metrics.quotaBytes,
+		"etcd_debugging_server_lease_expired_total": &metrics.expiredLeaseCount,
+	}
+	for line := range strings.Lines(string(page)) {
+		if name, text, _ := strings.Cut(line, " "); fields[name] != nil && err == nil {
+			var value float64
+			value, err = strconv.ParseFloat(strings.TrimSpace(text), 64)
+			*fields[name] = int64(value)
+		}
+	}
+	return metrics, err
+}

@@ -1,0 +1,124 @@
+package etcd
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// maxStrayKeyCount bounds replication.StrayWrites.Keys.
+const maxStrayKeyCount = 5
+
+// Monitor describes both clusters as the orchestrator expects them. It needs a task of Poll for each side, and one of
+// ScanStrays.
+type Monitor struct {
+	Site
+
+	mutex sync.Mutex
+	view  siteView
+}
+
+// NewMonitor takes the clusters' names by protocol.Side.
+func NewMonitor(site Site, names [2]kv.ClusterName) *Monitor {
+	now := site.Clock.GetTime()
+	return &Monitor{Site: site, view: siteView{names: names, readTimes: [2]time.Duration{now, now}}}
+}
+
+// Poll reads the state of side until ctx ends.
+func (m *Monitor) Poll(ctx context.Context, side protocol.Side, interval time.Duration) {
+	for {
+		_ = m.Refresh(ctx, side) // The other cluster's status shows a failure as its PeerContactAge.
+		if m.Clock.Sleep(ctx, interval) != nil {
+			return
+		}
+	}
+}
+
+// Refresh reads the state of side once.
+func (m *Monitor) Refresh(ctx context.Context, side protocol.Side) error {
+	start := m.Clock.GetTime()
+	state, err := m.ReadState(ctx, side, 0)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if err == nil {
+		m.view.recordState(state, start, m.Clock.GetTime())
+	}
+	return err
+}
+
+// DescribeCluster returns the part of a status that the members of side share. It is Recovering before the first read.
+func (m *Monitor) DescribeCluster(side protocol.Side) replication.Status {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.view.describeCluster(side, m.Clock.GetTime())
+}
+
+// ScanStrays reads the revisions that only a former standby holds, until ctx ends.
+func (m *Monitor) ScanStrays(ctx context.Context) {
+	for m.Clock.Sleep(ctx, idleInterval) == nil {
+		for _, side := range []protocol.Side{protocol.Source, protocol.Target} {
+			m.mutex.Lock()
+			scan, head := m.view.getStrayScan(side), m.view.states[side].Revision
+			m.mutex.Unlock()
+			if scan.through < head {
+				_ = m.extendStrayScan(ctx, side, &scan, head) // The status stays incomplete, and the scan continues.
+				m.mutex.Lock()
+				m.view.strayScans[side] = scan
+				m.mutex.Unlock()
+			}
+		}
+	}
+}
+
+// strayScan covers the revisions after the one that a standby in link shares with its primary.
+type strayScan struct {
+	link            uint64
+	shared, through int64
+	strays          replication.StrayWrites
+}
+
+func (s *strayScan) addRevisions(first, last int64) {
+	s.strays.First, s.strays.Last = cmp.Or(s.strays.First, kv.Revision(first)), kv.Revision(last)
+}
+
+// extendStrayScan reads through head. Revisions that have been compacted count as stray.
+func (s Site) extendStrayScan(ctx context.Context, side protocol.Side, scan *strayScan, head int64) error {
+	scan.through = max(scan.through, 1) // etcd's first revision has no event.
+	reader := s.Clusters[side].OpenReader(ctx, scan.through)
+	defer reader.Close()
+	for scan.through < head {
+		revisions, err := reader.Read(ctx, callTimeout)
+		switch {
+		case errors.Is(err, rpctypes.ErrGRPCCompacted):
+			scan.addRevisions(scan.through+1, head)
+			scan.through = head
+		case err != nil:
+			return err
+		case len(revisions) == 0:
+			return fmt.Errorf("the %s sent no revision after %d, expected %d", side, scan.through, head)
+		}
+		for _, revision := range revisions {
+			scan.through = revision.Number
+			for _, event := range revision.ListStrayEvents() {
+				scan.addRevisions(revision.Number, revision.Number)
+				if len(scan.strays.Keys) == maxStrayKeyCount {
+					break
+				}
+				if key := fmt.Sprintf("%.80q", event.Kv.Key); !slices.Contains(scan.strays.Keys, key) {
+					scan.strays.Keys = append(slices.Clip(scan.strays.Keys), key)
+				}
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,68 @@
+package etcd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/replication"
+)
+
+const (
+	// etcd limits a page only by its keys, so each page's limit follows from the sizes in the previous one.
+	scanPageBytes   = 4 << 20
+	minScanKeyCount = 16
+	maxScanKeyCount = 16384
+)
+
+// Scan hashes the keys and anchors of one member of side, which it reads without its leader. It waits for the revision.
+// etcd's own hash would differ between the clusters by the cursor.
+func (a *Adapter) Scan(ctx context.Context, side protocol.Side, memberIndex int, request *replication.ScanRequest,
+) (*replication.ScanResult, error) {
+	if err := a.waitForStart(ctx); err != nil {
+		return nil, err
+	}
+	client := pb.NewKVClient(a.connections.Clients[side].members[memberIndex])
+	result := &replication.ScanResult{BucketHashes: make([]uint64, replication.ScanBucketCount)}
+	page := &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, Revision: int64(request.Revision),
+		Serializable: true, Limit: minScanKeyCount}
+	for {
+		response, err := client.Range(ctx, page)
+		if errors.Is(err, rpctypes.ErrGRPCFutureRev) && wakeup.Sleep(ctx, idleInterval) {
+			continue
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read from key %.80q: %w", page.Key, err)
+		}
+		for _, pair := range response.Kvs {
+			if !protocol.IsMirrored(pair.Key) {
+				continue
+			}
+			fields := fmt.Appendf(nil, "%d %d %d %d %d ", pair.CreateRevision, pair.ModRevision, pair.Version, pair.Lease,
+				xxh3.Hash(pair.Value))
+			hash := xxh3.Hash(append(fields, pair.Key...))
+			bucket := uint32(xxh3.Hash(pair.Key) % replication.ScanBucketCount)
+			result.BucketHashes[bucket] += hash
+			if !protocol.IsReserved(pair.Key) {
+				result.KeyCount++
+			}
+			if slices.Contains(request.ListBuckets, bucket) {
+				result.Keys = append(result.Keys, replication.KeyHash{Key: pair.Key, Hash: hash})
+			}
+		}
+		if !response.More {
+			return result, nil
+		}
+		page.Key = append(slices.Clip(response.Kvs[len(response.Kvs)-1].Key), 0)
+		page.Limit = min(max(page.Limit*scanPageBytes/int64(proto.Size(response)), minScanKeyCount), 4*page.Limit,
+			maxScanKeyCount)
+	}
+}

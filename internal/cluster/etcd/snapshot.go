@@ -1,0 +1,131 @@
+package etcd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/zorvanne/cutover/internal/base/snapshot"
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
+)
+
+// SavedSnapshot describes the snapshot of a seed.
+type SavedSnapshot struct {
+	// Standby is the side that must be restored from it.
+	Standby  protocol.Side
+	Seed     replication.SeedID
+	Revision kv.Revision
+}
+
+// PublishSnapshot makes the snapshot that save takes the only one of a link. save must first make a linearizable read
+// on the member that it copies, and returns the snapshot's revision. If the open link has a snapshot already, a new link
+// replaces it, unless the standby still follows or holds a stray write.
+func (d *Director) PublishSnapshot(ctx context.Context, save func(primary protocol.Side) (int64, error),
+) (SavedSnapshot, error) {
+	primary, err := d.findSeedablePrimary(ctx)
+	if epoch := primary.Epoch; err == nil && !epoch.IsAwaitingSnapshot() {
+		link := replication.Link{SeedID: epoch.Seed + 1, Keyspace: epoch.Keyspace}
+		var step *protocol.Step
+		if step, err = primary.PlanSeed(epoch.GetDecidedEpoch(), link); err == nil {
+			err = d.executeStep(ctx, step)
+		}
+		if err == nil {
+			primary, err = d.ReadState(ctx, primary.Side, 0)
+		}
+	}
+	if err != nil {
+		return SavedSnapshot{}, err
+	}
+	revision, err := save(primary.Side)
+	if err != nil {
+		return SavedSnapshot{}, err
+	}
+	step, err := primary.PlanSnapshot(revision)
+	if err == nil {
+		err = d.executeStep(ctx, step)
+	}
+	return SavedSnapshot{primary.Side.GetOther(), primary.Epoch.Seed, kv.Revision(revision)}, err
+}
+
+// findSeedablePrimary accepts a standby that does not answer, because it is normally stopped before a restore.
+func (d *Director) findSeedablePrimary(ctx context.Context) (protocol.State, error) {
+	var view siteView
+	var readErr error
+	for _, side := range sides {
+		state, err := d.ReadState(ctx, side, 0)
+		if err == nil {
+			view.recordState(state, 0, 0)
+		} else {
+			readErr = errors.Join(readErr, fmt.Errorf("read the %s: %w", side, err))
+		}
+	}
+	side, _ := view.findSender()
+	primary, standby := view.states[side], view.states[side.GetOther()]
+	phase, isLost := view.findLoss(standby.Side)
+	switch {
+	case primary.Revision == 0:
+		return primary, readErr
+	case !primary.IsPrimary() || primary.Epoch.Seed == 0 || !primary.Epoch.RequiresAnchors() ||
+		primary.Epoch.DecidedMode != replication.ModeAsync:
+		return primary, errors.Join(errors.New("no seed waits for a snapshot; next: cutover status"), readErr)
+	case standby.Revision == 0 || phase == replication.PhaseEmpty && standby.Revision == 1:
+		return primary, nil
+	case !isLost && primary.Epoch.Mode != protocol.ModeSeeding:
+		return primary, fmt.Errorf("the %s follows seed %d, and needs no snapshot", standby.Side, primary.Epoch.Seed)
+	}
+	scan := strayScan{through: standby.GetSharedRevision(primary.Epoch)}
+	if err := d.extendStrayScan(ctx, standby.Side, &scan, standby.Revision); err != nil {
+		return primary, err
+	}
+	if scan.strays.First != 0 {
+		return primary, fmt.Errorf("a restore would erase revisions %d-%d, which only the %s holds; next: cutover status",
+			scan.strays.First, scan.strays.Last, standby.Side)
+	}
+	return primary, nil
+}
+
+// SaveSnapshot is Director.PublishSnapshot with a new file at path, which it removes after an error.
+func (c *Connections) SaveSnapshot(ctx context.Context, path string) (SavedSnapshot, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return SavedSnapshot{}, err
+	}
+	defer file.Close()
+	saved, err := (&Director{Site: c.Site}).PublishSnapshot(ctx, func(primary protocol.Side) (int64, error) {
+		if err := c.Clients[primary].WriteSnapshot(ctx, file); err != nil {
+			return 0, fmt.Errorf("copy a snapshot of the %s: %w", primary, err)
+		}
+		if err := file.Sync(); err != nil {
+			return 0, err
+		}
+		return readSnapshotRevision(file)
+	})
+	if err != nil {
+		return SavedSnapshot{}, errors.Join(err, os.Remove(path))
+	}
+	return saved, nil
+}
+
+// readSnapshotRevision checks the file's hash, and returns the revision at which etcd starts from it.
+func readSnapshotRevision(file *os.File) (int64, error) {
+	information, err := file.Stat()
+	if err != nil {
+		return 0, err
+	}
+	reader, err := snapshot.NewReader(file, information.Size())
+	if err != nil {
+		return 0, fmt.Errorf("read %s: %w", file.Name(), err)
+	}
+	if len(reader.Alarms) > 0 {
+		return 0, fmt.Errorf("the snapshot would carry the alarms %v to the standby; disarm them first", reader.Alarms)
+	}
+	revision := reader.Compaction
+	err = reader.ScanEvents(func(event *kv.Event, _ snapshot.Location) error {
+		revision = max(revision, event.KV.ModRevision)
+		return nil
+	})
+	return int64(revision), err
+}
