@@ -111,3 +111,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its file descriptors. Raise LimitNOFILE."
+      - alert: CutoverCertificateExpiring
+        expr: >-
+          cutover_certificate_expiry_timestamp_seconds - time()
+          < (cutover_certificate_expiry_timestamp_seconds - cutover_certificate_start_timestamp_seconds) / 6
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}. Renew it."
+      - alert: CutoverCertificateNotReloaded
+        expr: cutover_certificate_reload_failed == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use a file of its identity directory. Its log says why."

@@ -4,7 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,12 +25,22 @@ func newCertsCommand() *cobra.Command {
 		Long: `Issue a certificate authority and every certificate that a plan needs, or else the
 further ones that the arguments name. Each identity gets a directory to copy to its
 machine and pass as --identity. A key is never overwritten. A certificate is signed
-again only if it lacks a host or expires within 90 days.`,
-		Example: "  cutover certs --plan plan.yaml\n  cutover certs --plan plan.yaml operator/alice client/site-1/billing",
+again only if it lacks a host or is in the last quarter of its life, or with --renew.
+
+--revoke lists the key of each argument in every directory's revoked.pem, and deletes it.
+A running process reads its directory again each second.`,
+		Example: "  cutover certs --plan plan.yaml\n  cutover certs --plan plan.yaml operator/alice client/site-1/billing\n" +
+			"  cutover certs --plan plan.yaml --revoke operator/alice",
 	}
 	planPath := command.Flags().String("plan", "plan.yaml", "plan `file`")
 	directory := command.Flags().String("dir", "", "`directory` of the certificate tree (default: the plan's certs)")
 	hosts := command.Flags().StringSlice("host", nil, "further `names` or IP addresses under which etcd clients reach the nodes and gateways, such as a load balancer's")
+	lifetime := command.Flags().Duration("lifetime", certs.Lifetime, "how long a new certificate is valid")
+	forcesRenewal := command.Flags().Bool("renew", false, "sign the certificates again, with the same keys")
+	revokes := command.Flags().Bool("revoke", false, "revoke the identities that the arguments name, servers included")
+	for _, issuingFlag := range []string{"host", "lifetime", "renew"} {
+		command.MarkFlagsMutuallyExclusive("revoke", issuingFlag)
+	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		migration, err := plan.Load(*planPath)
 		if err != nil {
@@ -34,6 +49,12 @@ again only if it lacks a host or expires within 90 days.`,
 		root := cmp.Or(*directory, migration.Certs)
 		if root == "" {
 			return errors.New("the plan names no certificate tree; add the line \"certs: certs\" to it, or pass --dir")
+		}
+		if *revokes {
+			return revokeIdentities(command.OutOrStdout(), root, arguments)
+		}
+		if *lifetime < time.Hour {
+			return fmt.Errorf("--lifetime is %s, expected at least 1h", *lifetime)
 		}
 		requests, err := listCertificateRequests(migration, arguments)
 		if err != nil {
@@ -48,6 +69,7 @@ again only if it lacks a host or expires within 90 days.`,
 			if role := request.Identity.Role; role == security.RoleNode || role == security.RoleBridge || role == security.RoleGateway {
 				request.Hosts = append(request.Hosts, *hosts...)
 			}
+			request.Lifetime, request.ForcesRenewal = *lifetime, *forcesRenewal
 			isSigned, err := authority.Issue(request)
 			if err != nil {
 				return errors.Join(table.Flush(), err)
@@ -61,6 +83,36 @@ again only if it lacks a host or expires within 90 days.`,
 		return table.Flush()
 	}
 	return command
+}
+
+// revokeIdentities checks every argument before it changes anything.
+func revokeIdentities(output io.Writer, root string, arguments []string) error {
+	if len(arguments) == 0 {
+		return errors.New("--revoke needs an identity, such as client/SITE/NAME")
+	}
+	var identities []security.Identity
+	for _, argument := range slices.Compact(slices.Sorted(slices.Values(arguments))) {
+		identity, err := security.ParseIdentity(argument)
+		if err != nil {
+			return err
+		}
+		if _, err := os.Stat(filepath.Join(certs.GetDirectory(root, identity), security.CertificateFile)); err != nil {
+			return fmt.Errorf("%s has no certificate to revoke: %w; nothing changed", identity, err)
+		}
+		identities = append(identities, identity)
+	}
+	authority, err := certs.OpenAuthority(root)
+	if err != nil {
+		return err
+	}
+	for _, identity := range identities {
+		if err := authority.Revoke(identity); err != nil {
+			return err
+		}
+		printLine(output, "revoked  %s", identity)
+	}
+	printLine(output, "next: copy each directory's %s to its machines; cutover certs issues new keys", security.RevocationFile)
+	return nil
 }
 
 func listCertificateRequests(migration *plan.Plan, arguments []string) ([]certs.Request, error) {

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"net"
 
 	"github.com/spf13/cobra"
@@ -17,6 +18,7 @@ import (
 const (
 	identityFlag = "identity"
 	insecureFlag = "insecure"
+	bindHostFlag = "bind-host"
 )
 
 func addIdentityFlag(flags *pflag.FlagSet) {
@@ -38,13 +40,29 @@ func getIdentityDirectory(command *cobra.Command, root string, identity security
 func loadPolicy(command *cobra.Command, root string, expected ...security.Identity) (security.Policy, error) {
 	insecure, _ := command.Flags().GetBool(insecureFlag) // A command without the flag is never insecure.
 	credentials, err := security.Load(getIdentityDirectory(command, root, expected[0]), expected...)
-	return security.Policy{Credentials: credentials, Insecure: insecure, Logger: newServerLogger()}, err
+	bindHost, _ := command.Flags().GetString(bindHostFlag) // Only servers have the flag.
+	return security.Policy{Credentials: credentials, Insecure: insecure, BindHost: bindHost, Logger: newServerLogger()}, err
+}
+
+// loadServerPolicy is loadPolicy for a server, which follows changes to its certificates and exports their expiry.
+func loadServerPolicy(command *cobra.Command, root string, expected ...security.Identity) (security.Policy, error) {
+	policy, err := loadPolicy(command, root, expected...)
+	if policy.Credentials != nil {
+		exporter.SetCredentials(policy.Credentials)
+		go policy.Credentials.FollowFiles(command.Context(), policy.Logger)
+	}
+	return policy, err
+}
+
+func loadOperatorCredentials(command *cobra.Command, migration *plan.Plan) (*security.Credentials, error) {
+	policy, err := loadPolicy(command, migration.Certs, certs.DefaultOperator, certs.AnyOperator, certs.AnyMonitor)
+	return policy.Credentials, err
 }
 
 // newOperatorDialer returns the dialer with which a command reaches the orchestrators and nodes of migration.
 func newOperatorDialer(command *cobra.Command, migration *plan.Plan) (network.DialFunc, error) {
-	policy, err := loadPolicy(command, migration.Certs, certs.DefaultOperator, certs.AnyOperator, certs.AnyMonitor)
-	return certs.NewDialer(policy.Credentials, network.DialTCP, migration), err
+	credentials, err := loadOperatorCredentials(command, migration)
+	return certs.NewDialer(credentials, network.DialTCP, migration), err
 }
 
 // listenForDebug is plaintext on loopback. Elsewhere it admits operators and monitors, using --identity.
@@ -55,12 +73,18 @@ func listenForDebug(command *cobra.Command, address string) (net.Listener, error
 		policy, err = loadPolicy(command, "", security.Identity{Role: security.RoleNode}, security.Identity{Role: security.RoleBridge},
 			security.Identity{Role: security.RoleGateway}, certs.Orchestrator)
 	}
+	// Nobody else dials this address by name, so the flag gives the host to listen on.
+	policy.BindHost = ""
 	if err = cmp.Or(err, policy.CheckAddress(address)); err != nil {
 		return nil, fmt.Errorf("--debug-listen: %w", err)
 	}
 	listener, err := network.ListenForDebug(address)
 	if err != nil {
 		return nil, err
+	}
+	if policy.Credentials != nil {
+		// The server's own credentials log the changes.
+		go policy.Credentials.FollowFiles(command.Context(), slog.New(slog.DiscardHandler))
 	}
 	return policy.WrapListener(listener, security.ProtocolHTTP, certs.AnyOperator, certs.AnyMonitor), nil
 }

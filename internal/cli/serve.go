@@ -46,6 +46,7 @@ func newServeCommand() *cobra.Command {
 	flags.StringVar(&debugAddress, "debug-listen", "", "serve /metrics, /livez, /readyz and /debug/pprof at this host:port")
 	addIdentityFlag(flags)
 	addInsecureFlag(flags)
+	flags.String(bindHostFlag, "", "listen on this `host`, such as 0.0.0.0, and only advertise the hosts of the other addresses")
 	flags.BoolVar(&supervised, "supervised", false, "read fault commands from standard input, and exit when it closes")
 	cobra.CheckErr(flags.MarkHidden("supervised"))
 

@@ -44,7 +44,7 @@ func newServeBridgeCommand() *cobra.Command {
 			if site.IsEtcd() {
 				return serveEtcdBridge(command.Context(), site, name)
 			}
-			policy, err := loadPolicy(command, loaded.Certs, certs.GetBridge(site.Name, name))
+			policy, err := loadServerPolicy(command, loaded.Certs, certs.GetBridge(site.Name, name))
 			if err != nil {
 				return err
 			}

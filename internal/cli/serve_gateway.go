@@ -113,7 +113,7 @@ func serveStandaloneGateway(command *cobra.Command, options gatewayOptions) erro
 	if site.IsEtcd() {
 		return serveEtcdGateway(command, options, site, own)
 	}
-	policy, err := loadPolicy(command, certsRoot, append([]security.Identity{identity}, certs.ListGatewayPatterns(site.Name)...)...)
+	policy, err := loadServerPolicy(command, certsRoot, append([]security.Identity{identity}, certs.ListGatewayPatterns(site.Name)...)...)
 	if err != nil {
 		return err
 	}
@@ -129,6 +129,7 @@ func serveStandaloneGateway(command *cobra.Command, options gatewayOptions) erro
 		if err != nil {
 			return fmt.Errorf("--inherited-identity: %w", err)
 		}
+		go listenPolicy.Credentials.FollowFiles(command.Context(), policy.Logger)
 	}
 	// The site's bridges and gateways poll the address of a retired node.
 	listener, err := listenForGateway(listenPolicy, site.Name, cmp.Or(options.listen, own.Address), certs.ListGatewayPatterns(site.Name)...)

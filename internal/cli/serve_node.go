@@ -51,7 +51,7 @@ func newServeNodeCommand() *cobra.Command {
 			"    --listen 127.0.0.1:2379 --peers n1=127.0.0.1:2380,n2=127.0.0.1:2381,n3=127.0.0.1:2382",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if options.policy, err = loadPolicy(command, "", security.Identity{Role: security.RoleNode, Name: options.cluster}); err != nil {
+			if options.policy, err = loadServerPolicy(command, "", security.Identity{Role: security.RoleNode, Name: options.cluster}); err != nil {
 				return err
 			}
 			return serveNode(command.Context(), options)

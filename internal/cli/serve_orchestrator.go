@@ -36,7 +36,7 @@ file: each step brings the plan with it.`,
 		if config.Peers, err = listPeers(*peers, config.Name); err != nil {
 			return err
 		}
-		policy, err := loadPolicy(command, "", certs.Orchestrator)
+		policy, err := loadServerPolicy(command, "", certs.Orchestrator)
 		if err != nil {
 			return err
 		}

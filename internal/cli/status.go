@@ -19,6 +19,7 @@ import (
 	"github.com/zorvanne/cutover/internal/orchestrator"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/internal/plan/certs"
 )
 
 const statusWatchInterval = time.Second
@@ -30,6 +31,8 @@ type statusReport struct {
 	OrchestratorLeader string            `json:"orchestrator_leader,omitempty"`
 	OrchestratorError  string            `json:"orchestrator_error,omitempty"`
 	Sites              []core.SiteStatus `json:"sites"`
+	// ExpiringCertificates covers the command's own certificate, and that of each server that it has reached.
+	ExpiringCertificates []string `json:"expiring_certificates,omitempty"`
 }
 
 func newStatusCommand() *cobra.Command {
@@ -48,17 +51,20 @@ It reads the clusters directly, so it answers while the orchestrator or a cluste
 		if err != nil {
 			return err
 		}
-		dial, err := newOperatorDialer(command, migration)
+		credentials, err := loadOperatorCredentials(command, migration)
 		if err != nil {
 			return err
 		}
+		dial := certs.NewDialer(credentials, network.DialTCP, migration)
 		ctx, output := command.Context(), command.OutOrStdout()
 		observers, stop := startObservers(ctx, sites, dial)
 		defer stop()
 		client := orchestrator.NewClient(migration, dial)
 		defer client.Close()
 		for {
-			switch report := collectStatus(ctx, client, migration, sites, observers); {
+			report := collectStatus(ctx, client, migration, sites, observers)
+			report.ExpiringCertificates = listExpiring(credentials.ListValidities(), report.Time, 0)
+			switch {
 			case ctx.Err() != nil:
 				return nil
 			case options.asJSON && *watch:
@@ -127,6 +133,9 @@ func writeStatusText(writer io.Writer, report statusReport) error {
 		orchestratorState = "DOWN, so no step or recovery runs: " + report.OrchestratorError
 	}
 	printLine(table, "%s  orchestrator: %s", report.Time.Format(time.TimeOnly), orchestratorState)
+	for _, warning := range report.ExpiringCertificates {
+		printLine(table, "ALERT %s", warning)
+	}
 	for _, site := range report.Sites {
 		printLine(table, "\nsite %s", site.Name)
 		writeSiteSummary(table, site)

@@ -73,8 +73,7 @@ func (b Bridge) writeMetrics(output sampleWriter) {
 		b.Lag.histograms.Collect(output.output)
 	}
 	site := output.addLabel("site", b.Site.Name)
-	site.writeCounter("gateway_shed_requests_total", "Requests that the gateway refused unsent, because of an overload.", b.Gateway.ShedCount)
-	site.writeGauge("gateway_queue_delay_seconds", "Longest recent wait of a request for admission.", b.Gateway.QueueDelay.Seconds())
+	writeGatewayLoad(site, b.Gateway.ShedCount, b.Gateway.QueueDelay)
 	for name, view := range map[kv.ClusterName]cluster.View{b.Site.Source.Name: b.Source, b.Site.Target.Name: b.Target} {
 		w := site.addLabel("cluster", string(name))
 		_, found := view.GetLeader()

@@ -3,6 +3,7 @@ package security
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -91,7 +92,7 @@ type connection struct {
 	tls       *tls.Conn
 	tryWriter socket.TryWriter
 	parker    socket.Parker
-	own       Identity
+	own       *Credentials
 	limiter   *handshakeLimiter
 	// listener is nil on the dialing side.
 	listener *listener
@@ -100,6 +101,10 @@ type connection struct {
 	handshakeErr  error
 	// peer is set when the handshake has succeeded.
 	peer atomic.Pointer[Identity]
+	// peerChain is set before peer.
+	peerChain chain
+	// checkedList is the latest list that was found not to revoke the peer.
+	checkedList atomic.Pointer[revocationList]
 
 	// probed holds the probedCount bytes of plaintext that ParkRead has found.
 	probed      [1]byte
@@ -112,7 +117,7 @@ type connection struct {
 	unsent []byte
 }
 
-func newConnection(raw net.Conn, own Identity, limiter *handshakeLimiter) *connection {
+func newConnection(raw net.Conn, own *Credentials, limiter *handshakeLimiter) *connection {
 	return &connection{Conn: raw, records: recordSocket{Conn: raw}, tryWriter: socket.NewTryWriter(raw), parker: socket.NewParker(raw), own: own, limiter: limiter}
 }
 
@@ -139,6 +144,8 @@ func (c *connection) completeHandshake(ctx context.Context) error {
 func (c *connection) runHandshake(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, HandshakeTimeout)
 	defer cancel()
+	c.own.reloadIfDue()
+	c.checkedList.Store(c.own.revoked.Load())
 	slot := &handshakeSlot{ctx: ctx, limiter: c.limiter}
 	defer slot.release()
 	if c.listener == nil {
@@ -152,17 +159,48 @@ func (c *connection) runHandshake(ctx context.Context) error {
 		return err
 	}
 	c.records.slot = nil
-	peer, err := ReadIdentity(c.tls.ConnectionState().PeerCertificates[0])
+	usage := x509.ExtKeyUsageClientAuth
+	if c.listener == nil {
+		usage = x509.ExtKeyUsageServerAuth
+	}
+	var err error
+	if c.peerChain, err = c.own.keys.Load().verifyChain(c.tls.ConnectionState().PeerCertificates, usage); err != nil {
+		return err
+	}
+	peer, err := ReadIdentity(c.peerChain[0])
 	if err == nil {
 		c.peer.Store(&peer)
 	}
 	return err
 }
 
+// checkRevocation closes an established connection whose peer a new list revokes.
+func (c *connection) checkRevocation() error {
+	list := c.own.revoked.Load()
+	if list == c.checkedList.Load() {
+		return nil
+	}
+	if err := list.checkChain(c.peerChain); err != nil {
+		_ = c.Close()
+		return err
+	}
+	c.checkedList.Store(list)
+	return nil
+}
+
 func (c *connection) Read(buffer []byte) (int, error) {
 	if err := c.completeHandshake(context.Background()); err != nil {
 		return 0, err
 	}
+	count, err := c.readPlaintext(buffer)
+	// The read may have waited since before the revocation.
+	if revocation := c.checkRevocation(); revocation != nil {
+		return 0, revocation
+	}
+	return count, err
+}
+
+func (c *connection) readPlaintext(buffer []byte) (int, error) {
 	if c.probedCount > 0 {
 		count := copy(buffer, c.probed[:])
 		c.probedCount -= count
@@ -175,7 +213,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	if err != nil {
 		// In TLS 1.3 a dialer learns of the server's verdict only from its first read.
 		if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" {
-			err = fmt.Errorf("%s refused the certificate of %s: %w", c.peer.Load(), c.own, err)
+			err = fmt.Errorf("%s refused the certificate of %s: %w", c.peer.Load(), c.own.identity, err)
 		}
 	}
 	return count, err
@@ -198,7 +236,7 @@ func (c *connection) ParkRead(resume func()) bool {
 
 // TryWrite implements socket.TryWriter. If it has sent only part of data it returns 0, and Write sends the rest.
 func (c *connection) TryWrite(data []byte) int {
-	if len(data) == 0 || len(data) > maxWriteBytes || c.peer.Load() == nil {
+	if len(data) == 0 || len(data) > maxWriteBytes || c.peer.Load() == nil || c.checkRevocation() != nil {
 		return 0
 	}
 	if _, err := c.tls.Write(data); err != nil {
@@ -215,6 +253,9 @@ func (c *connection) TryWrite(data []byte) int {
 
 func (c *connection) Write(data []byte) (int, error) {
 	if err := c.completeHandshake(context.Background()); err != nil {
+		return 0, err
+	}
+	if err := c.checkRevocation(); err != nil {
 		return 0, err
 	}
 	c.writeMutex.Lock()

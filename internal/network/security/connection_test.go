@@ -270,7 +270,7 @@ func TestLoadRefusesExposedKeyAndOtherRole(t *testing.T) {
 	directory := filepath.Join(root, clientIdentity)
 	_, err := security.Load(directory, eastNodes)
 	requireError(t, err, "the certificate is for client/east/app; expected one of [node/east/old]")
-	testsupport.RequireNoError(t, os.Chmod(filepath.Join(directory, security.KeyFile), 0o640))
+	testsupport.RequireNoError(t, os.Chmod(filepath.Join(directory, security.KeyFile), 0o644))
 	_, err = security.Load(directory, eastClients)
 	requireError(t, err, "chmod 600")
 }

@@ -1,58 +1,33 @@
 package security
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/network/socket"
 )
 
-// The files of an identity directory.
-const (
-	AuthorityFile   = "ca.crt"
-	CertificateFile = "tls.crt"
-	KeyFile         = "tls.key"
-)
-
-// maxCachedCount bounds the verified certificates that a process remembers.
-const maxCachedCount = 4096
-
-// Credentials holds a process's certificate and the authority that it trusts.
+// Credentials holds a process's certificate and the authorities that it trusts, and follows changes to their files.
 // A nil *Credentials means plaintext. It is safe for concurrent use.
 type Credentials struct {
+	directory   string
 	identity    Identity
-	certificate tls.Certificate
-	authority   *x509.CertPool
 	dialLimiter *handshakeLimiter
 
-	mutex sync.Mutex
-	// verifiedUntil saves a signature check in each handshake with a known certificate.
-	verifiedUntil map[verification]time.Time
-}
-
-type verification struct {
-	certificate string
-	usage       x509.ExtKeyUsage
-}
-
-// ReadKeyFile returns the contents of a private key file, unless other users can access it.
-func ReadKeyFile(path string) ([]byte, error) {
-	status, err := os.Stat(path)
-	if err != nil {
-		return nil, err
-	}
-	if mode := status.Mode().Perm(); mode&0o077 != 0 {
-		return nil, fmt.Errorf("key %s has mode %04o, so other users can access it; run: chmod 600 %s", path, mode, path)
-	}
-	return os.ReadFile(path)
+	keys      atomic.Pointer[keySet]
+	revoked   atomic.Pointer[revocationList]
+	reloadErr atomic.Pointer[error]
+	// reloadMutex serializes the changes to those three, and guards reloadedAt.
+	reloadMutex sync.Mutex
+	reloadedAt  time.Time
 }
 
 // Load reads an identity directory, whose identity must match one of expected.
@@ -72,27 +47,27 @@ func Load(directory string, expected ...Identity) (*Credentials, error) {
 }
 
 func readCredentials(directory string) (*Credentials, error) {
-	certificate, err := os.ReadFile(filepath.Join(directory, CertificateFile))
-	if err != nil {
-		return nil, fmt.Errorf("%w; cutover certs issues it", err)
-	}
-	key, err := ReadKeyFile(filepath.Join(directory, KeyFile))
+	// The process may change its working directory.
+	directory, err := filepath.Abs(directory)
 	if err != nil {
 		return nil, err
 	}
-	authority, err := os.ReadFile(filepath.Join(directory, AuthorityFile))
+	keys, err := readKeySet(directory, nil)
 	if err != nil {
 		return nil, err
 	}
-	c := &Credentials{authority: x509.NewCertPool(), dialLimiter: newHandshakeLimiter(), verifiedUntil: map[verification]time.Time{}}
-	if !c.authority.AppendCertsFromPEM(authority) {
-		return nil, errors.New(AuthorityFile + " holds no PEM certificate")
-	}
-	if c.certificate, err = tls.X509KeyPair(certificate, key); err != nil {
+	revoked, err := readRevocationList(directory, nil)
+	if err != nil {
 		return nil, err
 	}
-	c.identity, err = c.verifyCertificate(c.certificate.Leaf, x509.ExtKeyUsageClientAuth)
-	return c, err
+	c := &Credentials{directory: directory, dialLimiter: newHandshakeLimiter(), reloadedAt: time.Now()}
+	c.keys.Store(keys)
+	c.revoked.Store(revoked)
+	c.reloadErr.Store(new(error))
+	if c.identity, err = ReadIdentity(keys.chain[0]); err != nil {
+		return nil, err
+	}
+	return c, revoked.checkChain(keys.chain)
 }
 
 // GetIdentity returns the process's own identity, or the zero value for nil.
@@ -105,38 +80,17 @@ func (c *Credentials) GetIdentity() Identity {
 
 // HasHost reports whether the process's own certificate is valid for host. It is false for nil.
 func (c *Credentials) HasHost(host string) bool {
-	return c != nil && c.certificate.Leaf.VerifyHostname(host) == nil
-}
-
-// verifyCertificate returns the identity in a current certificate that the authority has signed itself.
-func (c *Credentials) verifyCertificate(certificate *x509.Certificate, usage x509.ExtKeyUsage) (Identity, error) {
-	key := verification{string(certificate.Raw), usage}
-	c.mutex.Lock()
-	expiry := c.verifiedUntil[key]
-	c.mutex.Unlock()
-	if !time.Now().Before(expiry) {
-		chains, err := certificate.Verify(x509.VerifyOptions{Roots: c.authority, KeyUsages: []x509.ExtKeyUsage{usage}})
-		if err != nil {
-			return Identity{}, err
-		}
-		if expiry = chains[0][len(chains[0])-1].NotAfter; certificate.NotAfter.Before(expiry) {
-			expiry = certificate.NotAfter
-		}
-		c.mutex.Lock()
-		if len(c.verifiedUntil) >= maxCachedCount {
-			clear(c.verifiedUntil)
-		}
-		c.verifiedUntil[key] = expiry
-		c.mutex.Unlock()
-	}
-	return ReadIdentity(certificate)
+	return c != nil && c.keys.Load().chain[0].VerifyHostname(host) == nil
 }
 
 // newConfig returns the configuration of either end. The peer's certificate must have usage and match one of accepted.
 func (c *Credentials) newConfig(usage x509.ExtKeyUsage, accepted []Identity) *tls.Config {
 	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{c.certificate},
+		MinVersion:     tls.VersionTLS13,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &c.keys.Load().certificate, nil },
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return &c.keys.Load().certificate, nil
+		},
 		// journal/tls.md has the measurements behind these three.
 		CurvePreferences:            []tls.CurveID{tls.X25519, tls.CurveP256},
 		SessionTicketsDisabled:      true,
@@ -146,11 +100,12 @@ func (c *Credentials) newConfig(usage x509.ExtKeyUsage, accepted []Identity) *tl
 		ClientAuth:         tls.RequireAnyClientCert,
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			peer, err := c.verifyCertificate(state.PeerCertificates[0], usage)
+			verified, err := c.keys.Load().verifyChain(state.PeerCertificates, usage)
 			if err != nil {
 				return err
 			}
-			return peer.Check(accepted...)
+			peer, err := ReadIdentity(verified[0])
+			return cmp.Or(err, c.revoked.Load().checkChain(verified), peer.Check(accepted...))
 		},
 	}
 }
@@ -168,7 +123,7 @@ func (c *Credentials) WrapDialer(dial socket.DialFunc, expected ...Identity) soc
 		if err != nil {
 			return nil, err
 		}
-		conn := newConnection(raw, c.identity, c.dialLimiter)
+		conn := newConnection(raw, c, c.dialLimiter)
 		conn.tls = tls.Client(&conn.records, config)
 		if err := conn.completeHandshake(ctx); err != nil {
 			return nil, err

@@ -91,8 +91,11 @@ func ReadIdentity(certificate *x509.Certificate) (Identity, error) {
 		if uri.Scheme == uriScheme {
 			return ParseIdentity(uri.Opaque)
 		}
+		if path, found := strings.CutPrefix(uri.EscapedPath(), "/"+uriScheme+"/"); found && uri.Scheme == "spiffe" {
+			return ParseIdentity(path)
+		}
 	}
-	return Identity{}, errors.New("the certificate has no cutover: URI, so it has no role")
+	return Identity{}, errors.New("the certificate has no role; expected a URI such as cutover:client/SITE/NAME or spiffe://DOMAIN/cutover/client/SITE/NAME")
 }
 
 // Check returns an error unless i matches one of patterns.

@@ -29,6 +29,8 @@ type Policy struct {
 	Credentials *Credentials
 	// Insecure allows plaintext beyond loopback.
 	Insecure bool
+	// BindHost, unless empty, replaces the host of every address that Listen gets.
+	BindHost string
 	// Logger receives refused handshakes. Nil means slog.Default.
 	Logger *slog.Logger
 }
@@ -39,8 +41,17 @@ func IsLoopback(address string) bool {
 	return err == nil && resolved.IP.IsLoopback()
 }
 
+// GetBindAddress returns the address on which to listen for the clients of address.
+func (p Policy) GetBindAddress(address string) string {
+	if _, port, err := net.SplitHostPort(address); err == nil && p.BindHost != "" {
+		return net.JoinHostPort(p.BindHost, port)
+	}
+	return address
+}
+
 // CheckAddress returns an error if the policy forbids listening at address.
 func (p Policy) CheckAddress(address string) error {
+	address = p.GetBindAddress(address)
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
 		return fmt.Errorf("listen address %q: %w", address, err)
@@ -79,7 +90,7 @@ func (p Policy) Listen(class TrafficClass, address string, protocol Protocol, ac
 	if err := p.CheckAddress(address); err != nil {
 		return nil, err
 	}
-	raw, err := class.Listen(address)
+	raw, err := class.Listen(p.GetBindAddress(address))
 	if err != nil {
 		return nil, err
 	}
@@ -114,7 +125,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn := newConnection(raw, l.policy.Credentials.identity, l.limiter)
+	conn := newConnection(raw, l.policy.Credentials, l.limiter)
 	conn.tls, conn.listener = tls.Server(&conn.records, l.config), l
 	return conn, nil
 }

@@ -3,6 +3,7 @@
 package certs
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -27,9 +28,9 @@ const (
 	authorityDirectory = "ca"
 	authorityKeyFile   = "ca.key"
 	authorityLifetime  = 10 * 365 * 24 * time.Hour
-	// Lifetime is how long a certificate is valid. Issue renews one that has less than renewalMargin left.
-	Lifetime      = 365 * 24 * time.Hour
-	renewalMargin = 90 * 24 * time.Hour
+	// Lifetime is how long a certificate is valid by default. Issue renews one in the last 1/renewalDivisor of its life.
+	Lifetime       = 365 * 24 * time.Hour
+	renewalDivisor = 4
 	// clockSkew backdates certificates for machines whose clocks are behind.
 	clockSkew = time.Hour
 )
@@ -46,8 +47,9 @@ func OpenAuthority(root string) (*Authority, error) {
 	a := &Authority{root: root}
 	keyPath, certificatePath := filepath.Join(root, authorityDirectory, authorityKeyFile), filepath.Join(root, authorityDirectory, security.AuthorityFile)
 	if _, err := os.Stat(certificatePath); errors.Is(err, fs.ErrNotExist) {
-		if issued := findIssuedCertificate(root); issued != "" {
-			return nil, fmt.Errorf("%s is missing, and %s was signed by another authority than a new one; restore it, or use an empty directory", certificatePath, issued)
+		if issued := listIssuedDirectories(root); len(issued) > 0 {
+			return nil, fmt.Errorf("%s is missing, and %s was signed by another authority than a new one; restore it, or use an empty directory", certificatePath,
+				filepath.Join(issued[0], security.CertificateFile))
 		}
 	}
 	var err error
@@ -68,13 +70,12 @@ func OpenAuthority(root string) (*Authority, error) {
 	return a, writePEM(certificatePath, certificateBlock, signed, os.Rename)
 }
 
-// findIssuedCertificate returns the path of one identity's certificate in the tree at root, or "".
-func findIssuedCertificate(root string) (found string) {
+// listIssuedDirectories returns the identity directories with a certificate in the tree at root.
+func listIssuedDirectories(root string) (found []string) {
 	_ = fs.WalkDir(os.DirFS(root), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Name() == security.CertificateFile {
 			if _, err := security.ParseIdentity(filepath.Dir(path)); err == nil {
-				found = filepath.Join(root, path)
-				return fs.SkipAll
+				found = append(found, filepath.Join(root, filepath.Dir(path)))
 			}
 		}
 		return nil
@@ -87,6 +88,10 @@ type Request struct {
 	Identity security.Identity
 	// Hosts are the names and IP addresses that standard clients verify.
 	Hosts []string
+	// Lifetime is the constant of that name if 0.
+	Lifetime time.Duration
+	// ForcesRenewal replaces an existing certificate.
+	ForcesRenewal bool
 }
 
 // GetDirectory returns the identity directory of identity in the tree at root, or "" if root is "".
@@ -107,13 +112,17 @@ func (a *Authority) Issue(request Request) (isSigned bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	if err := a.copyRevocations(directory); err != nil {
+		return false, err
+	}
 	if existing != nil {
 		if existing.CheckSignatureFrom(a.certificate) != nil {
 			return false, fmt.Errorf("%s was signed by another authority than the one in %s; restore that one, or use an empty directory",
 				certificatePath, filepath.Join(a.root, authorityDirectory))
 		}
 		lacksHost := slices.ContainsFunc(request.Hosts, func(host string) bool { return existing.VerifyHostname(host) != nil })
-		if !lacksHost && time.Until(existing.NotAfter) > renewalMargin {
+		isDue := time.Until(existing.NotAfter) <= existing.NotAfter.Sub(existing.NotBefore)/renewalDivisor
+		if !lacksHost && !isDue && !request.ForcesRenewal {
 			return false, nil
 		}
 		request.Hosts = slices.Concat(request.Hosts, existing.DNSNames)
@@ -138,7 +147,7 @@ func (a *Authority) Issue(request Request) (isSigned bool, err error) {
 func newTemplate(request Request) *x509.Certificate {
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: request.Identity.String()}, URIs: []*url.URL{request.Identity.GetURI()},
-		NotBefore: time.Now().Add(-clockSkew), NotAfter: time.Now().Add(Lifetime), BasicConstraintsValid: true,
+		NotBefore: time.Now().Add(-clockSkew), NotAfter: time.Now().Add(cmp.Or(request.Lifetime, Lifetime)), BasicConstraintsValid: true,
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
 	// An operator serves the remote generators of a bench.
@@ -205,9 +214,13 @@ func readPEM[T any](path string, read func(string) ([]byte, error), parse func([
 	return parsed, nil
 }
 
-// writePEM writes a temporary file of mode 0600, and has publish give it its name, durably:
-// a certificate must not survive a power loss without its key and its authority.
 func writePEM(path, blockType string, contents []byte, publish func(temporaryPath, path string) error) error {
+	return writeFile(path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: contents}), publish)
+}
+
+// writeFile writes a temporary file of mode 0600, and has publish give it its name, durably:
+// a certificate must not survive a power loss without its key and its authority.
+func writeFile(path string, contents []byte, publish func(temporaryPath, path string) error) error {
 	if err := disk.CreateDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
@@ -216,7 +229,8 @@ func writePEM(path, blockType string, contents []byte, publish func(temporaryPat
 		return err
 	}
 	defer os.Remove(file.Name())
-	if err := errors.Join(pem.Encode(file, &pem.Block{Type: blockType, Bytes: contents}), file.Sync(), file.Close()); err != nil {
+	_, err = file.Write(contents)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	if err := publish(file.Name(), path); err != nil {

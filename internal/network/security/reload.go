@@ -1,0 +1,75 @@
+package security
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/base/wakeup"
+)
+
+// ReloadInterval is the shortest time between two reads of an identity directory.
+const ReloadInterval = time.Second
+
+// reloadIfDue reads the files again. Those that are invalid, such as half replaced, leave their last version in use.
+func (c *Credentials) reloadIfDue() {
+	if !c.reloadMutex.TryLock() {
+		return
+	}
+	defer c.reloadMutex.Unlock()
+	if time.Since(c.reloadedAt) < ReloadInterval {
+		return
+	}
+	c.reloadedAt = time.Now()
+	revoked, listErr := readRevocationList(c.directory, c.revoked.Load())
+	if listErr == nil {
+		c.revoked.Store(revoked)
+	}
+	keys, err := readKeySet(c.directory, c.keys.Load())
+	if err == nil {
+		err = c.checkOwnChain(keys.chain)
+	}
+	if err == nil {
+		c.keys.Store(keys)
+	}
+	if err = errors.Join(listErr, err); err != nil {
+		err = fmt.Errorf("identity directory %s: %w", c.directory, err)
+	}
+	c.reloadErr.Store(&err)
+}
+
+func (c *Credentials) checkOwnChain(own chain) error {
+	identity, err := ReadIdentity(own[0])
+	if err == nil && identity != c.identity {
+		err = fmt.Errorf("the certificate is for %s, and the process runs as %s", identity, c.identity)
+	}
+	return errors.Join(err, c.revoked.Load().checkChain(own))
+}
+
+// GetReloadError says why files of the directory are not in use. It is nil for nil.
+func (c *Credentials) GetReloadError() error {
+	if c == nil {
+		return nil
+	}
+	return *c.reloadErr.Load()
+}
+
+// FollowFiles reloads the directory until ctx ends, and logs each change. Without it, only a handshake reloads.
+func (c *Credentials) FollowFiles(ctx context.Context, logger *slog.Logger) {
+	keys, revoked, problem := c.keys.Load(), c.revoked.Load(), fmt.Sprint(nil)
+	wakeup.RunEvery(ctx, ReloadInterval/2, func() {
+		c.reloadIfDue()
+		if keys != c.keys.Load() || revoked != c.revoked.Load() {
+			keys, revoked = c.keys.Load(), c.revoked.Load()
+			logger.Info("reloaded the identity directory", "expiry", c.GetValidity().End,
+				"revoked_count", len(revoked.keys)+len(revoked.serials))
+		}
+		err := c.GetReloadError()
+		if err != nil && err.Error() != problem {
+			logger.Warn("kept the previous certificates", "error", err)
+		}
+		problem = fmt.Sprint(err)
+	})
+}

@@ -1,0 +1,82 @@
+package security
+
+import (
+	"bytes"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// revocationList is one version of a RevocationFile. It has no signature to check: whoever can write it can write AuthorityFile.
+type revocationList struct {
+	contents []byte
+	// keys holds SubjectPublicKeyInfo, so that a revocation covers every renewal of a certificate.
+	keys    map[string]bool
+	serials map[issuedSerial]bool
+}
+
+type issuedSerial struct{ issuer, serial string }
+
+// readRevocationList returns previous, which may be nil, if the file has not changed. A missing file revokes nothing.
+func readRevocationList(directory string, previous *revocationList) (*revocationList, error) {
+	contents, err := os.ReadFile(filepath.Join(directory, RevocationFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if previous != nil && bytes.Equal(contents, previous.contents) {
+		return previous, nil
+	}
+	list := &revocationList{contents: contents, keys: map[string]bool{}, serials: map[issuedSerial]bool{}}
+	// pem.Decode skips what it cannot read, so the blocks are counted first.
+	rest := bytes.TrimPrefix(contents, []byte("\ufeff"))
+	blockCount := bytes.Count(rest, []byte("-----BEGIN"))
+	if blockCount == 0 && len(bytes.TrimSpace(rest)) > 0 {
+		return nil, fmt.Errorf("%s holds no PEM block; expected certificates or X509 CRLs", RevocationFile)
+	}
+	for index := range blockCount {
+		var block *pem.Block
+		if block, rest = pem.Decode(rest); block == nil {
+			return nil, fmt.Errorf("%s has %d PEM blocks, of which only %d are whole", RevocationFile, blockCount, index)
+		}
+		if err := list.addBlock(block); err != nil {
+			return nil, fmt.Errorf("%s, block %d: %w", RevocationFile, index+1, err)
+		}
+	}
+	return list, nil
+}
+
+func (l *revocationList) addBlock(block *pem.Block) error {
+	switch block.Type {
+	case "CERTIFICATE":
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return err
+		}
+		l.keys[string(certificate.RawSubjectPublicKeyInfo)] = true
+	case "X509 CRL":
+		parsed, err := x509.ParseRevocationList(block.Bytes)
+		if err != nil {
+			return err
+		}
+		for _, entry := range parsed.RevokedCertificateEntries {
+			l.serials[issuedSerial{string(parsed.RawIssuer), entry.SerialNumber.String()}] = true
+		}
+	default:
+		return fmt.Errorf("the type is %.50q; expected CERTIFICATE or X509 CRL", block.Type)
+	}
+	return nil
+}
+
+func (l *revocationList) checkChain(verified chain) error {
+	for _, certificate := range verified {
+		if l.keys[string(certificate.RawSubjectPublicKeyInfo)] ||
+			len(l.serials) > 0 && l.serials[issuedSerial{string(certificate.RawIssuer), certificate.SerialNumber.String()}] {
+			return fmt.Errorf("the certificate of %.200q is revoked", certificate.Subject.CommonName)
+		}
+	}
+	return nil
+}
