@@ -24,7 +24,8 @@ func serveEtcdGateway(command *cobra.Command, options gatewayOptions, site plan.
 	if err != nil {
 		return fmt.Errorf("gateway_tls: %w", err)
 	}
-	address := cmp.Or(options.listen, own.Address)
+	bindHost, _ := command.Flags().GetString(bindHostFlag)
+	address := security.Policy{BindHost: bindHost}.GetBindAddress(cmp.Or(options.listen, own.Address))
 	isInsecure, _ := command.Flags().GetBool(insecureFlag)
 	// The gateway's own certificate gives every client that it accepts full access to the members.
 	if site.GatewayTLS.CA == "" && !isInsecure && !security.IsLoopback(address) {
