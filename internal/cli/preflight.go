@@ -16,6 +16,7 @@ import (
 	"github.com/zorvanne/cutover/internal/orchestrator"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/internal/plan/certs"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wire"
 )
@@ -44,10 +45,11 @@ func (o *planOptions) reportPreflight(command *cobra.Command, step core.Step) er
 	if err != nil {
 		return err
 	}
-	dial, err := newOperatorDialer(command, migration)
+	credentials, err := loadOperatorCredentials(command, migration)
 	if err != nil {
 		return err
 	}
+	dial := certs.NewDialer(credentials, network.DialTCP, migration)
 	ctx := command.Context()
 	observers, stop := startObservers(ctx, sites, dial)
 	defer stop()
@@ -62,7 +64,7 @@ func (o *planOptions) reportPreflight(command *cobra.Command, step core.Step) er
 		if site.IsEtcd() {
 			site.Bridges = nil // They listen on no address.
 		}
-		report.Checks = slices.Concat([]core.Check{orchestratorCheck}, checkBridges(ctx, site), report.Checks)
+		report.Checks = slices.Concat([]core.Check{orchestratorCheck}, checkCertificates(credentials), checkBridges(ctx, site), report.Checks)
 		// With TLS a relay admits only the nodes.
 		if migration.Certs == "" {
 			report.Checks = append(report.Checks, checkRelayDestinations(ctx, site, observers[index].GetObservation())...)

@@ -14,11 +14,13 @@ import (
 	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/flow/admission"
 	"github.com/zorvanne/cutover/internal/gateway"
+	"github.com/zorvanne/cutover/internal/gateway/proxy"
 	"github.com/zorvanne/cutover/internal/metrics"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/plan/certs"
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wire/etcdconn"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -141,10 +143,11 @@ func serveStandaloneGateway(command *cobra.Command, options gatewayOptions) erro
 	dial := certs.NewDiscoveryDialer(policy.Credentials, network.NewDialer(network.ClassLink), site)
 	source := cluster.New(cluster.Address{Format: site.Source.Version, Endpoints: site.Source.Endpoints}, dial)
 	target := cluster.New(cluster.Address{Format: site.Target.Version, Endpoints: site.Target.Endpoints}, dial)
-	queue, lag := admission.NewQueue(), metrics.NewMirrorLag(site.Name)
-	exporter.SetSource(func() metrics.Snapshot {
-		return metrics.Bridge{Site: site, Source: source.GetView(), Target: target.GetView(), Lag: lag, Gateway: queue.GetLoad(kv.GatewayGroup)}
-	})
+	exportMetrics := func(getStatus func() *replication.Status, getProxyStatus func() proxy.Status) {
+		exporter.SetSource(func() metrics.Snapshot {
+			return metrics.Gateway{Site: site.Name, Status: getStatus(), Proxy: getProxyStatus()}
+		})
+	}
 	// The polls outlast the signal, as the clients do.
 	pollContext, stopPolling := context.WithCancel(context.WithoutCancel(command.Context()))
 	defer stopPolling()
@@ -155,8 +158,9 @@ func serveStandaloneGateway(command *cobra.Command, options gatewayOptions) erro
 		func(ctx context.Context) error { return bridge.WatchFeatureVersion(ctx, source, target) },
 		func(ctx context.Context) error {
 			return gateway.Serve(ctx, listener, gateway.Config{
-				Site: site, Own: own, IsDedicated: true, Dial: dial, Source: source, Target: target, Queue: queue,
+				Site: site, Own: own, IsDedicated: true, Dial: dial, Source: source, Target: target, Queue: admission.NewQueue(),
 				EtcdClients: &etcdconn.Table{IsGateway: true}, ProgressInterval: options.progressInterval, Logger: logger,
+				OnServing: exportMetrics,
 			})
 		},
 	)

@@ -48,7 +48,9 @@ type Config struct {
 	EtcdClients *etcdconn.Table
 	// ProgressInterval is etcdapi.Member.ProgressNotifyInterval.
 	ProgressInterval time.Duration
-	Logger           *slog.Logger
+	// OnServing, if set, gets the sources of a dedicated gateway's metrics once it has started.
+	OnServing func(getStatus func() *replication.Status, getProxyStatus func() proxy.Status)
+	Logger    *slog.Logger
 }
 
 // Serve runs a gateway on listener, which it closes. When ctx ends, it lets its clients leave and returns nil.
@@ -110,6 +112,18 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer stopServing()
+	getStatus := func() *replication.Status {
+		status := &replication.Status{Node: config.Own.Name, Groups: service.listGroupLoads(queue)}
+		status.Serving = service.IsServing()
+		status.ReachesOnlyTarget = len(source.GetView().GetFresh()) == 0 && len(target.GetView().GetFresh()) > 0
+		status.Site, status.LibraryHosts = tracker.state.Load(), service.ListLibraryHosts()
+		if site.Source.Version != codec.V1 {
+			// These nodes are in no plan, so nothing else shows that the gateway is in use.
+			status.LibraryHosts = append(status.LibraryHosts, service.counts.listHosts(forwarderName)...)
+		}
+		etcdClients.FillStatus(status)
+		return status
+	}
 	var libraryProxy muxserver.Proxy
 	if config.IsDedicated {
 		relay := proxy.Start(proxy.Config{Topology: tracker.Update(), Dial: config.Dial, Logger: config.Logger})
@@ -118,6 +132,9 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		serveContext, stopDrain = extendUntilDrained(ctx, serveContext, relay)
 		defer stopDrain()
 		libraryProxy, tracker.setTopology = relay, relay.SetTopology
+		if config.OnServing != nil {
+			config.OnServing(getStatus, relay.GetStatus)
+		}
 	}
 	tasks.Go(func() { queue.Run(serveContext) })
 	tasks.Go(func() { wakeup.RunEvery(serveContext, siteStateInterval, tracker.updateState) })
@@ -130,18 +147,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		Proxy:        libraryProxy,
 		EtcdClients:  etcdClients,
 		Logger:       config.Logger,
-		Status: func(*replication.StatusRequest) *replication.Status {
-			status := &replication.Status{Node: config.Own.Name, Groups: service.listGroupLoads(queue)}
-			status.Serving = service.IsServing()
-			status.ReachesOnlyTarget = len(source.GetView().GetFresh()) == 0 && len(target.GetView().GetFresh()) > 0
-			status.Site, status.LibraryHosts = tracker.state.Load(), service.ListLibraryHosts()
-			if site.Source.Version != codec.V1 {
-				// These nodes are in no plan, so nothing else shows that the gateway is in use.
-				status.LibraryHosts = append(status.LibraryHosts, service.counts.listHosts(forwarderName)...)
-			}
-			etcdClients.FillStatus(status)
-			return status
-		},
+		Status:       func(*replication.StatusRequest) *replication.Status { return getStatus() },
 	})
 }
 

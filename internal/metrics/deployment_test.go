@@ -56,7 +56,7 @@ func waitForText(t *testing.T, address, path string, fragments ...string) (text 
 func TestProcessesExportWhatTheRulesAndTheManualName(t *testing.T) {
 	testsupport.SkipIfShort(t)
 	directory := t.TempDir()
-	config := testbed.Config{Binary: os.Args[0], Directory: directory, SiteCount: 1, Groups: []string{"billing"}}
+	config := testbed.Config{Binary: os.Args[0], Directory: directory, SiteCount: 1, GatewayCount: 1, Groups: []string{"billing"}}
 	bed, err := testbed.Start(config, func(err error) { t.Errorf("a process failed: %v", err) })
 	testsupport.RequireNoError(t, err)
 	defer bed.Close()
@@ -74,7 +74,8 @@ func TestProcessesExportWhatTheRulesAndTheManualName(t *testing.T) {
 
 	// The gateways' own connections give a node sessions.
 	exported := waitForText(t, addresses["site-1-source-1"], metrics.MetricsPath, `cutover_node_is_primary{cluster="source"} 1`, `link="following"`, "cutover_node_sessions") +
-		waitForText(t, addresses["site-1-bridge-1"], metrics.MetricsPath, `cutover_bridge_reachable_nodes{cluster="target",site="site-1"} 5`)
+		waitForText(t, addresses["site-1-bridge-1"], metrics.MetricsPath, `cutover_bridge_reachable_nodes{cluster="target",site="site-1"} 5`) +
+		waitForText(t, addresses["site-1-gateway-1"], metrics.MetricsPath, `cutover_gateway_library_clients{site="site-1"} 0`)
 	for _, replica := range bed.Select(0, testbed.RoleOrchestrator) {
 		exported += waitForText(t, addresses[replica.Name], metrics.MetricsPath,
 			`cutover_site_is_verified{site="site-1"} 1`, `cutover_site_writes_blocked{site="site-1"} 0`, `cutover_site_rollback_available{site="site-1"} 1`)
@@ -103,6 +104,7 @@ func TestProcessesExportWhatTheRulesAndTheManualName(t *testing.T) {
 	waitForText(t, addresses["site-1-source-1"], metrics.ReadyPath, "not ready: its Raft group has no leader")
 	waitForText(t, addresses["site-1-source-1"], metrics.LivePath, "live")
 	waitForText(t, addresses["site-1-bridge-1"], metrics.ReadyPath, "not ready: no leader of cluster source")
+	waitForText(t, addresses["site-1-gateway-1"], metrics.ReadyPath, "not ready: it reaches no serving node")
 	waitForText(t, addresses["orchestrator-1"], metrics.MetricsPath, "cutover_ready 0", `cutover_site_writes_blocked{site="site-1"} 1`,
 		`cutover_site_rollback_available{site="site-1"} 0`, `cutover_site_ready_nodes{cluster="source",site="site-1"} 2`)
 	waitForText(t, bed.Plan.Orchestrators[0], "/", "knows no orchestrator leader", "<strong>blocked</strong>")
