@@ -118,8 +118,8 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	c.stepTimer = time.AfterFunc(time.Hour, c.handleStepTimer)
 	c.stepRouter(time.Now())
 	for err == nil && c.startErr == nil && c.router.GetActive() == nil {
-		if len(config.Gateways) == 0 && len(c.incompatible) == config.countEndpoints() {
-			err = c.sessionErr
+		if len(c.incompatible) == config.countEndpoints() {
+			err = cmp.Or(c.sessionErr, c.gatewayErr)
 		} else if c.changed.wait(ctx, &c.mutex) != nil {
 			err = fmt.Errorf("no endpoint is serving: %w", c.explainWait(ctx.Err()))
 			if c.countForeignClusters() > 0 || errors.Is(c.gatewayErr, ErrKeyspaceMismatch) {
@@ -138,6 +138,13 @@ func New(ctx context.Context, config Config) (*Client, error) {
 		return nil, err
 	}
 	return c, nil
+}
+
+func (c *Client) recordIncompatible(address string) {
+	if c.incompatible == nil {
+		c.incompatible = map[string]struct{}{}
+	}
+	c.incompatible[address] = struct{}{}
 }
 
 // Close ends the client's connections, requests, watches and lease renewals.

@@ -108,8 +108,9 @@ func (c *Config) newRouter() *route.Router {
 	return router
 }
 
-// countEndpoints counts the addresses of Clusters.
-func (c *Config) countEndpoints() (endpointCount int) {
+// countEndpoints counts the addresses of Gateways and Clusters.
+func (c *Config) countEndpoints() int {
+	endpointCount := len(c.Gateways)
 	for _, cluster := range c.Clusters {
 		endpointCount += len(cluster.Endpoints)
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -95,6 +96,9 @@ func (c *Client) failGateway(g *gatewayConnection, err error) {
 		return
 	}
 	c.gatewayErr = fmt.Errorf("gateway %s: %w", g.address, err)
+	if errors.Is(err, kv.ErrIncompatible) && slices.Contains(c.config.Gateways, g.address) {
+		c.recordIncompatible(g.address)
+	}
 	for _, s := range slices.Clone(c.sessions) {
 		if s.gateway == g {
 			c.removeSession(s)

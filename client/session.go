@@ -282,10 +282,7 @@ func (c *Client) failSession(s *session, err error) {
 	}
 	c.sessionErr = fmt.Errorf("endpoint %s: %w", s.target.Address, err)
 	if errors.Is(err, kv.ErrIncompatible) && s.gateway == nil && s.cluster < len(c.config.Clusters) {
-		if c.incompatible == nil {
-			c.incompatible = map[string]struct{}{}
-		}
-		c.incompatible[s.target.Address] = struct{}{}
+		c.recordIncompatible(s.target.Address)
 	}
 	now := time.Now()
 	c.removeSession(s)

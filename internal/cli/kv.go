@@ -28,6 +28,7 @@ type kvFlags struct {
 	group     string
 	keyspace  uint64
 	timeout   time.Duration
+	direct    bool
 	json      bool
 }
 
@@ -37,7 +38,7 @@ func newKVCommand() *cobra.Command {
 		Use:   "kv",
 		Short: "Read, write, watch and lock keys",
 		Long: "Read, write, watch and lock keys through the client library.\n\n" +
-			"By default a command uses both clusters of a site of the plan and follows a migration.\n" +
+			"By default a command uses the gateways or both clusters of a site of the plan, and follows a migration.\n" +
 			"With --endpoints it uses one cluster.",
 		Example: "  cutover kv put /config/color blue --plan plan.yaml\n" +
 			"  cutover kv get /config/ --prefix --endpoints 127.0.0.1:2379 --protocol v1",
@@ -51,6 +52,7 @@ func newKVCommand() *cobra.Command {
 	set.StringVar(&flags.protocol, "protocol", "", "protocol of --endpoints: v1 or v2")
 	set.StringVar(&flags.group, "group", "", "client group to route with (default: the site's first group)")
 	set.Uint64Var(&flags.keyspace, "keyspace", 0, "use no cluster whose keyspace has another `ID` (default: the site's keyspace in the plan)")
+	set.BoolVar(&flags.direct, "direct", false, "connect to the nodes even if the site has gateways")
 	set.DurationVar(&flags.timeout, "timeout", 10*time.Second, "timeout for connecting and for each request")
 	set.BoolVar(&flags.json, "json", false, "print one JSON object a line")
 	addIdentityFlag(set)
@@ -59,7 +61,7 @@ func newKVCommand() *cobra.Command {
 }
 
 func (f *kvFlags) buildConfig(command *cobra.Command) (client.Config, error) {
-	config := client.Config{Group: f.group, Keyspace: kv.KeyspaceID(f.keyspace)}
+	config := client.Config{Group: f.group, Keyspace: kv.KeyspaceID(f.keyspace), Direct: f.direct}
 	switch {
 	case f.timeout <= 0:
 		return config, fmt.Errorf("--timeout is %v; it must be positive", f.timeout)
@@ -71,6 +73,7 @@ func (f *kvFlags) buildConfig(command *cobra.Command) (client.Config, error) {
 		return config, errors.New("--site and --endpoints exclude each other")
 	case len(f.endpoints) > 0:
 		config.Clusters = []client.Cluster{{Protocol: f.protocol, Endpoints: f.endpoints}}
+		config.DisableDiscovery = true
 		return addCredentials(config, getIdentityDirectory(command, "", security.Identity{}))
 	}
 	loaded, err := plan.Load(f.planPath)
@@ -83,6 +86,9 @@ func (f *kvFlags) buildConfig(command *cobra.Command) (client.Config, error) {
 	}
 	for _, cluster := range []plan.Cluster{site.Source, site.Target} {
 		config.Clusters = append(config.Clusters, client.Cluster{Protocol: cluster.Version.String(), Endpoints: cluster.Endpoints, Name: cluster.Name})
+	}
+	if !f.direct {
+		config.Gateways = site.ListDedicatedGateways()
 	}
 	config.Keyspace = cmp.Or(config.Keyspace, site.Keyspace)
 	if config.Group == "" && len(site.Groups) > 0 {

@@ -188,7 +188,8 @@ func (s *session) poll() (*kv.Update, error) {
 		s.watchCount = s.stream.GetWatchCount()
 		s.mutex.Unlock()
 	}
-	if noticeChanged {
+	// A client paces its reaction to a topology by SessionCount.
+	if noticeChanged || update.Topology != nil {
 		update.Notice = new(notice)
 		update.Notice.SessionCount = s.node.sessions.count.Load()
 	}

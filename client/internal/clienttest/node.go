@@ -203,6 +203,9 @@ func (s *session) pollUpdate() (*kv.Update, time.Duration) {
 		notice.Assignment, notice.Serving, notice.Linked = site.assignment, !faults.NotServing, site.linked
 		notice.Keyspace, notice.ClusterEpoch = Keyspace, 2
 	}
+	if site.topology.Version != 0 {
+		notice.SessionCount = 1 // Without one, a client spreads its reaction over 16 s.
+	}
 	if faults.Foreign {
 		notice.Keyspace = ForeignKeyspace
 	}
@@ -213,12 +216,14 @@ func (s *session) pollUpdate() (*kv.Update, time.Duration) {
 	if s.notice == nil || *s.notice != notice {
 		s.notice, update.Notice = &notice, &notice
 	}
+	update.Topology = s.hello.Topology.Advance(&site.topology)
 	interval := s.hello.GetIdleInterval()
 	if s.report.Active {
 		interval = kv.ActiveHeartbeatInterval
 	}
 	delay := time.Until(s.sentAt.Add(interval))
-	if delay > 0 && !s.updateRequested && update.Notice == nil && len(update.Watches)+len(update.CaughtUp)+len(update.Ended) == 0 {
+	if delay > 0 && !s.updateRequested && update.Notice == nil && update.Topology == nil &&
+		len(update.Watches)+len(update.CaughtUp)+len(update.Ended) == 0 {
 		return nil, delay
 	}
 	s.updateRequested, s.sentAt = false, time.Now()

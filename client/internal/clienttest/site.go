@@ -38,6 +38,7 @@ type Site struct {
 	mutex       sync.Mutex
 	assignment  kv.Assignment
 	linked      bool
+	topology    kv.Topology
 	interceptor Interceptor
 }
 

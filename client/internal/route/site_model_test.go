@@ -67,7 +67,7 @@ type modelSession struct {
 // siteModel runs one Router against clusters and gateways that have addresses, in ticks of tickInterval.
 // The client always has one request in progress, unless isIdle.
 type siteModel struct {
-	t           *testing.T
+	t           testing.TB
 	seed        uint64
 	router      *Router
 	now, stepAt time.Time
@@ -116,7 +116,7 @@ func (c *modelCluster) describe(prefix string) kv.ClusterTopology {
 }
 
 // newSiteModel returns a standalone cluster "a" with gateways "g:0" and so on. The caller must call startClient.
-func newSiteModel(t *testing.T, seed uint64, gatewayCount int) *siteModel {
+func newSiteModel(t testing.TB, seed uint64, gatewayCount int) *siteModel {
 	m := &siteModel{
 		t: t, seed: seed, now: time.Unix(1000, 0), gateways: map[string]*modelGateway{}, topology: &kv.Topology{},
 		clusters: []*modelCluster{newModelCluster("a", "v1")},
