@@ -4,8 +4,9 @@ stock_etcd: true
 gateway_count: 3
 compaction_interval_s: 10
 keyspaces:
-  state: {key_count: 100000, prefix_count: 500, value_bytes: {128: 60, 512: 30, 2048: 9.9, 65536: 0.1}, zipf_exponent: 0.9}
-  config: {key_count: 2000, prefix_count: 20, value_bytes: {256: 90, 4096: 10}, zipf_exponent: 1.1}
+  state: {key_count: 100000, prefix_count: 500, value_bytes: {128: 60, 512: 30, 2048: 9.9, 65536: 0.1}, zipf_exponent: 0.6}
+  counters: {key_count: 1000, prefix_count: 10, value_bytes: {64: 1}, zipf_exponent: 1.1}
+  config: {key_count: 2000, prefix_count: 20, value_bytes: {256: 90, 4096: 10}, zipf_exponent: 0.9}
   services: {key_count: 0, prefix_count: 100, value_bytes: {256: 1}, zipf_exponent: 0.5}
   leader_locks: {key_count: 100}
   mutex_locks: {key_count: 20, zipf_exponent: 1.0}
@@ -17,15 +18,18 @@ groups:
       - {type: get, keyspace: state, rate_per_s: 400}
       - {type: get, keyspace: config, rate_per_s: 100}
       - {type: range, keyspace: services, rate_per_s: 10, batch_size: 100}
-      - {type: put, keyspace: state, rate_per_s: 365}
+      - {type: put, keyspace: state, rate_per_s: 269}
+      - {type: put, keyspace: counters, rate_per_s: 100}
       - {type: put, keyspace: state, rate_per_s: 5, batch_size: 4}
-      - {type: cas, keyspace: state, rate_per_s: 75}
+      - {type: cas, keyspace: state, rate_per_s: 50}
+      - {type: cas, keyspace: counters, rate_per_s: 25}
       - {type: delete, keyspace: state, rate_per_s: 15}
-      - {type: put, keyspace: config, rate_per_s: 5}
+      - {type: put, keyspace: config, rate_per_s: 1}
       - {type: lock, keyspace: leader_locks, rate_per_s: 10, duration_s: 3600}
       - {type: lock, keyspace: mutex_locks, rate_per_s: 20, duration_s: 0.1}
     watches:
       - {keyspace: state, scope: key, watch_count: 1200}
+      - {keyspace: counters, scope: keyspace, watch_count: 2}
       - {keyspace: config, scope: key, watch_count: 400}
       - {keyspace: services, scope: prefix, watch_count: 400}
     leases:

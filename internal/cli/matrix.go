@@ -10,6 +10,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/harness/bench"
 	"github.com/zorvanne/cutover/internal/harness/matrix"
+	"github.com/zorvanne/cutover/internal/harness/testbed"
 )
 
 func newMatrixCommand() *cobra.Command {
@@ -17,7 +18,8 @@ func newMatrixCommand() *cobra.Command {
 	var scenarioDirectory, pattern string
 	var seed uint64
 	var shard, shardCount int
-	var listOnly bool
+	var listOnly, usesEtcd bool
+	var programs testbed.EtcdPrograms
 	command := &cobra.Command{
 		Use:   "matrix",
 		Short: "Run every fault scenario, and each fault on each role in each phase",
@@ -29,7 +31,16 @@ func newMatrixCommand() *cobra.Command {
 			if options.Parallelism < 1 {
 				return fmt.Errorf("--parallel must be at least 1, got %d", options.Parallelism)
 			}
-			cases, err := matrix.ListCases(scenarioDirectory, options.Scale, seed)
+			if err := checkEtcdProgramFlags(command, usesEtcd, "--etcd"); err != nil {
+				return err
+			}
+			listCases := matrix.ListCases
+			if usesEtcd {
+				listCases, options.BenchArguments = matrix.ListEtcdCases, []string{
+					"--" + sourceEtcdFlag, programs.Source, "--" + targetEtcdFlag, programs.Target, "--" + etcdutlFlag, programs.Etcdutl,
+				}
+			}
+			cases, err := listCases(scenarioDirectory, options.Scale, seed)
 			if err != nil {
 				return err
 			}
@@ -71,6 +82,8 @@ func newMatrixCommand() *cobra.Command {
 	flags.IntVar(&options.Parallelism, "parallel", 1, "number of concurrent cases")
 	flags.StringVar(&options.Directory, "dir", "", "keep each case's scenario, report and logs in this empty directory (default: a new temporary one)")
 	flags.BoolVar(&listOnly, "list", false, "list the cases and their faults instead of running them")
+	flags.BoolVar(&usesEtcd, "etcd", false, "run the cases between unmodified etcd clusters instead")
+	addEtcdProgramFlags(command, &programs)
 	return command
 }
 

@@ -201,16 +201,6 @@ func (r *run) runLoad(ctx context.Context) error {
 	return err
 }
 
-// checkGatewayUse fails the run if clients bypassed their gateways. They may while an event has failed all of those.
-func (r *run) checkGatewayUse(ctx context.Context) (err error) {
-	r.report.GatewayBypass, err = r.generators.controllers.CountBypass(ctx)
-	if bypass := r.report.GatewayBypass; bypass.ClientCount > 0 || bypass.DialCount > 0 && !r.scenario.CanFailAllGateways() {
-		r.addViolation(ruleGatewayBypass, "clients that should use gateways dialed other addresses %d times, and %d ended on a direct session",
-			bypass.DialCount, bypass.ClientCount)
-	}
-	return err
-}
-
 // finishHistory drains the watches, scans the clusters and completes the history files.
 func (r *run) finishHistory(ctx context.Context) error {
 	r.progress.beginPhase("draining watches and scanning the clusters")

@@ -12,7 +12,6 @@ import (
 
 	"github.com/zorvanne/cutover/internal/harness/history"
 	"github.com/zorvanne/cutover/internal/harness/testbed"
-	"github.com/zorvanne/cutover/internal/harness/workload"
 	"github.com/zorvanne/cutover/internal/orchestrator/dashboard"
 )
 
@@ -47,7 +46,7 @@ type Report struct {
 	ComparedRevisionCount int64 `json:"compared_revision_count,omitempty"`
 	// ShedRequestCount counts, by routed group, the copies of requests that a node or a gateway shed.
 	ShedRequestCount  map[string]int64            `json:"shed_request_count"`
-	GatewayBypass     workload.GatewayBypass      `json:"gateway_bypass"`
+	GatewayBypass     GatewayBypass               `json:"gateway_bypass"`
 	GeneratorLateness Lateness                    `json:"generator_lateness"`
 	Roles             map[testbed.Role]*RoleUsage `json:"roles"`
 	// MirrorLags, by direction, and Nodes are empty for an existing topology.

@@ -2,6 +2,7 @@ package matrix
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -15,6 +16,8 @@ import (
 const (
 	// loadFile supplies the keyspaces and groups of the generated cases.
 	loadFile = "zorvanne-site.yaml"
+	// etcdLoadFile replaces it between unmodified etcd clusters.
+	etcdLoadFile = "stock-etcd.yaml"
 
 	// faultSeconds is twice maxWaitMS, so a request that waits for the faulty process fails the run.
 	faultSeconds = 4
@@ -79,6 +82,21 @@ func ListCases(scenarioDirectory string, scale float64, seed uint64) ([]Case, er
 	return slices.Concat(cases, direct, behindGateways), err
 }
 
+// ListEtcdCases is ListCases for migrations between unmodified etcd clusters.
+func ListEtcdCases(scenarioDirectory string, scale float64, seed uint64) ([]Case, error) {
+	load, err := os.ReadFile(filepath.Join(scenarioDirectory, etcdLoadFile))
+	if err != nil {
+		return nil, err
+	}
+	committed := Case{Name: "stock-etcd-faults", Seed: seed}
+	if committed.Scenario, err = os.ReadFile(filepath.Join(scenarioDirectory, committed.Name+".yaml")); err != nil {
+		return nil, err
+	}
+	template := caseBuilder{scale: scale, gatewayCount: gatewayCount, isStockEtcd: true}
+	cases, err := generateCases("etcd", template, load, listEtcdFaults, rand.New(rand.NewPCG(seed, 0)))
+	return append([]Case{committed}, cases...), err
+}
+
 // generateCases returns cases that together hold every fault of listPhaseFaults. Each starts from a copy of template.
 func generateCases(namePrefix string, template caseBuilder, load []byte, listPhaseFaults func(Phase) []Fault,
 	random *rand.Rand,
@@ -94,7 +112,7 @@ func generateCases(namePrefix string, template caseBuilder, load []byte, listPha
 		builder.addMigration(func(phase Phase) Fault { return faultsByPhase[phase][index%len(faultsByPhase[phase])] })
 		content, err := builder.encodeScenario(load)
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", loadFile, err)
+			return nil, fmt.Errorf("the load of the %s cases: %w", namePrefix, err)
 		}
 		name := fmt.Sprintf("%s-%03d", namePrefix, index+1)
 		cases = append(cases, Case{Name: name, Seed: random.Uint64(), Scenario: content, Faults: builder.faults})
@@ -120,6 +138,7 @@ type fields = map[string]any
 type caseBuilder struct {
 	scale        float64
 	gatewayCount int
+	isStockEtcd  bool
 	steps        []fields
 	faults       []ScheduledFault
 }
@@ -129,12 +148,22 @@ func (b *caseBuilder) addMigration(selectFault func(Phase) Fault) {
 	// The last argument is about how many seconds the step takes, which bounds a random fault's offset.
 	b.addWait(2)
 	b.addFaultyStep(newStep(scenario.StepSeed, 180), selectFault(PhaseSeed), 20*b.scale)
-	b.addFaultyStep(newStep(scenario.StepCutover, 60), selectFault(PhaseMove), 10*b.scale)
+	move := newStep(scenario.StepCutover, 60)
+	if b.isStockEtcd {
+		// No group moves, so this phase only has the standby following.
+		move = fields{"action": scenario.StepWait, "duration_s": 1}
+	}
+	b.addFaultyStep(maps.Clone(move), selectFault(PhaseMove), 10*b.scale)
 	b.addFaultyStep(newStep(scenario.StepPromote, 30), selectFault(PhasePromote), 0.1)
 	b.addFaultyStep(fields{"action": scenario.StepWait, "duration_s": 1}, selectFault(PhaseSync), 1)
 	b.addFaultyStep(newStep(scenario.StepRollback, 60), selectFault(PhaseRollback), 10*b.scale)
-	b.steps = append(b.steps, newStep(scenario.StepSeed, 180), newStep(scenario.StepCutover, 60), newStep(scenario.StepPromote, 30))
-	b.addFaultyStep(newStep(scenario.StepRetire, 30), selectFault(PhaseRetire), 0.05)
+	b.steps = append(b.steps, newStep(scenario.StepSeed, 180), move, newStep(scenario.StepPromote, 30))
+	retire := newStep(scenario.StepRetire, 30)
+	if b.isStockEtcd {
+		// It waits for the longest TTL.
+		retire = newStep(scenario.StepRetire, 90)
+	}
+	b.addFaultyStep(retire, selectFault(PhaseRetire), 0.05)
 }
 
 func newStep(action scenario.StepAction, timeoutSeconds int) fields {
@@ -165,6 +194,7 @@ func (b *caseBuilder) addFaultyStep(step fields, fault Fault, maxOffsetSeconds f
 // encodeScenario returns a scenario file with the steps, and the keyspaces and groups of the scenario file load.
 func (b *caseBuilder) encodeScenario(load []byte) ([]byte, error) {
 	var file struct {
+		IsStockEtcd        bool      `yaml:"stock_etcd,omitempty"`
 		GatewayCount       int       `yaml:"gateway_count,omitempty"`
 		CompactionInterval int       `yaml:"compaction_interval_s"`
 		Keyspaces          yaml.Node `yaml:"keyspaces"`
@@ -179,6 +209,10 @@ func (b *caseBuilder) encodeScenario(load []byte) ([]byte, error) {
 	file.Limits = fields{
 		"max_write_latency_ms": maxWaitMS, "max_read_latency_ms": maxWaitMS, "max_staleness_ms": maxWaitMS, "max_fault_latency_ms": maxWaitMS,
 		"max_lease_expiry_delay_ms": maxExpiryDelayMS, "max_compacted_watch_count": 0,
+	}
+	if b.isStockEtcd {
+		// A stock client does not repeat a write whose server has failed, so the fault windows have no limit.
+		file.Limits = fields{"max_compacted_watch_count": 0}
 	}
 	return yaml.Marshal(&file)
 }

@@ -59,3 +59,21 @@ func TestCasesAreValidAndCoverEveryFaultOnEveryRoleInEveryPhase(t *testing.T) {
 		t.Error("one seed gave two different lists of cases")
 	}
 }
+
+func TestEtcdCasesAreValidAndFailEachRoleInEachPhase(t *testing.T) {
+	cases, err := matrix.ListEtcdCases(scenarioDirectory, 0.25, 7)
+	testsupport.RequireNoError(t, err)
+	covered := map[matrix.Fault]bool{}
+	for _, c := range cases {
+		if parsed, err := scenario.Parse(c.Scenario); err != nil || !parsed.IsStockEtcd {
+			t.Fatalf("case %s is invalid or lacks stock_etcd: %v", c.Name, err)
+		}
+		for _, fault := range c.Faults {
+			covered[fault.Fault] = true
+		}
+	}
+	const phaseCount, roleCount, actionCount = 6, 5, 3
+	if expected := phaseCount * (roleCount*actionCount + 1); len(covered) != expected {
+		t.Errorf("the cases have %d distinct faults, expected %d", len(covered), expected)
+	}
+}

@@ -134,6 +134,16 @@ func listGatewayFaults(phase Phase) []Fault {
 	return faults
 }
 
+// listEtcdFaults returns the cells of one phase between unmodified etcd clusters, which have no fault points.
+func listEtcdFaults(phase Phase) (faults []Fault) {
+	for _, role := range []string{oldLeader, newLeader, mirror, orchestratorLeader, scenario.TargetOneGateway} {
+		for _, action := range actions {
+			faults = append(faults, Fault{Phase: phase, Action: action, Target: role})
+		}
+	}
+	return append(faults, Fault{Phase: phase, Action: scenario.EventPartition, Target: scenario.TargetGatewayLink})
+}
+
 // listFaults returns every cell of one phase.
 func listFaults(phase Phase) []Fault {
 	var faults []Fault

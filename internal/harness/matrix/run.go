@@ -38,6 +38,8 @@ type Options struct {
 	Directory   string
 	Scale       float64
 	Parallelism int
+	// BenchArguments are appended to the arguments of each case.
+	BenchArguments []string
 	// Progress receives one line for each finished case.
 	Progress io.Writer
 }
@@ -105,6 +107,7 @@ func runCase(ctx context.Context, c Case, options Options) (Result, error) {
 		"--seed", strconv.FormatUint(c.Seed, 10), "--dir", getPath(runDirectory), "--report", getPath(reportFile),
 		"--cores", strconv.Itoa(max(runtime.GOMAXPROCS(0)/options.Parallelism, minCoreCount)),
 	)
+	command.Args = append(command.Args, options.BenchArguments...)
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 	output, err := os.Create(getPath(outputFile))
 	if err != nil {

@@ -29,11 +29,3 @@ func (s *Scenario) checkGatewayCount() error {
 	}
 	return nil
 }
-
-// CanFailAllGateways reports whether one event makes every dedicated gateway of a site unusable.
-func (s *Scenario) CanFailAllGateways() bool {
-	return s.HasEvent(func(event Event) bool {
-		return event.Target == TargetAllGateways || event.Target == TargetAllProcesses ||
-			s.GatewayCount == 1 && slices.Contains(gatewayTargets, event.Target)
-	})
-}

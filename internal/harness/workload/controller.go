@@ -168,9 +168,11 @@ func (controllers Controllers) CountMisplaced(ctx context.Context, groups []stri
 // CountBypass adds up the generators' counts.
 func (controllers Controllers) CountBypass(ctx context.Context) (GatewayBypass, error) {
 	replies, err := controllers.broadcast(ctx, command{Verb: verbCountBypass})
-	var total GatewayBypass
+	total := GatewayBypass{DialCounts: map[int64]int64{}}
 	for _, answer := range replies {
-		total.DialCount += answer.Bypass.DialCount
+		for second, count := range answer.Bypass.DialCounts {
+			total.DialCounts[second] += count
+		}
 		total.ClientCount += answer.Bypass.ClientCount
 	}
 	return total, err

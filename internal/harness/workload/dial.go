@@ -2,12 +2,15 @@ package workload
 
 import (
 	"context"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
+	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -49,12 +52,34 @@ func (r *siteRecorder) listGateways(group string) []string {
 	return r.site.ListDedicatedGateways()
 }
 
-// newDialer returns the dialer of a client of group. It counts the dials that bypass the group's gateways.
+// dialCounter counts dials by Unix second. Its zero value is ready to use.
+type dialCounter struct {
+	mutex  sync.Mutex
+	counts map[int64]int64
+}
+
+func (c *dialCounter) addDial() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.counts == nil {
+		c.counts = map[int64]int64{}
+	}
+	c.counts[time.Now().Unix()]++
+}
+
+func (c *dialCounter) getCounts() map[int64]int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return maps.Clone(c.counts)
+}
+
+// newDialer returns the dialer of a client of group. It counts the dials that bypass the group's gateways,
+// unless an event on the client keeps it from reaching them.
 func (a *actor) newDialer(group string) network.DialFunc {
 	dial, gateways := a.faults.gate.WrapDialer(newHostDialer(getSubnetIndex(a.load, group))), a.listGateways(group)
 	return func(ctx context.Context, address string) (net.Conn, error) {
-		if len(gateways) > 0 && !slices.Contains(gateways, address) {
-			a.bypassingDialCount.Add(1)
+		if len(gateways) > 0 && !slices.Contains(gateways, address) && !a.faults.isExcused(time.Now()) {
+			a.bypassingDials.addDial()
 		}
 		return dial(ctx, address)
 	}

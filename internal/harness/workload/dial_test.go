@@ -52,7 +52,9 @@ func TestDialsPastTheGatewaysAreCounted(t *testing.T) {
 		testsupport.RequireNoError(t, err)
 		group := kv.FindEtcdGroup(a.site.EtcdGroups, "", netip.MustParseAddrPort(connection.LocalAddr().String()).Addr())
 		connection.Close()
-		if count := a.bypassingDialCount.Swap(0); count != test.expectedCount || group != test.expectedEtcdGroup {
+		count := int64(len(a.bypassingDials.getCounts()))
+		clear(a.bypassingDials.counts)
+		if count != test.expectedCount || group != test.expectedEtcdGroup {
 			t.Errorf("%+v: got count %d and group %q", test, count, group)
 		}
 	}

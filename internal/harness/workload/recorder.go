@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"github.com/zorvanne/cutover/client"
 	"github.com/zorvanne/cutover/internal/harness/history"
@@ -37,8 +36,8 @@ type siteRecorder struct {
 	keyspaces []*keyspace
 	counters  counters
 	overload  overloadState
-	// bypassingDialCount counts the dials of other addresses by clients that should use only gateways.
-	bypassingDialCount atomic.Int64
+	// bypassingDials counts the dials of other addresses by clients that should use only gateways.
+	bypassingDials dialCounter
 }
 
 func newSiteRecorder(load *scenario.Scenario, site plan.Site, siteIndex int, writer *history.Writer, credentials *client.Credentials) *siteRecorder {

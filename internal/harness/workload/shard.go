@@ -198,10 +198,10 @@ func (s *Shard) countMisplaced(groups []string, clusterIndex int) int {
 
 // GatewayBypass counts the cases in which clients that should use only gateways did not.
 type GatewayBypass struct {
-	// DialCount counts their dials of other addresses.
-	DialCount int64 `json:"dial_count"`
+	// DialCounts counts their dials of other addresses, by Unix second.
+	DialCounts map[int64]int64
 	// ClientCount counts those whose session was direct at the end of the load.
-	ClientCount int64 `json:"client_count"`
+	ClientCount int64
 }
 
 func (s *Shard) countBypass() GatewayBypass {
@@ -209,7 +209,7 @@ func (s *Shard) countBypass() GatewayBypass {
 		return len(s.listGateways(name)) == 0
 	})
 	count := s.countClients(groups, func(status client.Status) bool { return status.Address != "" && status.Gateway == "" })
-	return GatewayBypass{DialCount: s.bypassingDialCount.Load(), ClientCount: int64(count)}
+	return GatewayBypass{DialCounts: s.bypassingDials.getCounts(), ClientCount: int64(count)}
 }
 
 // countClients counts the reachable library clients of groups whose status matches.
