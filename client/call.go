@@ -49,8 +49,6 @@ type call struct {
 	// window indexes Client.windows, except in a renewal. stall is the last one in which the call got a turn, or nil.
 	window int
 	stall  *renewalStall
-	// timeUntilLapse is the argument of route.Router.HandleRenewal. It is 0 unless the call renews a lease whose period is below the call's timeout.
-	timeUntilLapse time.Duration
 	// isUnresolved is true once an attempt may have taken effect without a reply.
 	isUnresolved bool
 	lastErr      error
@@ -68,11 +66,11 @@ func (c *Client) Do(ctx context.Context, request *kv.Request) (*kv.Response, err
 	if request.Renew != nil {
 		return c.executeCallerRenewal(ctx, request)
 	}
-	return c.executeCall(ctx, request, 0)
+	return c.executeCall(ctx, request)
 }
 
-func (c *Client) executeCall(ctx context.Context, request *kv.Request, timeUntilLapse time.Duration) (*kv.Response, error) {
-	k := &call{client: c, request: *request, isWrite: request.IsWrite(), timeUntilLapse: timeUntilLapse}
+func (c *Client) executeCall(ctx context.Context, request *kv.Request) (*kv.Response, error) {
+	k := &call{client: c, request: *request, isWrite: request.IsWrite()}
 	k.request.Group, k.request.ID, k.request.OldestPending, k.request.Timeout = c.config.Group, kv.RequestID{}, 0, 0
 	return k.execute(ctx)
 }
@@ -209,23 +207,12 @@ func (k *call) sendAttempt(ctx context.Context, s *session, now time.Time) (_ *k
 		k.request.Timeout = max(deadline.Sub(now), 1)
 	}
 	rerouted := k.getRerouted(s)
-	if k.timeUntilLapse > 0 {
-		c.router.HandleRenewal(s.id, now, k.timeUntilLapse)
-		if s.attemptCount > 0 {
-			// checkTimer belongs to an earlier attempt.
-			defer time.AfterFunc(route.RequestCheckDelay, c.handleStepTimer).Stop()
-		}
-	}
 	if s.attemptCount++; s.attemptCount == 1 {
 		s.checkTimer.Reset(route.RequestCheckDelay)
 	}
 	c.mutex.Unlock()
 	response, err := s.connection.DoUntil(ctx, rerouted, &k.request)
 	endedAt := time.Now()
-	needsPing := err != nil && k.request.Renew != nil && hasRenewalTimedOut(ctx)
-	if needsPing {
-		s.connection.SendPing()
-	}
 	c.mutex.Lock()
 	if s.attemptCount--; s.attemptCount == 0 {
 		s.checkTimer.Stop()
@@ -234,9 +221,8 @@ func (k *call) sendAttempt(ctx context.Context, s *session, now time.Time) (_ *k
 	if err == nil {
 		c.router.HandleReply(endedAt, s.id, now)
 		c.floor = max(c.floor, response.Revision)
-	} else if needsPing {
+	} else if k.request.Renew != nil && hasRenewalTimedOut(ctx) {
 		c.router.HandleRenewalTimeout(s.id, now)
-		c.router.HandlePing(endedAt, s.id)
 		c.stepRouter(time.Now())
 	}
 	return response, err != nil && (ctx.Err() != nil || k.getRerouted(s) != rerouted), err

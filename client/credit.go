@@ -37,7 +37,7 @@ func selectWindow(request *kv.Request, isWrite bool) int {
 
 // acquireCredit releases the mutex while it waits. Close ends the active calls, which admits the waiting ones.
 func (c *Client) acquireCredit(ctx context.Context, w *creditWindow) error {
-	if w.activeCount == 0 || w.waiters.GetCount() == 0 && w.activeCount < c.router.GetCredit(time.Now()) {
+	if w.activeCount == 0 || w.waiters.GetCount() == 0 && w.activeCount < c.getCredit(time.Now(), w) {
 		w.activeCount++
 		return nil
 	}
@@ -59,6 +59,10 @@ func (c *Client) acquireCredit(ctx context.Context, w *creditWindow) error {
 	}
 }
 
+func (c *Client) getCredit(now time.Time, w *creditWindow) int {
+	return c.router.GetCredit(now, w == &c.windows[writeWindow])
+}
+
 func (c *Client) releaseCredit(w *creditWindow) {
 	w.activeCount--
 	c.admitWaiters(w)
@@ -69,7 +73,7 @@ func (c *Client) admitWaiters(w *creditWindow) {
 		return
 	}
 	now := time.Now()
-	for credit := c.router.GetCredit(now); w.waiters.GetCount() > 0 && w.activeCount < credit; w.activeCount++ {
+	for credit := c.getCredit(now, w); w.waiters.GetCount() > 0 && w.activeCount < credit; w.activeCount++ {
 		close(w.waiters.TakeNext(now))
 	}
 }

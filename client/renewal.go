@@ -1,11 +1,9 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/base/bootclock"
@@ -113,15 +111,6 @@ func (c *Client) newRenewalRequest(due []*Lease, ids []kv.LeaseID) *kv.Request {
 	return request
 }
 
-// getTimeUntilLapse returns call.timeUntilLapse for a renewal of due.
-func getTimeUntilLapse(due []*Lease) time.Duration {
-	shortest := slices.MinFunc(due, func(a, b *Lease) int { return cmp.Compare(a.ttl, b.ttl) })
-	if shortest.getRenewalPeriod() >= minRenewalTimeout {
-		return 0
-	}
-	return shortest.getValidityDuration() - shortest.getRenewalPeriod()
-}
-
 // matchesGrant reports whether stored, from the reply to a renewal, is l. A missing lease has TTL 0.
 func (l *Lease) matchesGrant(stored kv.Lease) bool {
 	return stored.TTLSeconds != 0 && stored.GrantID == l.grantID
@@ -137,7 +126,7 @@ func (c *Client) executeCallerRenewal(ctx context.Context, request *kv.Request) 
 		}
 	}
 	c.mutex.Unlock()
-	response, err := c.executeCall(ctx, request, 0)
+	response, err := c.executeCall(ctx, request)
 	if err != nil || len(leasesByIndex) == 0 {
 		return response, err
 	}
@@ -152,7 +141,7 @@ func (c *Client) executeCallerRenewal(ctx context.Context, request *kv.Request) 
 }
 
 // hasRenewalTimedOut reports whether the deadline of a renewal's ctx has passed although this process has had time to
-// read the reply. Otherwise the renewal is only repeated: pings, dials and held requests would lengthen the run queue.
+// read the reply. Otherwise the renewal is only repeated: dials and held requests would lengthen the run queue.
 func hasRenewalTimedOut(ctx context.Context) bool {
 	return errors.Is(ctx.Err(), context.DeadlineExceeded) && socket.GetInputLag() < minRenewalTimeout/4
 }
@@ -175,7 +164,7 @@ func (c *Client) renewLeases() {
 		}
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), max(timeout, minRenewalTimeout))
-	response, err := c.executeCall(ctx, c.newRenewalRequest(due, ids), getTimeUntilLapse(due))
+	response, err := c.executeCall(ctx, c.newRenewalRequest(due, ids))
 	hasTimedOut := err != nil && hasRenewalTimedOut(ctx)
 	cancel()
 	if err == nil && len(response.Leases) != len(ids) {

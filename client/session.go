@@ -81,8 +81,9 @@ func (c *Client) stepRouter(now time.Time) {
 	if c.closed {
 		return
 	}
-	c.router.HandleInputLag(socket.GetInputLag())
-	c.reportArrivals(now)
+	inputLag := socket.GetInputLag()
+	c.router.HandleInputLag(inputLag)
+	c.reportArrivals(now, inputLag)
 	c.reportGatewayArrivals(now)
 	c.reportCaughtUp()
 	for {
@@ -107,12 +108,12 @@ func (c *Client) stepRouter(now time.Time) {
 	}
 }
 
-func (c *Client) reportArrivals(now time.Time) {
+func (c *Client) reportArrivals(now time.Time, inputLag time.Duration) {
 	for _, s := range c.sessions {
 		if s.connection != nil {
 			dataAt, replyFragmentAt, transferDuration := s.connection.GetArrivals()
-			// In a process that is short of CPU, timers fire on time while the readers are queued.
-			if s.attachments != nil && now.Sub(dataAt) >= route.SilenceTimeout && s.connection.HasUnreadData() {
+			// One reader can be later than inputLag, such as behind a dialer's own wrapper.
+			if s.attachments != nil && now.Sub(dataAt)-inputLag >= route.SilenceTimeout && s.connection.HasUnreadData() {
 				dataAt = now
 			}
 			c.router.HandleArrivals(s.id, dataAt, replyFragmentAt, transferDuration)
@@ -163,7 +164,6 @@ func (c *Client) executeAction(action route.Action) {
 		close(s.renewalsRerouted)
 		s.renewalsRerouted = make(chan struct{})
 	case route.Ping:
-		c.router.HandlePing(time.Now(), s.id)
 		s.connection.SendPing()
 	}
 }

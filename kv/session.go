@@ -206,4 +206,25 @@ type Flow struct {
 	Delay time.Duration `field:"3"`
 	// ShouldLeave asks the client to move to another node of the cluster, because this one is slower than most of them.
 	ShouldLeave bool `field:"4"`
+	// WriteCredit and ReadCredit replace Credit for their kind of request if they are higher.
+	WriteCredit int64 `field:"5"`
+	ReadCredit  int64 `field:"6"`
+}
+
+// GetCredit returns the number of writes, or of each kind of read, that the client may have in progress.
+func (f *Flow) GetCredit(isWrite bool) int64 {
+	if isWrite {
+		return max(f.Credit, f.WriteCredit)
+	}
+	return max(f.Credit, f.ReadCredit)
+}
+
+// SetCredits gives the lower one to a client that knows only Credit.
+func (f *Flow) SetCredits(writeCredit, readCredit int64) {
+	f.Credit, f.WriteCredit, f.ReadCredit = min(writeCredit, readCredit), 0, 0
+	if writeCredit > readCredit {
+		f.WriteCredit = writeCredit
+	} else if readCredit > writeCredit {
+		f.ReadCredit = readCredit
+	}
 }

@@ -34,12 +34,12 @@ func (n *Node) runLoadMeasurements(ctx context.Context) {
 }
 
 // GetFlow implements muxserver.FlowSource.
-func (s *session) GetFlow(previous kv.Flow, requestCount int64) kv.Flow {
+func (s *session) GetFlow(previous kv.Flow, demand admission.SessionLoad) kv.Flow {
 	load := s.node.load.Load()
 	if s.hello.IsMonitor && s.hello.IsMultiplexed {
 		return kv.Flow{Delay: load.Delay.Truncate(loadInterval)}
 	}
-	flow := admission.GetFlow(s.hello.Client, previous, requestCount, s.node.admission.GetLoad(s.hello.Group), *load)
+	flow := admission.GetFlow(s.hello.Client, previous, demand, s.node.admission.RecordSession(s.hello.Group, demand), *load)
 	if s.hello.IsMultiplexed {
 		// The gateway has its own, and a change would cost an update in each session.
 		flow.HeartbeatInterval = previous.HeartbeatInterval

@@ -4,9 +4,9 @@ const collapse = "throughput collapses"
 
 // overloadMutations each switch off one mechanism of flow control.
 var overloadMutations = []mutation{
-	{"credits", "../client/internal/route/request.go", "return int(best.flow.Credit)", "return kv.MaxCredit", collapse},
-	{"slow start", "flow/admission/flow.go", "limit := min(max(2*requestCount,", "limit := min(max(kv.MaxCredit,", "Raft starves"},
-	{"target queueing delay", "flow/admission/flow.go", "if group.QueueDelay > 0 {", "if false {", collapse},
+	{"credits", "../client/internal/route/request.go", "return int(min(best.flow.GetCredit(isWrite), kv.MaxCredit))", "return kv.MaxCredit", collapse},
+	{"slow start", "flow/admission/credit.go", "limit := min(max(2*useCount,", "limit := min(max(kv.MaxCredit,", "Raft starves"},
+	{"target queueing delay", "flow/admission/credit.go", "if backlog.Capacity > 0 {", "if false {", collapse},
 	{"newest call first", "../client/internal/route/waiters.go", "next = w.calls.Back()", "", collapse},
 	{"turns", "flow/admission/scheduler.go", "return s.turnCount > 0 &&", "return", "starves"},
 	{"fair queueing", "flow/admission/scheduler.go", "f.group.service < other.group.service", "f.getOldest().queuedAt.Before(other.getOldest().queuedAt)", "the light group starves"},

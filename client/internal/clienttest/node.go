@@ -10,6 +10,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/flow/admission"
 	"github.com/zorvanne/cutover/internal/state/watch"
 	"github.com/zorvanne/cutover/internal/wire/etcdapi"
 	"github.com/zorvanne/cutover/internal/wire/wireserver"
@@ -231,7 +232,7 @@ func (s *session) pollUpdate() (*kv.Update, time.Duration) {
 }
 
 // GetFlow implements muxserver.FlowSource.
-func (s *session) GetFlow(kv.Flow, int64) kv.Flow {
+func (s *session) GetFlow(kv.Flow, admission.SessionLoad) kv.Flow {
 	s.node.site.mutex.Lock()
 	defer s.node.site.mutex.Unlock()
 	return kv.Flow{Credit: cmp.Or(s.node.faults.Credit, kv.MaxCredit), HeartbeatInterval: kv.ActiveHeartbeatInterval, Delay: s.node.faults.AnnouncedDelay}

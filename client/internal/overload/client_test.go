@@ -48,7 +48,7 @@ func (c *client) startRequest() {
 }
 
 func (c *client) admitWaiting() {
-	for c.waiters.GetCount() > 0 && (c.activeCount == 0 || c.activeCount < c.router.GetCredit(c.GetTime())) {
+	for c.waiters.GetCount() > 0 && (c.activeCount == 0 || c.activeCount < c.router.GetCredit(c.GetTime(), true)) {
 		r := c.waiters.TakeNext(c.GetTime())
 		r.waiter, c.activeCount = nil, c.activeCount+1
 		c.sendAttempt(r)
@@ -183,6 +183,8 @@ func (c *client) executeAction(action route.Action) {
 		s.sendToNode(receiveCost, func() { s.isActive = action.Report.Active })
 	case route.Probe:
 		s.sendToNode(receiveCost, func() { s.sendUpdate(kv.Update{}) })
+	case route.Ping:
+		s.sendToNode(receiveCost+sendCost, func() { s.toClient.send(0, func() { c.router.HandlePong(s.id, c.GetTime()) }) })
 	case route.Reroute:
 		c.moveRequests(s)
 	}

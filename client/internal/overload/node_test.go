@@ -124,7 +124,7 @@ func (n *node) runPeriodically(interval time.Duration, task func()) {
 }
 
 func (n *node) admitAttempt(a *attempt) {
-	a.session.requestCount++
+	a.session.meter.BeginRequest(admission.WriteKind, n.GetTime())
 	a.ticket.Value = a
 	if n.scheduler.Add(&a.ticket, a.session.client.group.name, admission.Write, 1, n.GetTime) {
 		n.takeTurn(a)
@@ -143,7 +143,7 @@ func (n *node) admitAttempt(a *attempt) {
 func (n *node) cancelAttempt(a *attempt) {
 	if a.ticket.IsWaiting() && !a.isExecuted {
 		n.scheduler.Remove(&a.ticket)
-		a.session.requestCount--
+		a.session.meter.EndRequest(admission.WriteKind)
 	}
 }
 

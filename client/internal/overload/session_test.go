@@ -22,7 +22,7 @@ type session struct {
 	// The node's end.
 	isActive, isClosedOnNode bool
 	flow                     kv.Flow
-	requestCount             int64
+	meter                    admission.SessionMeter
 	sentAt                   time.Duration
 }
 
@@ -52,7 +52,8 @@ func (s *session) sendToNode(cost time.Duration, handle func()) {
 
 func (s *session) takeChangedFlow() *kv.Flow {
 	n := s.node
-	flow := admission.GetFlow(s.client.id, s.flow, s.requestCount, n.scheduler.GetLoad(s.client.group.name), n.load)
+	load := s.meter.GetLoad(n.GetTime())
+	flow := admission.GetFlow(s.client.id, s.flow, load, n.scheduler.RecordSession(s.client.group.name, load), n.load)
 	if flow == s.flow {
 		return nil
 	}
@@ -70,7 +71,8 @@ func (s *session) sendUpdate(update kv.Update) {
 
 func (s *session) sendReply(a *attempt, isShed bool) {
 	flow := s.takeChangedFlow()
-	s.requestCount, s.sentAt = s.requestCount-1, s.node.Now
+	s.meter.EndRequest(admission.WriteKind)
+	s.sentAt = s.node.Now
 	s.toClient.send(messageBytes, func() {
 		if flow != nil {
 			s.client.handleUpdate(s, kv.Update{Flow: flow})

@@ -1,7 +1,6 @@
 package route
 
 import (
-	"slices"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/flow/peak"
@@ -21,10 +20,6 @@ const (
 	probeDelay = 300 * time.Millisecond
 	// suspectTimeout is how long an idle session may leave a probe unanswered before it counts as silent.
 	suspectTimeout = 8 * time.Second
-	// pingTimeout is how long a ping may be unanswered. It follows an unanswered renewal or a stall, and allows for several retransmissions.
-	pingTimeout = time.Second
-	// failoverDuration is the time that a renewal needs after its session counts as silent, a dial included.
-	failoverDuration = 500 * time.Millisecond
 	// silentRetention is how long a silent session may still prove to have been slow. A later message ends an outage.
 	silentRetention = 1500 * time.Millisecond
 	// minStallTimeout, plus up to as much jitter, is how long a Serving node may hold a request. It is a
@@ -100,28 +95,10 @@ func (r *Router) HandleArrivals(id SessionID, dataAt, replyFragmentAt time.Time,
 	if s := r.findSession(id); s != nil {
 		s.silent = s.isBlocked || s.silent && !dataAt.After(s.dataAt)
 		s.dataAt, s.replyFragmentAt, s.transferDuration = dataAt, replyFragmentAt, transferDuration
-	}
-}
-
-// HandlePing records that the driver has pinged a session, no earlier than at. Heartbeats show only that one direction of a
-// connection works, and after a stall the requests would return to a session that delivers none.
-func (r *Router) HandlePing(at time.Time, id SessionID) {
-	if s := r.findSession(id); s != nil && s.pingedAt.IsZero() {
-		s.pingedAt = at
-	}
-}
-
-// HandlePong records when a session last answered a ping. A part of a large message counts too, because it delays or replaces that answer.
-func (r *Router) HandlePong(id SessionID, at time.Time) {
-	s := r.findSession(id)
-	if s == nil || s.pingedAt.IsZero() {
-		return
-	}
-	if s.transferDuration > 0 {
-		at = getLater(at, s.dataAt)
-	}
-	if !getLater(at, s.replyFragmentAt).Before(s.pingedAt) {
-		s.pingedAt, s.silent, s.isBlocked = time.Time{}, s.silent && !s.isBlocked, false
+		s.sent.recordProgress(replyFragmentAt)
+		if transferDuration > 0 {
+			s.sent.recordProgress(dataAt)
+		}
 	}
 }
 
@@ -135,7 +112,7 @@ func (r *Router) probeSession(s *Session) {
 }
 
 func (r *Router) isSuspect(s *Session) bool {
-	return s.isProbed && r.hasPassed(getLater(s.probedAt, s.dataAt).Add(responseTimeout+r.getMargin(s)))
+	return s.sent.isOverdue || s.isProbed && r.hasPassed(getLater(s.probedAt, s.dataAt).Add(responseTimeout+r.getMargin(s)))
 }
 
 // isStalled does not count the time for which the oldest request of s has waited behind earlier ones that were answered.
@@ -155,26 +132,18 @@ func (s *Session) getOldestSendTime() time.Time {
 	return s.sendTimes[0]
 }
 
-// pingForRenewal pings a session that holds a renewal at the last time at which another could still answer before the lease lapses.
-func (r *Router) pingForRenewal(s *Session, margin time.Duration) {
-	s.renewals = slices.DeleteFunc(s.renewals, func(pending renewal) bool {
-		isDue := r.hasPassed(pending.sentAt.Add(max(pending.timeUntilLapse-failoverDuration-pingTimeout-margin, probeDelay)))
-		if isDue {
-			if s.unanswered.pingDeadline = (time.Time{}); s.pingedAt.IsZero() {
-				r.emitAction(Ping, s)
-			}
-		}
-		return isDue
-	})
-}
-
 // detectFailures probes the quiet sessions that hold a request, and marks the silent ones.
 func (r *Router) detectFailures() {
 	for _, s := range r.sessions {
-		if !s.open || s.silent {
+		if !s.open || s.silent && !s.isBlocked {
 			continue
 		}
-		margin := r.getMargin(s)
+		margin, wasBlocked := r.getMargin(s), s.isBlocked
+		s.isBlocked = r.checkAcknowledgements(s, margin)
+		if wasBlocked && s.isBlocked {
+			continue
+		}
+		s.silent = false
 		if len(s.sendTimes) > 0 && !s.isProbed {
 			// After an answered probe, punctual heartbeats are nearly as frequent as further probes would be.
 			if (s.probedAt.Before(s.sendTimes[0]) || s.isLateAlone()) && r.hasPassed(getLater(s.sendTimes[0], s.receivedAt).Add(probeDelay+2*s.flow.Delay)) ||
@@ -185,8 +154,6 @@ func (r *Router) detectFailures() {
 		if s == r.active && s.isLateAlone() {
 			r.compareDelays(s)
 		}
-		r.pingIfUnanswered(s, margin)
-		r.pingForRenewal(s, margin)
 		var deadline time.Time
 		switch {
 		case r.isAttached(s):
@@ -197,8 +164,6 @@ func (r *Router) detectFailures() {
 		default:
 			deadline = getLater(s.receivedAt, s.dataAt).Add(IdleInterval + kv.IdleHeartbeatInterval + responseTimeout)
 		}
-		// Until stalledUntil the requests use another session, so a congested one has that long to answer.
-		s.isBlocked = !s.pingedAt.IsZero() && r.hasPassed(getLater(s.pingedAt.Add(pingTimeout+margin), getLater(s.stalledUntil, s.unanswered.pingDeadline)))
 		if s.isBlocked || r.hasPassed(deadline.Add(margin)) {
 			if s.silent, s.silentAt = true, r.now; r.isAttached(s) && !s.isBlocked {
 				r.markSparesSilent(s)

@@ -217,9 +217,9 @@ func (r *Router) pingGateway(c *gatewayConnection, margin time.Duration) (hasTim
 	}
 	if c.pingedAt.Before(s.probedAt) {
 		c.pingedAt = r.now
-		r.emitAction(Ping, s)
+		r.pingSession(s)
 	}
-	return r.hasPassed(c.pingedAt.Add(responseTimeout+margin)) && !s.pingedAt.IsZero()
+	return r.hasPassed(c.pingedAt.Add(responseTimeout+margin)) && !s.sent.pingedAt.IsZero()
 }
 
 // adoptTrial takes a gateway that is cut off only in place of one that has failed, because all of them may be.

@@ -11,12 +11,16 @@ func (r *Router) HandleInputLag(lag time.Duration) { r.inputLag = lag }
 // hasPassed reports whether the process has read its input up to deadline, and otherwise schedules a Step. The message
 // that a deadline waits for may be in a socket buffer, and acting on the deadline would make the process later still.
 func (r *Router) hasPassed(deadline time.Time) bool {
-	if !r.hasElapsed(deadline) {
-		return false
+	readUntil := r.now.Add(-r.inputLag)
+	if !readUntil.Before(deadline) {
+		return true
 	}
-	remaining := r.inputLag - r.now.Sub(deadline)
-	// The lag can end at once, so the next look comes after half of the time.
-	return remaining <= 0 || r.hasElapsed(r.now.Add(min(max(remaining/2, minRecheckDelay), probeDelay)))
+	// The lag can end at once, so the next look comes after half of it.
+	delay := min(r.inputLag/2, deadline.Sub(readUntil), SilenceTimeout)
+	if !r.now.Before(deadline) {
+		delay = max(delay, minRecheckDelay)
+	}
+	return r.hasElapsed(getLater(deadline, r.now).Add(delay))
 }
 
 // hasElapsed compares deadline with now. A deadline in the future schedules the next Step.

@@ -32,8 +32,7 @@ func (r *Router) AcquireRenewalSession(now time.Time, avoided SessionID) Session
 	} else {
 		r.renewalRoute = renewalRoute{repeatedID: best.ID}
 	}
-	best.sendTimes = append(best.sendTimes, now)
-	return best.ID
+	return best.beginRequest(now)
 }
 
 // canTakeRenewal accepts a nil s.

@@ -9,7 +9,7 @@ import (
 
 // A request is on one session at a time. It has no timer: Step moves all requests of a session when another is healthier.
 
-// RequestCheckDelay is the time from a client's only request, or from HandleRenewal, until the driver must call Step.
+// RequestCheckDelay is the time from a client's only request until the driver must call Step.
 const RequestCheckDelay = probeDelay
 
 // AcquireSession returns the session for a request, or 0 if there is none. It
@@ -20,8 +20,13 @@ func (r *Router) AcquireSession(now time.Time, avoided SessionID) SessionID {
 	if best == nil {
 		return 0
 	}
-	best.sendTimes = append(best.sendTimes, now)
-	return best.ID
+	return best.beginRequest(now)
+}
+
+func (s *Session) beginRequest(now time.Time) SessionID {
+	s.sendTimes = append(s.sendTimes, now)
+	s.sent.recordSend(now)
+	return s.ID
 }
 
 // ReleaseSession records the end of a request that acquired a session at acquiredAt.
@@ -31,12 +36,8 @@ func (r *Router) ReleaseSession(now time.Time, id SessionID, acquiredAt time.Tim
 		return
 	}
 	s.usedAt = now
-	s.renewals = slices.DeleteFunc(s.renewals, func(pending renewal) bool { return pending.sentAt.Equal(acquiredAt) })
 	if index := slices.IndexFunc(s.sendTimes, acquiredAt.Equal); index >= 0 {
 		s.sendTimes = slices.Delete(s.sendTimes, index, index+1)
-		if s.unanswered.requestAt.IsZero() {
-			s.unanswered.requestAt = acquiredAt
-		}
 	}
 }
 
@@ -53,23 +54,17 @@ func (r *Router) HandleReply(now time.Time, id SessionID, sentAt time.Time) {
 			}
 		}
 		r.HandleMessage(now, id)
-		s.stalledUntil, s.unanswered.requestAt = time.Time{}, time.Time{}
+		s.stalledUntil = time.Time{}
+		s.sent.recordAnswer(now, sentAt)
 		// The node takes a request as it does a periodic report.
 		s.reportedAt = getLater(s.reportedAt, sentAt)
-	}
-}
-
-// HandleRenewal records that the request which acquired a session at acquiredAt renews a lease that lapses timeUntilLapse after a renewal is due.
-func (r *Router) HandleRenewal(id SessionID, acquiredAt time.Time, timeUntilLapse time.Duration) {
-	if s := r.findSession(id); s != nil {
-		s.renewals = append(s.renewals, renewal{acquiredAt, timeUntilLapse})
 	}
 }
 
 // HandleRenewalTimeout records that a renewal that was sent at sentAt has timed out. Its wait counts toward the stall timeout until ClearRenewalTimeouts.
 func (r *Router) HandleRenewalTimeout(id SessionID, sentAt time.Time) {
 	if s := r.findSession(id); s != nil && s.timedOutSentAt.IsZero() {
-		s.timedOutSentAt, s.unanswered.pingDeadline = sentAt, time.Time{}
+		s.timedOutSentAt = sentAt
 	}
 }
 
@@ -80,11 +75,11 @@ func (r *Router) ClearRenewalTimeouts() {
 	}
 }
 
-// GetCredit returns the kv.Flow.Credit of the session that gets the next request.
-func (r *Router) GetCredit(now time.Time) int {
+// GetCredit returns kv.Flow.GetCredit of the session that gets the next request.
+func (r *Router) GetCredit(now time.Time, isWrite bool) int {
 	r.now = now
 	if best, _ := r.findBestForRequest(0); best != nil {
-		return int(best.flow.Credit)
+		return int(min(best.flow.GetCredit(isWrite), kv.MaxCredit))
 	}
 	return kv.MaxCredit
 }
@@ -145,7 +140,6 @@ func (r *Router) rerouteRequests() {
 		case bestHealth > h && bestHealth >= healthNotServing && best != s:
 			if r.isStalled(s) {
 				s.stalledUntil, r.stallDoublings = r.now.Add(r.stallTimeout), min(r.stallDoublings+1, maxStallDoublings)
-				r.emitAction(Ping, s)
 			}
 			s.sendTimes, s.timedOutSentAt = s.sendTimes[:0], time.Time{}
 			r.emitAction(Reroute, s)

@@ -63,7 +63,7 @@ const (
 	Probe
 	// Reroute cancels the session's requests, which then call AcquireSession again.
 	Reroute
-	// Ping sends a ping. The driver answers with HandlePing.
+	// Ping sends a ping. The driver answers with HandlePong.
 	Ping
 	// RerouteRenewals is Reroute for the session's renewals alone.
 	RerouteRenewals

@@ -26,7 +26,7 @@ type Session struct {
 	open bool
 	// silent is true from a missed heartbeat to the next message, and while isBlocked.
 	silent bool
-	// isBlocked is true from the timeout of a ping to its answer.
+	// isBlocked is the latest result of checkAcknowledgements.
 	isBlocked bool
 	// answered is true once a message has followed the latest Attach.
 	answered bool
@@ -40,11 +40,7 @@ type Session struct {
 	flow     kv.Flow
 	// sendTimes holds the start of each request in progress, oldest first.
 	sendTimes []time.Time
-	// renewals holds those in progress whose ping is not yet due.
-	renewals   []renewal
-	unanswered unanswered
-	// nodeAge is the latest kv.Update.SessionAge. Without a backlog, that update would have arrived undelayedAge after dialedAt.
-	nodeAge, undelayedAge time.Duration
+	sent      acknowledgement
 	// delay estimates how late the node's messages arrive, and otherDelay those of other nodes. observedDelay is getCorroboratedDelay at the last message.
 	delay, otherDelay peak.Estimate
 	observedDelay     time.Duration
@@ -64,17 +60,10 @@ type Session struct {
 	transferDuration        time.Duration
 	// timedOutSentAt is the start of the first renewal that has timed out since the last one was answered, or zero.
 	timedOutSentAt time.Time
-	// pingedAt is the time of the oldest ping without an answer, or zero.
-	pingedAt time.Time
 	// oldestAnsweredAt is the time of the last reply to a request that had been the oldest in progress.
 	oldestAnsweredAt time.Time
 	// stalledUntil keeps requests from returning at once to a node that has stalled one.
 	stalledUntil time.Time
-}
-
-type renewal struct {
-	sentAt         time.Time
-	timeUntilLapse time.Duration
 }
 
 // health orders sessions from worst to best.
@@ -85,7 +74,7 @@ const (
 	healthUnusable health = iota
 	// healthSilent has missed a heartbeat.
 	healthSilent
-	// healthSuspect has not answered a probe.
+	// healthSuspect has not answered a probe or a ping.
 	healthSuspect
 	// healthNotServing has been not Serving for longer than an election takes, or has a fallback.
 	healthNotServing

@@ -20,6 +20,8 @@ type simulatedNode struct {
 	isReplaying bool
 	// isStuck answers no request, but is otherwise normal.
 	isStuck bool
+	// isOneWay receives no request and no ping.
+	isOneWay bool
 	// flow is announced unless it is zero.
 	flow kv.Flow
 	// disconnected applies only with notServing.
@@ -37,6 +39,9 @@ type simulatedSession struct {
 	catchingUp        bool
 	sentAt, arrivesAt time.Time
 	requestCount      int
+	// pongAt is when the answer to a ping arrives. isPinged is true until the node has sent it.
+	pongAt   time.Time
+	isPinged bool
 	// checkAt is when the driver steps the router for the requests, or zero.
 	checkAt time.Time
 	// inFlight holds the updates on their way to the client, in order.
@@ -79,9 +84,9 @@ type simulation struct {
 	// getReplyTime, if set, replaces the node's delay for each copy of a request.
 	getReplyTime func() time.Time
 
-	dialCount, attachCount, copyCount int
-	probeCount, reportCount           int
-	maxLatency                        time.Duration
+	dialCount, attachCount, copyCount  int
+	probeCount, pingCount, reportCount int
+	maxLatency                         time.Duration
 }
 
 const tickInterval = 10 * time.Millisecond
@@ -194,6 +199,12 @@ func (s *simulation) advanceSession(session *simulatedSession) {
 		return
 	}
 	s.router.HandleConnect(session.id)
+	if session.isPinged && !node.isOneWay {
+		session.isPinged, session.pongAt = false, s.drawArrival(node)
+	}
+	if !session.pongAt.After(s.now) {
+		s.router.HandlePong(session.id, session.pongAt)
+	}
 	notice := kv.Notice{Cluster: clusterNames[session.cluster], SessionCount: s.sessionCount, Empty: node.unseeded}
 	if !node.unseeded && !node.isReplaying {
 		notice.Assignment, notice.Serving, notice.Linked = s.assignment, !node.notServing, s.linked
@@ -254,7 +265,8 @@ func (s *simulation) advanceRequest(request *simulatedRequest) (done bool) {
 		}
 	}
 	node := s.nodes[session.cluster][session.endpoint]
-	if s.stalled || s.now.Before(request.replyAt) || node.paused || node.dead || node.notServing || node.unseeded || node.isStuck {
+	if s.stalled || s.now.Before(request.replyAt) || node.paused || node.dead || node.notServing || node.unseeded ||
+		node.isStuck || node.isOneWay {
 		return false
 	}
 	s.endAttempt(session, request)
@@ -302,6 +314,9 @@ func (s *simulation) stepRouter() {
 		case Probe:
 			session.probed = true
 			s.probeCount++
+		case Ping:
+			session.isPinged = true
+			s.pingCount++
 		case Reroute, RerouteRenewals:
 			for _, request := range s.requests {
 				if request.session == session.id && (action.Kind == Reroute || request.isRenewal) {
@@ -337,7 +352,7 @@ func runRandomFaults(t *testing.T, notServing simulatedNode) {
 	for seed := range uint64(300) {
 		s := newSimulation(t, seed)
 		for range 25 {
-			faults := []simulatedNode{{}, {}, {dead: true}, {paused: true}, notServing, {unseeded: true}, {maxDelay: 2 * time.Second}, {isStuck: true}, {flow: leavingFlow}}
+			faults := []simulatedNode{{}, {}, {dead: true}, {paused: true}, notServing, {unseeded: true}, {maxDelay: 2 * time.Second}, {isStuck: true}, {isOneWay: true}, {flow: leavingFlow}}
 			fault := faults[s.random.IntN(len(faults))]
 			switch s.random.IntN(6) {
 			case 0:

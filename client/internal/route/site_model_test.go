@@ -466,7 +466,6 @@ func (m *siteModel) executeAction(action Action) {
 	case Probe:
 		s.isProbed = true
 	case Ping:
-		m.router.HandlePing(m.now, s.id)
 		s.isPinged = true
 	case Reroute:
 		if m.requestSession == s.id {

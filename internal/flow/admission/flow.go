@@ -8,12 +8,6 @@ import (
 )
 
 const (
-	// groupCapacity is the number of requests that the sessions of one group should have on a node in all.
-	groupCapacity = kv.MaxCredit
-	// targetQueueDelay lowers that number if it takes longer to serve.
-	targetQueueDelay = 100 * time.Millisecond
-	// minIdleCredit lets a quiet client overlap two requests.
-	minIdleCredit = 2
 	// heartbeatSpacing is the share of the heartbeat interval that each session adds, so that their rate is bounded.
 	heartbeatSpacing = 150 * time.Microsecond
 	// maxBaseInterval lets a quiet watcher leave a failed node within 2 s. Only a node that is late anyway exceeds it.
@@ -39,42 +33,23 @@ type NodeLoad struct {
 	WasPaused bool
 }
 
-// GetFlow returns what to tell client, which was last told previous and has requestCount requests on the node.
-func GetFlow(client kv.ClientID, previous kv.Flow, requestCount int64, group GroupLoad, node NodeLoad) kv.Flow {
+// GetFlow returns what to tell client, which was last told previous.
+func GetFlow(client kv.ClientID, previous kv.Flow, session SessionLoad, group GroupLoad, node NodeLoad) kv.Flow {
 	interval := (time.Duration(node.ActiveSessionCount) * heartbeatSpacing).Round(delayStep)
 	delay := max(node.SharedDelay, node.ReadDelay/2)
 	if !node.WasPaused {
 		delay = max(delay, group.QueueDelay)
 	}
-	return kv.Flow{
-		Credit:            getCredit(previous.Credit, requestCount, group, node.ActiveSessionCount),
+	flow := kv.Flow{
 		HeartbeatInterval: min(min(max(interval, kv.ActiveHeartbeatInterval), maxBaseInterval)+2*roundDelay(node.Delay), kv.MaxHeartbeatInterval),
 		Delay:             roundDelay(delay),
 		// The high bits of an ID order a move, so the low ones select the clients of all its steps alike.
 		ShouldLeave: float64(uint16(client)) < node.LeavingShare*(1<<16),
 	}
-}
-
-// getCredit scales a session's requests by the factor that would bring its group to its capacity.
-// The one request that it adds makes the shares of busy sessions converge.
-func getCredit(previous, requestCount int64, group GroupLoad, activeSessionCount int64) int64 {
-	capacity := int64(groupCapacity)
-	if group.QueueDelay > 0 {
-		capacity = min(capacity, group.RequestCount*int64(targetQueueDelay)/int64(group.QueueDelay))
-	}
-	// Requests that cross a slow link wait for no node.
-	capacity *= 1 + group.LinkWindowCount
-	// Credit that is not in use is a burst that the node must take, so it grows only with use, as in TCP's slow start.
-	limit := min(max(2*requestCount, groupCapacity/max(activeSessionCount, 1), minIdleCredit), kv.MaxCredit)
-	credit := min(1+max(requestCount, 1)*capacity/max(group.RequestCount, 1), limit)
-	if group.RequestCount <= groupCapacity {
-		credit = max(credit, minIdleCredit)
-	}
-	// A small change is not worth a message, unless the group is over its capacity.
-	if credit < previous && group.RequestCount > capacity || credit <= previous/4 || credit >= min(2*previous, kv.MaxCredit) {
-		return credit
-	}
-	return previous
+	flow.SetCredits(
+		getCredit(previous.GetCredit(true), session[WriteKind], group, WriteKind, node.ActiveSessionCount),
+		getCredit(previous.GetCredit(false), session[ReadKind], group, ReadKind, node.ActiveSessionCount))
+	return flow
 }
 
 // roundDelay rounds down to 0, or to delayStep times a power of 2.

@@ -14,10 +14,16 @@ func TestCreditsOfBusySessionsConvergeToTheCapacity(t *testing.T) {
 	for _, sessionCount := range []int{1, 7, 300, 8000} {
 		random := rand.New(rand.NewPCG(uint64(sessionCount), 0))
 		credits := slices.Repeat([]int64{minIdleCredit}, sessionCount)
-		group := GroupLoad{RequestCount: int64(sessionCount) * minIdleCredit}
-		for range 30 * sessionCount {
+		var load GroupLoad
+		group := &load.Kinds[WriteKind]
+		group.RequestCount = int64(sessionCount) * minIdleCredit
+		for step := range 30 * sessionCount {
 			index := random.IntN(sessionCount)
-			credit := getCredit(credits[index], credits[index], group, 8000)
+			if step%sessionCount == 0 {
+				group.PeakCount = slices.Max(credits)
+			}
+			group.PeakCount = max(group.PeakCount, credits[index])
+			credit := getCredit(credits[index], SessionDemand{RequestCount: credits[index]}, load, WriteKind, 8000)
 			group.RequestCount, credits[index] = group.RequestCount+credit-credits[index], credit
 			if credit < 1 || group.RequestCount > 2*groupCapacity+minIdleCredit*int64(sessionCount) {
 				t.Fatalf("%d sessions: a credit is %d, and the total %d", sessionCount, credit, group.RequestCount)
@@ -34,11 +40,13 @@ func TestQuietSessionGetsOneFlow(t *testing.T) {
 	expected := kv.Flow{Credit: minIdleCredit, HeartbeatInterval: maxBaseInterval}
 	flow := kv.Flow{Credit: kv.MaxCredit}
 	for groupCount := range int64(1000) {
-		if flow = GetFlow(1, flow, groupCount%2, GroupLoad{RequestCount: groupCount, QueueDelay: time.Millisecond * time.Duration(groupCount%20)}, node); flow != expected {
+		demand, backlog := SessionDemand{groupCount % 2, groupCount % 2}, Backlog{RequestCount: groupCount, QueueDelay: time.Millisecond * time.Duration(groupCount%20)}
+		flow = GetFlow(1, flow, SessionLoad{demand, demand}, GroupLoad{Kinds: [KindCount]Backlog{backlog, backlog}}, node)
+		if flow != expected {
 			t.Fatalf("with %d requests in the group, the flow is %+v, expected %+v", groupCount, flow, expected)
 		}
 	}
-	if flow = GetFlow(1, flow, 0, GroupLoad{}, NodeLoad{ActiveSessionCount: 800}); flow.HeartbeatInterval != kv.ActiveHeartbeatInterval {
+	if flow = GetFlow(1, flow, SessionLoad{}, GroupLoad{}, NodeLoad{ActiveSessionCount: 800}); flow.HeartbeatInterval != kv.ActiveHeartbeatInterval {
 		t.Errorf("a small node's flow is %+v", flow)
 	}
 }
@@ -83,7 +91,7 @@ func TestClientsLeaveOnlyANodeThatIsSlowerThanItsPeers(t *testing.T) {
 	load := f.runSamples(10, 0, 200)
 	leavingCount := 0
 	for client := range kv.ClientID(1 << 16) {
-		if GetFlow(client, kv.Flow{}, 0, GroupLoad{}, load).ShouldLeave {
+		if GetFlow(client, kv.Flow{}, SessionLoad{}, GroupLoad{}, load).ShouldLeave {
 			leavingCount++
 		}
 	}
@@ -120,7 +128,7 @@ func TestOnlyADelayThatAnotherNodeSharesLengthensTimeouts(t *testing.T) {
 	for sharedSlowness, expected := range map[time.Duration]time.Duration{0: 0, 400 * time.Millisecond: 200 * time.Millisecond} {
 		f := newMeterFixture()
 		f.sample.SharedSlowness = sharedSlowness
-		if flow := GetFlow(1, kv.Flow{}, 0, GroupLoad{}, f.runSamples(10, 300*time.Millisecond, 0)); flow.Delay != expected || flow.HeartbeatInterval <= kv.ActiveHeartbeatInterval {
+		if flow := GetFlow(1, kv.Flow{}, SessionLoad{}, GroupLoad{}, f.runSamples(10, 300*time.Millisecond, 0)); flow.Delay != expected || flow.HeartbeatInterval <= kv.ActiveHeartbeatInterval {
 			t.Errorf("with late timers and a shared slowness of %v, the flow is %+v", sharedSlowness, flow)
 		}
 	}

@@ -30,6 +30,8 @@ type Queue struct {
 	mutex     sync.Mutex
 	scheduler Scheduler[chan bool]
 	fairDelay time.Duration
+	// turnFactor is the result of GetTurnFactor.
+	turnFactor int
 }
 
 // Permit is the right of one request to run. Its Value tells a waiting request whether it was admitted.
@@ -37,7 +39,10 @@ type Permit = Ticket[chan bool]
 
 // NewQueue returns an empty Queue.
 func NewQueue() *Queue {
-	q := &Queue{processorCount: runtime.GOMAXPROCS(0), turnsNeeded: make(chan struct{}, 1), stopped: make(chan struct{})}
+	q := &Queue{
+		processorCount: runtime.GOMAXPROCS(0), turnFactor: 1,
+		turnsNeeded: make(chan struct{}, 1), stopped: make(chan struct{}),
+	}
 	q.scheduler.RefillTurns(q.processorCount)
 	return q
 }
@@ -48,8 +53,7 @@ func (q *Queue) Acquire(ctx context.Context, group string, class Class, size int
 	permit := new(Permit)
 	q.mutex.Lock()
 	if q.scheduler.Add(permit, group, class, 1+GetCost(size), time.Now) {
-		q.startWaiting()
-		q.mutex.Unlock()
+		q.unlockAndStart()
 		return permit, nil
 	}
 	permit.Value = make(chan bool, 1)
@@ -86,31 +90,39 @@ func (q *Queue) Acquire(ctx context.Context, group string, class Class, size int
 // Release ends a request, and waits for the turn of its reply of replySize bytes.
 func (q *Queue) Release(permit *Permit, replySize int) {
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
 	q.scheduler.Finish(permit, GetCost(replySize))
 	if !q.scheduler.AddReply(permit, time.Now) {
-		permit.Value = make(chan bool, 1)
-		q.startWaiting()
-		q.mutex.Unlock()
+		if permit.Value == nil {
+			permit.Value = make(chan bool, 1)
+		}
+		q.unlockAndStart()
 		select {
 		case <-permit.Value:
 		case <-q.stopped:
 		}
-		if q.mutex.Lock(); permit.IsWaiting() {
-			q.scheduler.Remove(permit)
-			return
-		}
+		q.mutex.Lock()
 	}
-	q.scheduler.Finish(permit, 0)
-	q.startWaiting()
+	if permit.IsWaiting() {
+		q.scheduler.Remove(permit)
+	} else {
+		q.scheduler.Finish(permit, 0)
+	}
+	q.unlockAndStart()
 }
 
-// startWaiting follows each use of the scheduler that may free or take a turn or a slot. The caller holds q.mutex.
-func (q *Queue) startWaiting() {
+// unlockAndStart follows each use of the scheduler that may free or take a turn or a slot.
+// It releases q.mutex before it wakes the requests, because a wake can cost a system call.
+func (q *Queue) unlockAndStart() {
+	started := make([]chan bool, 0, 16)
 	for next := q.scheduler.TakeNext(time.Now); next != nil; next = q.scheduler.TakeNext(time.Now) {
-		next.Value <- true
+		started = append(started, next.Value)
 	}
-	if q.scheduler.NeedsTurns(q.processorCount) {
+	needsTurns := q.scheduler.NeedsTurns(q.processorCount * q.turnFactor)
+	q.mutex.Unlock()
+	for _, admitted := range started {
+		admitted <- true
+	}
+	if needsTurns {
 		wakeup.SendSignal(q.turnsNeeded)
 	}
 }
@@ -128,6 +140,7 @@ func (q *Queue) Run(ctx context.Context) {
 		case <-sweeps.C:
 			q.sweep()
 		case <-q.turnsNeeded:
+			startedAt := time.Now()
 			for yieldCount := 0; ; yieldCount++ {
 				if metrics.Read(runnable); !MustYield(q.processorCount, int(runnable[0].Value.Uint64()), yieldCount) {
 					break
@@ -135,22 +148,23 @@ func (q *Queue) Run(ctx context.Context) {
 				runtime.Gosched()
 			}
 			q.mutex.Lock()
-			q.scheduler.RefillTurns(q.processorCount)
-			q.startWaiting()
-			q.mutex.Unlock()
+			q.turnFactor = GetTurnFactor(q.turnFactor, time.Since(startedAt), q.scheduler.HasBacklog())
+			q.scheduler.RefillTurns(q.processorCount * q.turnFactor)
+			q.unlockAndStart()
 		}
 	}
 }
 
 func (q *Queue) sweep() {
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
 	var shed []*Permit
 	shed, q.fairDelay = q.scheduler.Sweep(time.Now())
 	for _, permit := range shed {
 		permit.Value <- false
 	}
-	q.startWaiting()
+	// The process may be slower at its next backlog.
+	q.turnFactor = max(q.turnFactor/2, 1)
+	q.unlockAndStart()
 }
 
 // SetLinkRoundTrip is Scheduler.SetLinkRoundTrip. It takes full effect at the next sweep.
@@ -165,6 +179,13 @@ func (q *Queue) GetLoad(group string) GroupLoad {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return q.scheduler.GetLoad(group)
+}
+
+// RecordSession is Scheduler.RecordSession.
+func (q *Queue) RecordSession(group string, session SessionLoad) GroupLoad {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.scheduler.RecordSession(group, session)
 }
 
 // GetLocalDelay is Scheduler.GetLocalDelay.

@@ -24,7 +24,7 @@ func TestCancelledAndFinishedRequestsLeaveNothingBehind(t *testing.T) {
 				callContext, cancel = context.WithTimeout(ctx, rand.N(time.Millisecond))
 				defer cancel()
 			}
-			permit, err := q.Acquire(callContext, "group", Class(index%int(reply)), index*100)
+			permit, err := q.Acquire(callContext, "group", Class(index%int(writeReply)), index*100)
 			if err == nil {
 				q.Release(permit, index*100)
 			} else if index%2 == 1 || !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, kv.ErrOverloaded) {
@@ -41,7 +41,7 @@ func TestCancelledAndFinishedRequestsLeaveNothingBehind(t *testing.T) {
 	runner.Wait()
 	// This reply has no turn, and must not wait for one.
 	q.Release(permit, 1<<30)
-	if load := q.GetLoad("group"); load.RequestCount != 0 || q.scheduler.usedSlots != [classCount]Cost{} {
+	if load := q.GetLoad("group"); load.CountRequests() != 0 || q.scheduler.usedSlots != [classCount]Cost{} {
 		t.Errorf("the load is %+v and the slots are %v without a request", load, q.scheduler.usedSlots)
 	}
 }

@@ -9,23 +9,11 @@ import (
 	"time"
 )
 
-// Class separates requests that wait for different things, so that a stall of one class holds up no other.
-type Class uint8
-
-// The classes. Forwarded requests have their own, so that two clusters that forward to each other cannot deadlock.
-const (
-	Write Class = iota
-	Read
-	MonotonicRead
-	ForwardedWrite
-	ForwardedRead
-	// reply is the class of every finished request. One Raft round finishes thousands at once, and a reply is most of their work.
-	reply
-	classCount
-)
-
 // slotCounts bounds the total Cost of the running requests of each class.
-var slotCounts = [classCount]Cost{Write: 2048, Read: 4096, MonotonicRead: 4096, ForwardedWrite: 2048, ForwardedRead: 4096, reply: math.MaxInt64}
+var slotCounts = [classCount]Cost{
+	Write: 2048, Read: 4096, MonotonicRead: 4096, ForwardedWrite: 2048, ForwardedRead: 4096,
+	writeReply: math.MaxInt64, readReply: math.MaxInt64,
+}
 
 // What a flow has running waits in queues that all groups share: Raft's, the mirror's and the relay's. So a flow may hold
 // only an equal part of half of its class's slots, or 1/minSlotDivisor of them, unless it finishes more in windowSweepCount sweeps.
@@ -85,26 +73,47 @@ type flow[T any] struct {
 
 type group[T any] struct {
 	flows [classCount]flow[T]
-	// service is the group's own among the groups, and flowClock that of its flows.
+	// service is the group's own among the groups. kindClock is that of its kinds.
 	service   service
-	flowClock fairClock
+	kindClock fairClock
+	kinds     [KindCount]struct {
+		service   service
+		flowClock fairClock
+		demand    demand
+	}
 	GroupLoad
 	// isUsed is true if a ticket was added since the last Sweep.
 	isUsed bool
 }
 
-// GroupLoad describes the requests of one group on one node.
-type GroupLoad struct {
+// Backlog describes some requests of one group on one node.
+type Backlog struct {
 	// RequestCount counts the waiting and the running requests.
 	RequestCount int64
 	// QueueDelay is the longest wait that the last Sweep found.
+	QueueDelay time.Duration
+	// Capacity, unless 0, is the RequestCount at which that wait would be targetQueueDelay.
+	Capacity int64
+	// PeakCount is the highest recent RequestCount of one session.
+	PeakCount int64
+}
+
+// GroupLoad describes all requests of one group on one node.
+type GroupLoad struct {
+	Kinds [KindCount]Backlog
+	// QueueDelay is the longest of Kinds.
 	QueueDelay time.Duration
 	ShedCount  int64
 	// LinkWindowCount is the link's round trip in windows of windowSweepCount sweeps. Only GetLoad sets it.
 	LinkWindowCount int64
 }
 
-// Scheduler shares turns and slots equally among groups, and a group's turns among its classes. A turn is the permission to start
+// CountRequests returns the waiting and the running requests of both kinds.
+func (l GroupLoad) CountRequests() int64 {
+	return l.Kinds[WriteKind].RequestCount + l.Kinds[ReadKind].RequestCount
+}
+
+// Scheduler shares turns and slots equally among groups, and prefers writes within a group. A turn is the permission to start
 // one unit of cost, and stands for CPU time; a slot is held until the request finishes. The zero value is ready to use.
 type Scheduler[T any] struct {
 	groups map[string]*group[T]
@@ -149,18 +158,18 @@ func (s *Scheduler[T]) Add(ticket *Ticket[T], groupName string, class Class, cos
 
 // AddReply is Add for the reply of a ticket that has just been passed to Finish.
 func (s *Scheduler[T]) AddReply(ticket *Ticket[T], getTime func() time.Time) (isStarted bool) {
-	return s.addTicket(ticket, ticket.flow.group, reply, 1, getTime)
+	return s.addTicket(ticket, ticket.flow.group, replyClasses[ticket.flow.class.getKind()], 1, getTime)
 }
 
 func (s *Scheduler[T]) addTicket(ticket *Ticket[T], g *group[T], class Class, cost Cost, getTime func() time.Time) (isStarted bool) {
 	f := &g.flows[class]
 	ticket.flow, ticket.cost = f, cost
-	g.RequestCount++
+	f.getBacklog().RequestCount++
 	g.isUsed = true
 	if s.canStart(class) && f.waiting.Len() == 0 && s.hasRoom(f) {
 		// Nobody has waited for the group's earlier requests, so they do not count.
 		if !g.hasWaiters() {
-			g.service, f.service = 0, 0
+			g.service, g.kinds[class.getKind()].service, f.service = 0, 0, 0
 		}
 		s.startTicket(ticket)
 		return true
@@ -228,7 +237,9 @@ func (s *Scheduler[T]) chargeFlow(f *flow[T], cost Cost) {
 	s.turnCount -= cost
 	g := f.group
 	s.clock.chargeService(&g.service, cost*classWeights[f.class])
-	g.flowClock.chargeService(&f.service, cost)
+	kind := &g.kinds[f.class.getKind()]
+	g.kindClock.chargeService(&kind.service, cost*kindWeights[f.class.getKind()])
+	kind.flowClock.chargeService(&f.service, cost)
 	for class := range g.flows {
 		if other := &g.flows[class]; other == f || other.isBacklogged {
 			s.updateBacklog(other)
@@ -248,8 +259,10 @@ func (s *Scheduler[T]) TakeNext(getTime func() time.Time) *Ticket[T] {
 		return nil
 	}
 	s.clock.advance(next.group.service)
-	if next.class != reply {
-		next.group.flowClock.advance(next.service)
+	kind := &next.group.kinds[next.class.getKind()]
+	next.group.kindClock.advance(kind.service)
+	if !next.class.isReply() {
+		kind.flowClock.advance(next.service)
 	}
 	ticket := next.getOldest()
 	next.admittedDelay = max(next.admittedDelay, getTime().Sub(ticket.queuedAt))
@@ -258,16 +271,22 @@ func (s *Scheduler[T]) TakeNext(getTime func() time.Time) *Ticket[T] {
 	return ticket
 }
 
-// isBefore prefers the group that has been served least. Within one, replies come first, because their work is begun.
+// isBefore prefers the group, and then the kind, that has been served least. Within a kind, replies come first,
+// because their work is begun.
 func (f *flow[T]) isBefore(other *flow[T]) bool {
-	switch {
+	switch kind, otherKind := f.class.getKind(), other.class.getKind(); {
 	case f.group != other.group:
 		return f.group.service < other.group.service
-	case f.class == reply || other.class == reply:
-		return f.class == reply
+	case kind != otherKind:
+		service, otherService := f.group.kinds[kind].service, f.group.kinds[otherKind].service
+		return service < otherService || service == otherService && kind == WriteKind
+	case f.class.isReply() || other.class.isReply():
+		return f.class.isReply()
 	}
 	return f.service < other.service
 }
+
+func (f *flow[T]) getBacklog() *Backlog { return &f.group.Kinds[f.class.getKind()] }
 
 func (f *flow[T]) getOldest() *Ticket[T] { return f.waiting.Front().Value.(*Ticket[T]) }
 
@@ -280,16 +299,19 @@ func (s *Scheduler[T]) unlinkTicket(ticket *Ticket[T]) {
 
 // Finish frees the slots of a started ticket, and charges its flow for the work that was not known at the start.
 func (s *Scheduler[T]) Finish(ticket *Ticket[T], extraCost Cost) {
-	ticket.flow.group.RequestCount--
+	ticket.flow.getBacklog().RequestCount--
 	s.usedSlots[ticket.flow.class] -= ticket.cost
 	ticket.flow.runningCost -= ticket.cost
 	ticket.flow.finishedCost += ticket.cost
+	if class := ticket.flow.class; !class.isReply() {
+		ticket.flow.group.kinds[class.getKind()].demand.finishedCount++
+	}
 	s.chargeFlow(ticket.flow, extraCost)
 }
 
 // Remove drops a waiting ticket.
 func (s *Scheduler[T]) Remove(ticket *Ticket[T]) {
-	ticket.flow.group.RequestCount--
+	ticket.flow.getBacklog().RequestCount--
 	s.unlinkTicket(ticket)
 }
 
@@ -305,7 +327,8 @@ func (s *Scheduler[T]) Sweep(now time.Time) (shed []*Ticket[T], fairDelay time.D
 	s.usedGroupCount, s.localDelay = 0, 0
 	for name, g := range s.groups {
 		var localDelay time.Duration
-		g.QueueDelay = 0
+		var waitingCounts [KindCount]int64
+		g.QueueDelay, g.Kinds[WriteKind].QueueDelay, g.Kinds[ReadKind].QueueDelay = 0, 0, 0
 		for class := range g.flows {
 			f := &g.flows[class]
 			flowDelay, isWaitingForCommits := f.admittedDelay, s.isWaitingForCommits(f)
@@ -318,12 +341,18 @@ func (s *Scheduler[T]) Sweep(now time.Time) (shed []*Ticket[T], fairDelay time.D
 				s.Shed(ticket)
 				shed = append(shed, ticket)
 			}
-			if g.QueueDelay = max(g.QueueDelay, flowDelay); !isWaitingForCommits {
+			waitingCounts[f.class.getKind()] += int64(f.waiting.Len())
+			backlog := f.getBacklog()
+			g.QueueDelay, backlog.QueueDelay = max(g.QueueDelay, flowDelay), max(backlog.QueueDelay, flowDelay)
+			if !isWaitingForCommits {
 				localDelay = max(localDelay, flowDelay)
 			}
 		}
+		for kind, waitingCount := range waitingCounts {
+			g.kinds[kind].demand.sweepBacklog(&g.Kinds[kind], waitingCount)
+		}
 		switch {
-		case g.isUsed || g.RequestCount > 0:
+		case g.isUsed || g.CountRequests() > 0:
 			if s.usedGroupCount++; s.usedGroupCount == 1 || g.QueueDelay < fairDelay {
 				fairDelay = g.QueueDelay
 			}
@@ -354,8 +383,10 @@ func (s *Scheduler[T]) isWaitingForCommits(f *flow[T]) bool {
 func (s *Scheduler[T]) GetLocalDelay() time.Duration { return s.localDelay }
 
 // GetLoad returns the load of one group.
-func (s *Scheduler[T]) GetLoad(groupName string) (load GroupLoad) {
-	if g := s.groups[groupName]; g != nil {
+func (s *Scheduler[T]) GetLoad(groupName string) GroupLoad { return s.getLoad(s.groups[groupName]) }
+
+func (s *Scheduler[T]) getLoad(g *group[T]) (load GroupLoad) {
+	if g != nil {
 		load = g.GroupLoad
 	}
 	load.LinkWindowCount = int64(s.linkWindowCount)

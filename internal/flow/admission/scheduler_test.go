@@ -75,7 +75,7 @@ func TestStalledClassHoldsUpNoOther(t *testing.T) {
 	if !writes[len(writes)-1].IsWaiting() || writes[len(writes)-2].IsWaiting() {
 		t.Fatal("the running writes are not limited to their slots")
 	}
-	for class := Read; class < reply; class++ {
+	for class := Read; !class.isReply(); class++ {
 		if f.addTickets(1, "group", class, 1)[0].IsWaiting() {
 			t.Errorf("class %d waits behind the writes", class)
 		}
@@ -94,7 +94,7 @@ func TestSweepShedsOnlyOldLocalRequestsAndReportsTheFairDelay(t *testing.T) {
 	f.addTickets(1, "light", Write, 1)
 	f.now = f.now.Add(time.Second)
 	shed, fairDelay := f.Sweep(f.now)
-	expected := GroupLoad{RequestCount: 2, QueueDelay: MaxQueueDelay, ShedCount: 3}
+	expected := GroupLoad{Kinds: [KindCount]Backlog{WriteKind: {2, MaxQueueDelay, 1, 0}}, QueueDelay: MaxQueueDelay, ShedCount: 3}
 	if !slices.Equal(shed, old) || fairDelay != time.Second || f.GetLoad("greedy") != expected {
 		t.Errorf("Sweep shed %d requests with a fair delay of %v and the load %+v, expected 3, 1s and %+v", len(shed), fairDelay, f.GetLoad("greedy"), expected)
 	}
@@ -108,7 +108,7 @@ func TestRandomOperationsConserveWorkAndSlots(t *testing.T) {
 		for step := 0; step < 2000 || len(open) > 0; step++ {
 			switch operation := random.IntN(4); {
 			case operation < 2 && step < 2000:
-				open = append(open, f.addTickets(1, fmt.Sprint(random.IntN(4)), Class(random.IntN(int(reply))), 1+Cost(random.IntN(300)))...)
+				open = append(open, f.addTickets(1, fmt.Sprint(random.IntN(4)), Class(random.IntN(int(writeReply))), 1+Cost(random.IntN(300)))...)
 			case operation == 2 && step%16 == 0:
 				f.Sweep(f.now)
 			case operation == 2:
@@ -117,7 +117,7 @@ func TestRandomOperationsConserveWorkAndSlots(t *testing.T) {
 				index := random.IntN(len(open))
 				if ticket := open[index]; ticket.IsWaiting() {
 					f.Remove(ticket)
-				} else if f.Finish(ticket, Cost(random.IntN(3))); ticket.flow.class != reply {
+				} else if f.Finish(ticket, Cost(random.IntN(3))); !ticket.flow.class.isReply() {
 					f.AddReply(ticket, f.getTime)
 					break
 				}
@@ -188,6 +188,48 @@ func TestWaitForCommitsIsNotALocalDelay(t *testing.T) {
 		f.now = f.now.Add(time.Second)
 		if _, fairDelay := f.Sweep(f.now); fairDelay != time.Second || f.GetLocalDelay() != expected {
 			t.Errorf("with %d turns the fair delay is %v and the local delay %v, expected 1s and %v", turnCount, fairDelay, f.GetLocalDelay(), expected)
+		}
+	}
+}
+
+func TestWritesOvertakeAGroupsReadsAndTheirReplies(t *testing.T) {
+	var f fixture
+	f.AddTurns(2000)
+	for _, read := range f.addTickets(2000, "group", Read, 1) {
+		f.Finish(read, 0)
+		f.AddReply(read, f.getTime)
+	}
+	reads := f.addTickets(5000, "group", Read, 1)
+	f.serveTurns(200, nil)
+	writes := f.addTickets(100, "group", Write, 1)
+	f.serveTurns(100, nil)
+	for _, write := range writes {
+		if write.IsWaiting() {
+			t.Fatal("a write waits behind reads")
+		}
+		f.AddReply(write, f.getTime)
+	}
+	if f.serveTurns(100, nil); slices.ContainsFunc(writes, (*Ticket[string]).IsWaiting) {
+		t.Error("the reply to a write waits behind reads")
+	}
+	f.addTickets(20000, "group", Write, 1)
+	if f.serveTurns(15000, nil); reads[1000].IsWaiting() || !reads[1500].IsWaiting() {
+		t.Error("the reads and their 1,800 replies did not get a fifth of the turns")
+	}
+}
+
+func TestTurnsGrowOnlyWhileABacklogIsServedQuickly(t *testing.T) {
+	for _, test := range []struct {
+		turnDuration time.Duration
+		hasBacklog   bool
+		expected     int
+	}{{2 * time.Microsecond, true, 128}, {20 * time.Microsecond, true, 32}, {time.Millisecond, true, 1}, {0, false, 1}} {
+		factor := 1
+		for range 20 {
+			factor = GetTurnFactor(factor, time.Duration(factor*turnsPerProcessor)*test.turnDuration, test.hasBacklog)
+		}
+		if factor != test.expected {
+			t.Errorf("the factor is %d for %+v", factor, test)
 		}
 	}
 }

@@ -12,7 +12,7 @@ func TestAllClientsLeaveARepeatedlyPausedNode(t *testing.T) {
 	const pause = 800 * time.Millisecond
 	f := newMeterFixture()
 	f.runSamples(10, 0, 0)
-	if flow := GetFlow(math.MaxUint16, kv.Flow{}, 0, GroupLoad{QueueDelay: pause}, f.runSamples(2, pause, 0)); !flow.ShouldLeave || flow.Delay != 0 {
+	if flow := GetFlow(math.MaxUint16, kv.Flow{}, SessionLoad{}, GroupLoad{QueueDelay: pause}, f.runSamples(2, pause, 0)); !flow.ShouldLeave || flow.Delay != 0 {
 		t.Errorf("after two pauses the flow is %+v, expected ShouldLeave and no Delay", flow)
 	}
 	if load := f.runSamples(10, 0, 0); load.LeavingShare > 0.05 || load.WasPaused {

@@ -38,7 +38,7 @@ func TestSlowLinkDoesNotLowerALightSessionsCredit(t *testing.T) {
 	var f fixture
 	f.SetLinkRoundTrip(400 * time.Millisecond)
 	f.addTickets(sessionCount*requestCount, "light", Read, 1)
-	if credit := getCredit(1, 1, f.GetLoad("light"), sessionCount); credit < requestCount {
+	if credit := getCredit(1, SessionDemand{RequestCount: 1}, f.GetLoad("light"), ReadKind, sessionCount); credit < requestCount {
 		t.Fatalf("a session with one request has a credit of %d, expected at least its mean of %d", credit, requestCount)
 	}
 }

@@ -55,7 +55,7 @@ func (p *Proxy) updateState(load admission.NodeLoad) {
 		}
 	}
 	load.ActiveSessionCount = p.countClients()
-	flow := admission.GetFlow(0, kv.Flow{}, 0, backlog, load)
+	flow := admission.GetFlow(0, kv.Flow{}, admission.SessionLoad{}, backlog, load)
 
 	p.mutex.Lock()
 	previous := p.state.Load()

@@ -11,9 +11,13 @@ const minStatisticsInterval = 100 * time.Millisecond
 
 var responsiveSentCount, responsiveRetransmittedCount atomic.Uint64
 
+// isCountingSegments spares a process that never asks for the counts their system calls.
+var isCountingSegments atomic.Bool
+
 // GetResponsiveCounts returns the segments that the connections of WrapRaw have sent, and the retransmissions among them that replaced a lost segment.
 // A segment counts once its connection has received data afterwards, so those to a failed host never do.
 func GetResponsiveCounts() (sentCount, retransmittedCount uint64) {
+	isCountingSegments.Store(true)
 	return responsiveSentCount.Load(), responsiveRetransmittedCount.Load()
 }
 
@@ -24,7 +28,7 @@ type segmentCounter struct {
 }
 
 func (c *segmentCounter) recordResponse(conn net.Conn) {
-	if time.Since(c.countedAt) < minStatisticsInterval {
+	if !isCountingSegments.Load() || time.Since(c.countedAt) < minStatisticsInterval {
 		return
 	}
 	c.countedAt = time.Now()

@@ -48,6 +48,7 @@ func (call *serverCall) decodeEarly() {
 	// The call's handler meets an error again, and reports it.
 	if err == nil {
 		call.request = request
+		call.meterRequest(request)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/flow/admission"
 	"github.com/zorvanne/cutover/internal/flow/budget"
 	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/internal/wire/mux"
@@ -33,6 +34,9 @@ type serverCall struct {
 	request      *kv.Request
 	batch        *batch
 	hasLeftBatch atomic.Bool
+	// isMetered is true once the session's meter counts the call as a request of kind.
+	isMetered bool
+	kind      admission.Kind
 }
 
 func (h *channel) startCall(header mux.Header, body mux.Payload) error {
@@ -64,6 +68,14 @@ func (h *channel) startCall(header mux.Header, body mux.Payload) error {
 		c.server.startTask(call, method)
 	}
 	return nil
+}
+
+// meterRequest counts the call toward its session's credit until finish. Only its first call has an effect.
+func (call *serverCall) meterRequest(request *kv.Request) {
+	if request.Renew == nil && !call.isMetered {
+		call.isMetered, call.kind = true, admission.GetKind(request.IsWrite())
+		call.channel.session.meter.BeginRequest(call.kind, call.startedAt)
+	}
 }
 
 func (h *channel) cancelCall(id mux.CallID) {
@@ -103,6 +115,9 @@ func (h *channel) queueReply(reply mux.Message) {
 // finish ends the call with the handler's result. If isDue is true, the caller must send reply.
 func (call *serverCall) finish(response any, err error) (reply mux.Message, hasOtherCalls, isDue bool) {
 	h, method := call.channel, call.header.Method
+	if call.isMetered {
+		defer h.session.meter.EndRequest(call.kind)
+	}
 	call.body, call.request = mux.Payload{}, nil
 	h.mutex.Lock()
 	h.calls.RemoveCall(call.header.ID)

@@ -92,6 +92,7 @@ func getRelay(backend *Backend) replication.Relay {
 }
 
 func doRequest(service kv.Service, call *serverCall, request *kv.Request) (*kv.Response, error) {
+	call.meterRequest(request)
 	return call.charge.Do(call.ctx, request, service.Do)
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/flow/admission"
 	"github.com/zorvanne/cutover/internal/flow/budget"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 	"github.com/zorvanne/cutover/kv"
@@ -27,8 +28,8 @@ type RequestRecorder interface {
 
 // FlowSource is a kv.Session that controls its client's flow.
 type FlowSource interface {
-	// GetFlow returns the Flow for a client that was last sent previous, and has requestCount requests in progress. It must not block.
-	GetFlow(previous kv.Flow, requestCount int64) kv.Flow
+	// GetFlow returns the Flow for a client that was last sent previous. It must not block.
+	GetFlow(previous kv.Flow, load admission.SessionLoad) kv.Flow
 }
 
 // TickedSession is a kv.Session that needs no timer if its kv.Hello has IsMultiplexed.
@@ -47,6 +48,7 @@ type session struct {
 	recorder RequestRecorder
 	// flowSource is backend, or nil. flow is the last one that was sent; its writer holds sendMutex.
 	flowSource FlowSource
+	meter      admission.SessionMeter
 	flow       atomic.Pointer[kv.Flow]
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -211,7 +213,7 @@ func (s *session) getChangedFlow() *kv.Flow {
 		return nil
 	}
 	previous := *s.flow.Load()
-	if flow := s.flowSource.GetFlow(previous, s.channel.usedSlots[mux.MethodDo].Load()); flow != previous {
+	if flow := s.flowSource.GetFlow(previous, s.meter.GetLoad(time.Now())); flow != previous {
 		return new(flow)
 	}
 	return nil

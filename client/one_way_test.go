@@ -9,7 +9,7 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-func TestKnownIssueOneWayConnectionDelaysAWrite(t *testing.T) {
+func TestWriteLeavesAOneWayConnectionWithinTwoSeconds(t *testing.T) {
 	var elapsed time.Duration
 	synctest.Test(t, func(t *testing.T) {
 		c := startHeartbeatClient(t, 0)
@@ -19,6 +19,7 @@ func TestKnownIssueOneWayConnectionDelaysAWrite(t *testing.T) {
 		testsupport.RequireNoError(t, err)
 		elapsed = time.Since(start)
 	})
-	testsupport.ExpectFailure(t, "bug-one-way-connection-stalls-requests", elapsed > 2*time.Second,
-		"the put takes over 2 s (%v) although a new connection would work", elapsed)
+	if elapsed > 2*time.Second {
+		t.Errorf("the put took %v, expected at most 2s", elapsed)
+	}
 }
