@@ -126,7 +126,7 @@ func serveGateway(ctx context.Context, site plan.Site, addresses plan.Bridge, po
 		return err
 	}
 	defer listener.Close()
-	dial := certs.NewSiteDialer(policy.Credentials, network.NewDialer(network.ClassClient), site)
+	dial := certs.NewDiscoveryDialer(policy.Credentials, network.NewDialer(network.ClassClient), site)
 	return gateway.Serve(ctx, listener, gateway.Config{
 		Site: site, Own: plan.Gateway{Name: addresses.Name, Address: addresses.Gateway}, Dial: dial,
 		Source: source, Target: target, Queue: queue, EtcdClients: etcdClients, ProgressInterval: progressInterval,

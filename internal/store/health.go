@@ -41,11 +41,11 @@ func (h *healthState) recordContact(startedAt time.Time) bool {
 }
 
 func (n *Node) runHealthChecks(ctx context.Context) {
-	var previous noticeInputs
+	var previous serving.NoticeInputs
 	wakeup.RunEvery(ctx, serving.CheckInterval, func() {
 		v := n.current.Load()
 		n.checkHealth(v, time.Now())
-		if inputs := n.getNoticeInputs(v); !inputs.equal(previous) {
+		if inputs := n.getNoticeInputs(v); !inputs.Equal(previous) {
 			n.sessions.wakeAffected(previous, inputs)
 			previous = inputs
 		}
@@ -90,4 +90,4 @@ func (h *healthState) fillStatus(v *view, status *replication.Status) {
 }
 
 // IsServing reports what the node tells library clients in kv.Notice.Serving.
-func (n *Node) IsServing() bool { return n.getNoticeInputs(n.current.Load()).serving }
+func (n *Node) IsServing() bool { return n.getNoticeInputs(n.current.Load()).IsServing }

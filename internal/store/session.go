@@ -151,7 +151,7 @@ func (s *session) requestUpdate() {
 // poll returns nil, nil if there is nothing to send and no update is due.
 func (s *session) poll() (*kv.Update, error) {
 	isRequested, isTimerDue := s.isUpdateDue.Swap(false), s.isTimerDue.Swap(false)
-	notice := s.node.getNoticeInputs(s.node.current.Load()).getNotice(&s.hello)
+	notice := s.node.getNoticeInputs(s.node.current.Load()).GetNotice(&s.hello)
 	s.mutex.Lock()
 	if s.isClosed {
 		s.mutex.Unlock()

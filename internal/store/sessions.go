@@ -12,6 +12,7 @@ import (
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/flow/headroom"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/store/serving"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -28,51 +29,9 @@ const (
 	recentRequestAge = 5 * time.Second
 )
 
-// noticeInputs is the node state that notices are computed from.
-type noticeInputs struct {
-	cluster                              kv.ClusterName
-	routes                               replication.Routes
-	keyspace                             kv.KeyspaceID
-	epoch                                replication.Epoch
-	serving, linked, disconnected, empty bool
-}
-
-func (n *Node) getNoticeInputs(v *view) noticeInputs {
-	if n.raft.GetState().Recovering {
-		// Its routes may be old. Without an assignment, a client sends it no request.
-		return noticeInputs{cluster: v.Name}
-	}
-	// So may the whole cluster's. A fenced cluster's epoch may have been abandoned too.
-	if v.Control.Phase == replication.PhaseFenced {
-		// A primary from a backup of release v0.1.0 took its instance as its keyspace id, but its site may have another id.
-		if v.Control.Configuration.Primary == v.Name && v.Control.Link.Keyspace == kv.KeyspaceID(n.GetInstance()) {
-			return noticeInputs{cluster: v.Name}
-		}
-		return noticeInputs{cluster: v.Name, keyspace: v.Control.Link.Keyspace}
-	}
-	epoch := v.Control.Configuration.Epoch
-	if v.Control.IsUnproven() {
-		return noticeInputs{cluster: v.Name, keyspace: v.Control.Link.Keyspace, epoch: epoch}
-	}
-	serving := n.health.serving.Load() && v.IsReady()
-	return noticeInputs{
-		cluster: v.Name, routes: v.Control.Routes, serving: serving, disconnected: !serving && n.health.disconnected.Load(),
-		linked:   v.Control.Configuration.Mode != replication.ModeStandalone,
-		keyspace: v.Control.Link.Keyspace, epoch: epoch, empty: v.Control.Phase == replication.PhaseEmpty,
-	}
-}
-
-func (i noticeInputs) equal(other noticeInputs) bool {
-	return i.serving == other.serving && i.linked == other.linked && i.disconnected == other.disconnected &&
-		i.keyspace == other.keyspace && i.epoch == other.epoch && i.empty == other.empty &&
-		i.routes.Default == other.routes.Default && slices.Equal(i.routes.Groups, other.routes.Groups)
-}
-
-func (i noticeInputs) getNotice(hello *kv.Hello) kv.Notice {
-	return kv.Notice{
-		Cluster: i.cluster, Assignment: i.routes.Get(hello.Group).GetAssignment(hello.Client),
-		Serving: i.serving, Linked: i.linked, Disconnected: i.disconnected, Keyspace: i.keyspace, Empty: i.empty, ClusterEpoch: uint64(i.epoch),
-	}
+func (n *Node) getNoticeInputs(v *view) serving.NoticeInputs {
+	verdict := serving.Verdict{IsServing: n.health.serving.Load(), IsDisconnected: n.health.disconnected.Load()}
+	return serving.GetNoticeInputs(v.View, n.GetInstance, n.raft.GetState().Recovering, verdict)
 }
 
 // tally is what one session adds to the counts of its group.
@@ -158,13 +117,13 @@ func (t *sessionTable) visitSessions(include func(group string) bool, visitor fu
 // It queues an idle session if the node has begun to serve, or if its first assignment names this cluster,
 // and an active session if a migration has begun, so that its client dials the other cluster.
 // Other changes wait for the session's progressTimer, which spreads them out.
-func (t *sessionTable) wakeAffected(previous, inputs noticeInputs) {
+func (t *sessionTable) wakeAffected(previous, inputs serving.NoticeInputs) {
 	isAffected := func(group string) bool {
-		return inputs.serving != previous.serving || inputs.disconnected != previous.disconnected || inputs.linked && !previous.linked ||
-			inputs.routes.Get(group) != previous.routes.Get(group)
+		return inputs.IsServing != previous.IsServing || inputs.IsDisconnected != previous.IsDisconnected || inputs.IsLinked && !previous.IsLinked ||
+			inputs.Routes.Get(group) != previous.Routes.Get(group)
 	}
 	t.visitSessions(isAffected, func(s *session) {
-		notice := inputs.getNotice(&s.hello)
+		notice := inputs.GetNotice(&s.hello)
 		moved := notice.Assignment.Cluster != s.notice.Assignment.Cluster
 		// Requests in progress stay on a session that their client has left, until it reports that it is not Serving.
 		// A client hears that any other idle session has stopped serving as soon as it tries to use it.

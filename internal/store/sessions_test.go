@@ -5,20 +5,21 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/store/serving"
 	"github.com/zorvanne/cutover/kv"
 )
 
 func TestNoticeChangeWakesOnlyAffectedSessions(t *testing.T) {
 	const local, remote = "local", "remote"
 	const immediate, queued, heartbeat = "immediately", "from the queue", "by its heartbeat"
-	newInputs := func(assigned kv.ClusterName, isServing bool) noticeInputs {
-		return noticeInputs{cluster: local, serving: isServing, routes: replication.Routes{Default: replication.Route{Home: assigned, Epoch: 1}}}
+	newInputs := func(assigned kv.ClusterName, isServing bool) serving.NoticeInputs {
+		return serving.NoticeInputs{Cluster: local, IsServing: isServing, Routes: replication.Routes{Default: replication.Route{Home: assigned, Epoch: 1}}}
 	}
-	recovering, linked := noticeInputs{cluster: local}, newInputs(local, true)
-	linked.linked = true
+	recovering, linked := serving.NoticeInputs{Cluster: local}, newInputs(local, true)
+	linked.IsLinked = true
 	for _, test := range []struct {
 		name                         string
-		previous, next               noticeInputs
+		previous, next               serving.NoticeInputs
 		expectedActive, expectedIdle string
 	}{
 		{"first assignment to this cluster", recovering, newInputs(local, false), immediate, queued},
@@ -33,7 +34,7 @@ func TestNoticeChangeWakesOnlyAffectedSessions(t *testing.T) {
 		for isActive, expected := range map[bool]string{true: test.expectedActive, false: test.expectedIdle} {
 			s := &session{active: isActive}
 			s.ready.Initialize()
-			s.notice = test.previous.getNotice(&s.hello)
+			s.notice = test.previous.GetNotice(&s.hello)
 			var table sessionTable
 			table.add(s)
 
@@ -62,10 +63,10 @@ func TestIdleSessionWithRecentRequestIsWokenWhenNodeStopsServing(t *testing.T) {
 		{"request blocked since the link was cut", 1200 * time.Millisecond, true},
 		{"request older than recentRequestAge", recentRequestAge, false},
 	} {
-		previous, next := noticeInputs{cluster: "target", serving: true}, noticeInputs{cluster: "target", disconnected: true}
+		previous, next := serving.NoticeInputs{Cluster: "target", IsServing: true}, serving.NoticeInputs{Cluster: "target", IsDisconnected: true}
 		s := &session{}
 		s.ready.Initialize()
-		s.notice = previous.getNotice(&s.hello)
+		s.notice = previous.GetNotice(&s.hello)
 		var table sessionTable
 		table.add(s)
 		if s.RecordRequest(); test.tallyAge > 0 {
