@@ -15,6 +15,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -29,6 +30,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/harness/testbed"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -50,7 +52,7 @@ type etcdSite struct {
 // newEtcdSite starts no process.
 func newEtcdSite(t testing.TB, memberCount int) *etcdSite {
 	subnet := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256))
-	s := &etcdSite{t: t, directory: t.TempDir(), orchestrator: subnet + "1:7000", gateways: make([]*program, memberCount)}
+	s := &etcdSite{t: t, directory: t.TempDir(), orchestrator: subnet + "1:2400", gateways: make([]*program, memberCount)}
 	files := writeCertificate(t, s.directory, subnet)
 	s.Site = plan.Site{Name: "main", GatewayTLS: files, Bridges: []plan.Bridge{{Name: "bridge-1"}},
 		Source: plan.Cluster{Name: "old"}, Target: plan.Cluster{Name: "new"}}
@@ -135,6 +137,43 @@ func (s *etcdSite) startSourceAndGateways(memberFlags ...string) *clientv3.Clien
 	}
 	s.waitForEndpoints(s.ListGateways()...)
 	return s.newClient(s.ListGateways()...)
+}
+
+func (s *etcdSite) startOrchestratorAndBridge() {
+	startProgram(s.t, os.Args[0], "serve", "orchestrator", "--name", "only", "--listen", s.orchestrator,
+		"--peers", "only="+s.orchestrator+"1", "--data-dir", filepath.Join(s.directory, "orchestrator"))
+	startProgram(s.t, os.Args[0], "serve", "bridge", "--plan", s.planPath, "--name", s.Bridges[0].Name)
+}
+
+// runCommand repeats a command of cutover until it succeeds, because a slow machine may fail a gate.
+func (s *etcdSite) runCommand(arguments ...string) error {
+	start := time.Now()
+	defer func() { s.t.Logf("%s: %v", arguments[0], time.Since(start).Round(time.Millisecond)) }()
+	return testbed.WaitUntil(s.t.Context(), waitTimeout, func(context.Context) error {
+		return runToEnd(s.t, os.Args[0], append(arguments, "--plan", s.planPath)...)
+	})
+}
+
+func runToEnd(t testing.TB, binary string, arguments ...string) error {
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	if output, err := exec.CommandContext(ctx, binary, arguments...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%q: %w: %s", arguments, err, output)
+	}
+	return nil
+}
+
+// seedTarget does what `cutover seed` asks of the operator.
+func (s *etcdSite) seedTarget(memberFlags ...string) {
+	seeded, path := make(chan error, 1), filepath.Join(s.directory, "seed.db")
+	go func() { seeded <- s.runCommand("seed") }()
+	testsupport.RequireNoError(s.t, s.runCommand("snapshot", path))
+	for index := range s.Target.Endpoints {
+		arguments := append([]string{"snapshot", "restore", path}, s.listMemberFlags(1, index)...)
+		testsupport.RequireNoError(s.t, runToEnd(s.t, findTool(s.t, "etcdutl"), arguments...))
+		s.startMember(1, index, false, memberFlags...)
+	}
+	testsupport.RequireNoError(s.t, <-seeded)
 }
 
 func (s *etcdSite) newClient(endpoints ...string) *clientv3.Client {

@@ -21,6 +21,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -46,6 +47,8 @@ type apiServer struct {
 	url, token string
 	client     *http.Client
 	stalls     *testsupport.StallMeter
+	// callMutex is held for reading during each call.
+	callMutex sync.RWMutex
 }
 
 type configMap struct {
@@ -59,7 +62,13 @@ type configMap struct {
 func TestKubernetesThroughMigration(t *testing.T) {
 	t.Parallel()
 	s := startSite(t)
-	server := startAPIServer(s)
+	server := startAPIServer(t, s.reserveAddress("kube-apiserver"),
+		"--etcd-servers=http://"+strings.Join(s.listEndpoints(), ",http://"))
+	checkAPIServer(t, server, func(loads []load) { s.migrateUnderLoad(func() { time.Sleep(stepPause) }, loads...) })
+}
+
+// checkAPIServer requires that migrate causes no error and no relist.
+func checkAPIServer(t *testing.T, server *apiServer, migrate func([]load)) {
 	loads := []load{server.startReadinessCheck(t)}
 	for index := range 4 {
 		loads = append(loads, server.startController(t, fmt.Sprintf("controller-%d", index)))
@@ -78,7 +87,7 @@ func TestKubernetesThroughMigration(t *testing.T) {
 		return err
 	})
 
-	s.migrateUnderLoad(func() { time.Sleep(stepPause) }, loads...)
+	migrate(loads)
 	waitForRounds(t, "end", loads)
 
 	metrics := server.readMetrics(t)
@@ -105,8 +114,8 @@ func TestKubernetesThroughMigration(t *testing.T) {
 	t.Logf("%v watch caches, %v etcd requests, %d compactions", initializations, metrics["etcd_requests_total"], compactionCount)
 }
 
-func startAPIServer(s *site) *apiServer {
-	t, directory, address := s.t, s.t.TempDir(), s.reserveAddress("kube-apiserver")
+func startAPIServer(t *testing.T, address string, etcdFlags ...string) *apiServer {
+	directory := t.TempDir()
 	server := &apiServer{url: "https://" + address, token: rand.Text(), stalls: testsupport.StartStallMeter(t)}
 	key, err := rsa.GenerateKey(rand.Reader, 2048)
 	testsupport.RequireNoError(t, err)
@@ -115,12 +124,12 @@ func startAPIServer(s *site) *apiServer {
 	testsupport.RequireNoError(t, os.WriteFile(tokenPath, []byte(server.token+",test,test,system:masters\n"), 0o600))
 	host, port, err := net.SplitHostPort(address)
 	testsupport.RequireNoError(t, err)
-	server.program = startProgram(t, findTool(t, "kubernetes/bin/kube-apiserver"),
-		"--etcd-servers=http://"+strings.Join(s.listEndpoints(), ",http://"), "--etcd-compaction-interval="+compactionInterval.String(),
+	server.program = startProgram(t, findTool(t, "kubernetes/bin/kube-apiserver"), append(etcdFlags,
+		"--etcd-compaction-interval="+compactionInterval.String(),
 		"--bind-address="+host, "--advertise-address="+host, "--secure-port="+port, "--endpoint-reconciler-type=none",
 		"--cert-dir="+directory, "--token-auth-file="+tokenPath, "--service-cluster-ip-range=10.0.0.0/24",
 		"--service-account-key-file="+keyPath, "--service-account-signing-key-file="+keyPath, "--service-account-issuer="+server.url,
-		"--vmodule=compact=4")
+		"--vmodule=compact=4")...)
 	waitUntil(t, func(ctx context.Context) error {
 		testsupport.RequireNoError(t, server.checkRunning())
 		certificates, err := os.ReadFile(filepath.Join(directory, "apiserver.crt"))
@@ -163,6 +172,8 @@ func (s *apiServer) sendRequest(ctx context.Context, method, path string, body *
 
 // call decodes the response into result unless that is nil.
 func (s *apiServer) call(ctx context.Context, method, path string, body, result *configMap) error {
+	s.callMutex.RLock()
+	defer s.callMutex.RUnlock()
 	response, err := s.sendRequest(ctx, method, path, body)
 	if err != nil {
 		return err

@@ -66,7 +66,8 @@ func NewServer(config Config) *Server {
 	site := siteUpstream{clients: config.Clients, Gateway: &etcd.Gateway{
 		Site: etcd.Site{Clusters: [2]etcd.Cluster{config.Clients[0], config.Clients[1]}, Clock: etcd.SystemClock{}},
 	}}
-	return &Server{config: config, site: site, service: newService(site), connections: &etcdconn.Table{IsGateway: true}}
+	return &Server{config: config, site: site, service: newService(site, config.Logger),
+		connections: &etcdconn.Table{IsGateway: true}}
 }
 
 // Serve runs the gateway on listener, which it closes. When ctx ends, it lets its clients leave and returns nil.

@@ -3,9 +3,11 @@ package etcdgateway
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -28,20 +30,23 @@ type service struct {
 	history      *history
 	renewals     *etcd.Batcher[int64, []int64]
 	stopRenewals context.CancelFunc
+	logger       *slog.Logger
+	failureLog   rate.Sometimes
 	// failedCount and writes are for etcd.GatewayStatus.
 	failedCount atomic.Int64
 	writes      latencyTracker
 }
 
-func newService(site siteUpstream) *service {
+func newService(site siteUpstream, logger *slog.Logger) *service {
 	ctx, cancel := context.WithCancel(context.Background())
 	renew := func(leaseIDs []int64) ([]int64, error) {
 		ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
 		defer cancel()
 		return site.Renew(ctx, leaseIDs)
 	}
-	return &service{gateway: site.Gateway, history: newHistory(site), stopRenewals: cancel,
-		renewals: etcd.NewBatcher(renewalWorkerCount, renew)}
+	return &service{gateway: site.Gateway, history: newHistory(site), stopRenewals: cancel, logger: logger,
+		failureLog: rate.Sometimes{Interval: time.Second},
+		renewals:   etcd.NewBatcher(renewalWorkerCount, renew)}
 }
 
 // Open implements kv.Service.
@@ -65,6 +70,7 @@ func (s *service) Do(ctx context.Context, request *kv.Request) (*kv.Response, er
 		isUnanswered := converted.Code == kv.CodeUnavailable || converted.Code == kv.CodeUnknownOutcome
 		if isMeasured && isUnanswered {
 			s.failedCount.Add(1)
+			s.failureLog.Do(func() { s.logger.Warn("a request got no answer from etcd", "error", err) })
 		}
 		return nil, converted
 	}

@@ -1,0 +1,102 @@
+//go:build external
+
+package compatibility
+
+import (
+	"os/exec"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/test/testsupport"
+)
+
+// findProgressFlag returns the flag with which binary keeps an idle watch's resume point ahead of the compactions.
+func findProgressFlag(binary string) string {
+	help, _ := exec.Command(binary, "--help").CombinedOutput() // etcd 3.4 exits with an error.
+	return regexp.MustCompile(`--[a-z-]*watch-progress-notify-interval`).FindString(string(help)) + "=1s"
+}
+
+// stopMember stops a member as a follower. etcd drops the proposals that arrive while it transfers its leadership, with
+// or without gateways, so the test's calls wait for that transfer.
+func stopMember(s *etcdSite, server *apiServer, side, index int) {
+	if endpoints := s.getCluster(side).Endpoints; s.findLeader(side) == index {
+		leader := s.newClient(endpoints[index])
+		successor, err := leader.Status(s.t.Context(), endpoints[(index+len(endpoints)-1)%len(endpoints)])
+		testsupport.RequireNoError(s.t, err)
+		server.callMutex.Lock()
+		_, err = leader.MoveLeader(s.t.Context(), successor.Header.MemberId)
+		server.callMutex.Unlock()
+		testsupport.RequireNoError(s.t, err)
+	}
+	// The member would wait 7 s for its watch streams to end.
+	s.members[side][index].SendSignal(syscall.SIGTERM)
+	time.Sleep(stepPause)
+	s.members[side][index].Kill()
+}
+
+// The server's three addresses lead first to the source's members, then to gateways, and then to the target's members.
+func TestKubernetesThroughEtcdMigration(t *testing.T) {
+	t.Parallel()
+	testsupport.SkipIfShort(t)
+	s := newEtcdSite(t, 3)
+	sourceFlag, targetFlag := findProgressFlag(*sourceEtcd), findProgressFlag(findTool(t, "etcd"))
+	for index := range s.Gateways {
+		s.startMember(0, index, true, sourceFlag)
+	}
+	s.waitForEndpoints(s.ListGateways()...)
+	server := startAPIServer(t, s.orchestrator+"2", "--etcd-servers=https://"+strings.Join(s.ListGateways(), ",https://"),
+		"--etcd-cafile="+s.GatewayTLS.CA, "--etcd-certfile="+s.GatewayTLS.Cert, "--etcd-keyfile="+s.GatewayTLS.Key)
+	// This lease precedes the gateways, and must outlive them and the source.
+	holder := s.newClient(s.ListGateways()...)
+	lease, err := holder.Grant(t.Context(), 10)
+	testsupport.RequireNoError(t, err)
+	_, err = holder.Put(t.Context(), "holder", "", clientv3.WithLease(lease.ID))
+	testsupport.RequireNoError(t, err)
+	renewals, err := holder.KeepAlive(t.Context(), lease.ID)
+	testsupport.RequireNoError(t, err)
+
+	checkAPIServer(t, server, func(loads []load) {
+		for index, gateway := range s.Gateways {
+			stopMember(s, server, 0, index)
+			s.startMember(0, index, false, sourceFlag)
+			s.startGateway(index)
+			s.waitForEndpoints(s.Source.Endpoints[index], gateway.Address)
+			waitForRounds(t, "insert "+gateway.Name, loads)
+		}
+		s.startOrchestratorAndBridge()
+		s.seedTarget(targetFlag)
+		for _, step := range []string{"verify", "promote", "rollback all", "verify", "promote", "retire --yes"} {
+			testsupport.RequireNoError(t, s.runCommand(strings.Fields(step)...))
+			waitForRounds(t, step, loads)
+		}
+		for index, gateway := range s.Gateways {
+			s.members[0][index].Kill()
+			s.gateways[index].stopGracefully()
+			stopMember(s, server, 1, index)
+			s.startMember(1, index, true, targetFlag)
+			s.waitForEndpoints(gateway.Address)
+			waitForRounds(t, "remove "+gateway.Name, loads)
+		}
+	})
+
+	for len(renewals) > 0 {
+		<-renewals
+	}
+	if renewal := <-renewals; renewal == nil {
+		t.Error("the holder has lost its lease")
+	}
+	held, err := holder.TimeToLive(t.Context(), lease.ID, clientv3.WithAttachedKeys())
+	testsupport.RequireNoError(t, err)
+	reserved, err := holder.Get(t.Context(), protocol.ReservedStart, clientv3.WithFromKey())
+	testsupport.RequireNoError(t, err)
+	if len(held.Keys) != 1 || string(held.Keys[0]) != "holder" || reserved.Count != 1 {
+		t.Errorf("the lease has the keys %q, and the reserved keys are %v; expected holder, and the epoch", held.Keys,
+			reserved.Kvs)
+	}
+}
