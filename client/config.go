@@ -8,8 +8,8 @@ import (
 	"math/rand/v2"
 	"net"
 
-	"github.com/zorvanne/cutover/client/internal/route"
 	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/flow/route"
 	"github.com/zorvanne/cutover/kv"
 )
 

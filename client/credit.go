@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/zorvanne/cutover/client/internal/route"
+	"github.com/zorvanne/cutover/internal/flow/route"
 	"github.com/zorvanne/cutover/kv"
 )
 

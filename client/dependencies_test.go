@@ -11,7 +11,7 @@ func TestLibraryLinksNoServerOrFaultCode(t *testing.T) {
 	const internalPrefix = "github.com/zorvanne/cutover/internal/"
 	allowed := []string{
 		"base/bootclock", "base/codec", "base/fifo", "base/version", "base/wakeup",
-		"flow/headroom", "flow/peak", "flow/upstream", "network/security", "network/socket", "replication",
+		"flow/headroom", "flow/peak", "flow/route", "flow/upstream", "network/security", "network/socket", "replication",
 		"wire", "wire/mux", "wire/wirev1", "wire/wirev2",
 	}
 	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", ".", "./concurrency").Output()

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/zorvanne/cutover/client/internal/route"
+	"github.com/zorvanne/cutover/internal/flow/route"
 	"github.com/zorvanne/cutover/kv"
 )
 

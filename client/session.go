@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zorvanne/cutover/client/internal/route"
+	"github.com/zorvanne/cutover/internal/flow/route"
 	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 	"github.com/zorvanne/cutover/kv"

@@ -5,8 +5,8 @@ import (
 	"net"
 	"time"
 
-	"github.com/zorvanne/cutover/client/internal/route"
 	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/flow/route"
 	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/kv"

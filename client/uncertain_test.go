@@ -3,7 +3,7 @@ package client
 import (
 	"testing"
 
-	"github.com/zorvanne/cutover/client/internal/route"
+	"github.com/zorvanne/cutover/internal/flow/route"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )

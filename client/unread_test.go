@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/client/internal/clienttest"
-	"github.com/zorvanne/cutover/client/internal/route"
+	"github.com/zorvanne/cutover/internal/flow/route"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/network/socket"
 )

@@ -11,7 +11,7 @@ import (
 
 	"github.com/zorvanne/cutover/client"
 	"github.com/zorvanne/cutover/client/internal/clienttest"
-	"github.com/zorvanne/cutover/client/internal/route"
+	"github.com/zorvanne/cutover/internal/flow/route"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zorvanne/cutover/client/internal/route"
 	"github.com/zorvanne/cutover/internal/flow/admission"
+	"github.com/zorvanne/cutover/internal/flow/route"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/simulation/virtual"
 )

@@ -3,8 +3,8 @@ package overload
 import (
 	"time"
 
-	"github.com/zorvanne/cutover/client/internal/route"
 	"github.com/zorvanne/cutover/internal/flow/admission"
+	"github.com/zorvanne/cutover/internal/flow/route"
 	"github.com/zorvanne/cutover/kv"
 )
 

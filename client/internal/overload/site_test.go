@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zorvanne/cutover/client/internal/route"
+	"github.com/zorvanne/cutover/internal/flow/route"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/simulation/virtual"

@@ -353,6 +353,9 @@ func (r *Router) closeGateway(c *gatewayConnection) {
 
 // needsSessionOnPath reports whether the best session of a cluster is off the path, and none on it is as healthy.
 func (r *Router) needsSessionOnPath(index int) bool {
+	if !slices.ContainsFunc(r.sessions, func(s *Session) bool { return !r.gateways.isOnPath(s) }) {
+		return false
+	}
 	best, bestHealth := r.findBest(index)
 	if best == nil || r.gateways.isOnPath(best) || best != r.active && !r.isAssigned(index) && !r.needsIdleSession(index) {
 		return false

@@ -20,7 +20,7 @@ func (r *Router) rebalanceCluster(index int) {
 	}
 	c := &r.clusters[index]
 	best, bestHealth := r.findBest(index)
-	if r.getDemand(index) == demandNone && !r.hasSession(index) {
+	if !r.hasSession(index) && r.getDemand(index) == demandNone {
 		c.next = 0 // The first dial to a cluster that is not in use goes to the preferred node.
 	}
 	if s := r.findSession(c.rebalanceID); s != nil && s.flow.ShouldLeave && !r.isAttached(s) {
