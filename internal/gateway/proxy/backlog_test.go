@@ -22,17 +22,23 @@ func TestBacklogWaitsInTheGatewayAndBlocksNoOtherKind(t *testing.T) {
 	node := startNode(t, codec.V2)
 	node.released = make(chan struct{})
 	gateway := startGateway(t, node)
-	busy, _ := openSession(t, dialGateway(t, gateway.address, nil), node, kv.Hello{Group: "busy"})
 	connection := dialGateway(t, gateway.address, nil)
 	sameGroup, _ := openSession(t, connection, node, kv.Hello{Group: "busy"})
 	otherGroup, _ := openSession(t, connection, node, kv.Hello{Group: "other"})
 	var calls sync.WaitGroup
-	for range readCount {
-		calls.Go(func() {
-			if _, err := busy.Do(newContext(t), newRead(0)); err != nil {
-				t.Error(err)
+	// Each session has the least credit of a quiet client.
+	for range readCount / 100 {
+		busyConnection := dialGateway(t, gateway.address, nil)
+		for range 50 {
+			busy, _ := openSession(t, busyConnection, node, kv.Hello{Group: "busy"})
+			for range 2 {
+				calls.Go(func() {
+					if _, err := busy.Do(newContext(t), newRead(0)); err != nil {
+						t.Error(err)
+					}
+				})
 			}
-		})
+		}
 	}
 	getWaitingCount := func() int64 { return gateway.GetStatus().Nodes[0].WaitingCount }
 	waitUntil(t, "each read runs or waits", func() bool { return node.runningCount.Load()+getWaitingCount() == readCount })
@@ -133,6 +139,24 @@ func TestClientThatNeverReadsHoldsOnlyItsShare(t *testing.T) {
 				return gateway.budget.GetUsage().Used == budget.Limits{} && node.budgets.Clients.GetUsage().Used == budget.Limits{}
 			})
 		})
+	}
+}
+
+func TestClientThatNeverReadsBlocksNoReadOfItsGroup(t *testing.T) {
+	t.Parallel()
+	const poolBytes, readCount = 24 << 20, 2000
+	node := startNode(t, codec.V2)
+	gateway := startGatewayOn(t, listenOnLoopback(t), budget.Limits{poolBytes, poolBytes, poolBytes}, proxy.Config{Topology: newTopology(1, node)})
+	other, _ := openSession(t, dialGateway(t, gateway.address, nil), node, kv.Hello{})
+	stalled := dialRawClient(t, gateway, node)
+	for id := range readCount {
+		stalled.writeRead(1+id, 2*mux.MaxFragmentBytes)
+	}
+	waitUntil(t, "the gateway has the reads", func() bool { return gateway.GetStatus().RequestCount == readCount })
+	_, err := other.Do(newContext(t), newRead(0))
+	testsupport.RequireNoError(t, err)
+	if status := gateway.GetStatus(); status.ShedCount > 0 || status.ClientCount != 2 {
+		t.Errorf("the read passed only after a shedding or an eviction: %+v", status)
 	}
 }
 

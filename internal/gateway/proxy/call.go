@@ -13,15 +13,26 @@ import (
 // errNoRoom has the code after which the library tries again.
 var errNoRoom = kv.NewError(kv.CodeUnavailable, "the connection's requests in progress exceed its share of the gateway's memory budget")
 
-var classes = map[mux.RequestClass]admission.Class{
-	mux.ClassRead: admission.Read, mux.ClassWrite: admission.Write, mux.ClassMonotonicRead: admission.MonotonicRead,
+// maxTicketCount is the credit that a node gives every session for each class, however many there are. The backlog bounds the
+// sum of those. The node's credit bounds a session's further calls, so one that does not read holds few of its group's slots.
+const maxTicketCount = 2
+
+func getClass(class mux.RequestClass) admission.Class {
+	switch class {
+	case mux.ClassWrite:
+		return admission.Write
+	case mux.ClassMonotonicRead:
+		return admission.MonotonicRead
+	}
+	return admission.Read
 }
 
 // call is a request without a reply. link.mutex guards it.
 type call struct {
 	session *session
-	// ticket is unused in a renewal, which never waits.
-	ticket admission.Ticket[*call]
+	// ticketCount is the session's counter that includes ticket, or nil if the call has bypassed the backlog.
+	ticket      admission.Ticket[*call]
+	ticketCount *uint8
 	// request has no payload once isSent is true.
 	request             mux.Message
 	isSent, isCancelled bool
@@ -49,8 +60,7 @@ func (s *session) startCall(header mux.Header, body mux.Payload) (isStarted bool
 	started := &call{session: s, request: mux.NewRelayedMessage(header, body)}
 	started.request.Priority, started.ticket.Value = method.HasPriority(), started
 	s.calls.AddCall(header.ID, started)
-	cost := costFactor * (1 + admission.GetCost(body.GetSize()))
-	if started.request.Priority || l.backlog.Add(&started.ticket, s.group, classes[class], cost, time.Now) {
+	if started.request.Priority || started.enterBacklog(getClass(class)) {
 		started.sendRequest()
 	} else {
 		l.waitingCount++
@@ -58,9 +68,20 @@ func (s *session) startCall(header mux.Header, body mux.Payload) (isStarted bool
 	return true, nil
 }
 
+// enterBacklog reports whether the call may be sent at once.
+func (k *call) enterBacklog(class admission.Class) bool {
+	s := k.session
+	if s.ticketCounts[class] == maxTicketCount {
+		return true
+	}
+	k.ticketCount = &s.ticketCounts[class]
+	*k.ticketCount++
+	return s.link.backlog.Add(&k.ticket, s.group, class, costFactor*(1+admission.GetCost(k.request.GetSize())), time.Now)
+}
+
 func (k *call) sendRequest() {
 	k.session.sendToNode(k.request)
-	k.request, k.isSent = mux.Message{Priority: k.request.Priority}, true
+	k.request, k.isSent = mux.Message{}, true
 }
 
 // cancelCall reports whether it has passed a FrameCancel to the node, which then ends the call.
@@ -104,8 +125,11 @@ func (k *call) releaseResources() {
 	case k.ticket.IsWaiting():
 		l.backlog.Remove(&k.ticket)
 		l.waitingCount--
-	case k.isSent && !k.request.Priority:
+	case k.isSent && k.ticketCount != nil:
 		l.backlog.Finish(&k.ticket, 0)
+	}
+	if k.ticketCount != nil {
+		*k.ticketCount--
 	}
 	if !k.isSent {
 		heldBytes = getIncomingCost(k.request.Header, k.request.GetSize())

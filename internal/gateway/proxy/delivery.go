@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/flow/budget"
+	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -45,12 +46,13 @@ func (c *client) sendClose(id mux.SessionID, cause *kv.Error) {
 	c.sendMessage(mux.EncodeMessage(mux.GatewayFormat, mux.Header{Type: mux.FrameClose, Session: id}, &reason), budget.Requests)
 }
 
+// scheduleFlush leaves the system call to a worker, so that a link's read loop makes none.
 func (c *client) scheduleFlush(isUrgent bool) {
 	switch wasScheduled := c.isFlushScheduled.Swap(true); {
 	case isUrgent:
-		c.proxy.writers.StartUrgentTask(c)
+		socket.Readers.StartUrgentTask(c)
 	case !wasScheduled:
-		c.proxy.writers.StartTask(c)
+		socket.Readers.StartTask(c)
 	}
 }
 

@@ -37,7 +37,7 @@ func (p *Proxy) runChecks() {
 	wakeup.RunEvery(p.ctx, admission.SweepInterval, func() {
 		// The sample is as late as a heartbeat would be.
 		passed := make(chan struct{})
-		p.writers.StartTask(wakeup.TaskFunc(func() { close(passed) }))
+		socket.Readers.StartTask(wakeup.TaskFunc(func() { close(passed) }))
 		<-passed
 		p.updateState(meter.RecordSample(admission.Sample{At: time.Now(), Interval: admission.SweepInterval}))
 	})

@@ -34,7 +34,7 @@ type link struct {
 
 	// mutex also guards the link's sessions and their calls.
 	mutex sync.Mutex
-	// backlog has a ticket for each call that is no renewal, and decides when it goes to the node.
+	// backlog decides when a call goes to the node. No renewal is in it; also see maxTicketCount.
 	backlog      admission.Scheduler[*call]
 	waitingCount int64
 	queueDelay   time.Duration

@@ -15,15 +15,11 @@ import (
 	"sync/atomic"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
-	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 	"github.com/zorvanne/cutover/internal/wire/mux/muxserver"
 	"github.com/zorvanne/cutover/kv"
 )
-
-// maxIdleWriterCount bounds the goroutines that wait to write to a client.
-const maxIdleWriterCount = 64
 
 var errShuttingDown = kv.NewError(kv.CodeUnavailable, "the gateway is shutting down")
 
@@ -45,8 +41,6 @@ type Proxy struct {
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 
-	// writers flushes the outboxes of clients, so that a link's read loop makes no system call for them.
-	writers    wakeup.Pool
 	heartbeats muxserver.Heartbeats
 	counters   counters
 	// state and nodes are replaced with the mutex held, and never modified.
@@ -63,7 +57,6 @@ func Start(config Config) *Proxy {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	p := &Proxy{config: config, clients: map[*client]struct{}{}}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
-	p.writers.MaxIdleCount = maxIdleWriterCount
 	p.state.Store(&mux.GatewayState{HeartbeatInterval: kv.ActiveHeartbeatInterval})
 	p.nodes.Store(&map[mux.Target]*node{})
 	p.SetTopology(config.Topology)
@@ -79,7 +72,6 @@ func (p *Proxy) Close() {
 	p.mutex.Unlock()
 	p.tasks.Wait()
 	p.heartbeats.Close()
-	p.writers.Close()
 }
 
 // SetTopology replaces the nodes to which sessions may go, and ends those on any other. The clients

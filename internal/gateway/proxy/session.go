@@ -5,6 +5,7 @@ import (
 	"context"
 	"sync/atomic"
 
+	"github.com/zorvanne/cutover/internal/flow/admission"
 	"github.com/zorvanne/cutover/internal/flow/budget"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 	"github.com/zorvanne/cutover/kv"
@@ -23,6 +24,8 @@ type session struct {
 	// link.mutex guards the fields below. calls and grants stay empty once isClosing is true.
 	calls     mux.CallTable[call]
 	isClosing bool
+	// ticketCounts counts the calls of each class in the link's backlog.
+	ticketCounts [admission.MonotonicRead + 1]uint8
 	// grants holds the bytes that are reserved for each offered message.
 	grants map[mux.CallID]int64
 	// stopWaits, unless nil, ends waitContext, in which offers wait for memory.

@@ -52,9 +52,13 @@ func startMultiplexer(c *connection) *multiplexer {
 }
 
 func (m *multiplexer) handleTick() {
-	if m.silentTickCount.Add(1) > maxSilentTickCount {
+	switch silentTickCount := m.silentTickCount.Add(1); {
+	case silentTickCount > maxSilentTickCount:
 		m.connection.transport.Close()
 		return
+	case silentTickCount == 1:
+		// The gateway's frames arrive, although its pings may wait behind a backlog of them.
+		m.connection.sendPong(0)
 	}
 	for _, h := range m.advanceTick() {
 		if s := h.getOpenSession(); s != nil && s.ticked != nil {
