@@ -54,6 +54,7 @@ func TestSeededPartOfTheMatrix(t *testing.T) {
 	names := []string{
 		"split-ownership", "retention-limit", "mirror-lag", "herd-unpaced", "herd-paced", "target-destroyed",
 		"source-wiped", "source-restored", "site-restored", "matrix-001", "matrix-002", "matrix-003",
+		"gateway-faults",
 	}
 	all, err := matrix.ListCases(scenarioDirectory, scale, *matrixSeed)
 	testsupport.RequireNoError(t, err)
