@@ -34,8 +34,12 @@ groups:
     leases: [{keyspace: services, lease_count: 5, ttl_s: 12}]
   crashing: {<<: *group, client_lifetime_s: 5}
 steps:
-  - {action: wait, duration_s: 1}
+  - action: wait
+    duration_s: 1
+    events: [{action: kill, target: crashing, duration_s: 0.5}]
   - {action: seed, timeout_s: 60}
+  # The killed clients' leases expire here, because each handover and election restarts every TTL.
+  - {action: wait, duration_s: 13}
   - action: promote
     timeout_s: 60
     events: [{action: kill, target: mirror, duration_s: 1}]
