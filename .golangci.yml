@@ -60,7 +60,7 @@ linters:
         metrics:
           list-mode: lax
           files: ["**/internal/metrics/**", "!$test", "!**/clienttest/**"]
-          allow: [github.com/zorvanne/cutover/internal/metrics, github.com/zorvanne/cutover/kv, github.com/zorvanne/cutover/internal/base, github.com/zorvanne/cutover/internal/flow, github.com/zorvanne/cutover/internal/replication, github.com/zorvanne/cutover/internal/network, github.com/zorvanne/cutover/internal/cluster, github.com/zorvanne/cutover/internal/consensus, github.com/zorvanne/cutover/internal/plan, github.com/zorvanne/cutover/internal/orchestrator/core]
+          allow: [github.com/zorvanne/cutover/internal/metrics, github.com/zorvanne/cutover/internal/gateway/proxy, github.com/zorvanne/cutover/kv, github.com/zorvanne/cutover/internal/base, github.com/zorvanne/cutover/internal/flow, github.com/zorvanne/cutover/internal/replication, github.com/zorvanne/cutover/internal/network, github.com/zorvanne/cutover/internal/cluster, github.com/zorvanne/cutover/internal/consensus, github.com/zorvanne/cutover/internal/plan, github.com/zorvanne/cutover/internal/orchestrator/core]
           deny: [{pkg: github.com/zorvanne/cutover/, desc: see the import rules in docs/architecture.md}]
         store:
           list-mode: lax
