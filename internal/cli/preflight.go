@@ -71,13 +71,18 @@ func (o *planOptions) reportPreflight(command *cobra.Command, step core.Step) er
 		}
 		reports = append(reports, report)
 	}
+	return o.printReports(command, reports, "preflight failed; nothing changed")
+}
+
+// printReports returns an error with the text failure if a check has failed.
+func (o *planOptions) printReports(command *cobra.Command, reports []core.PreflightReport, failure string) (err error) {
 	if o.asJSON {
 		err = printIndentedJSON(command.OutOrStdout(), reports)
 	} else {
 		err = writePreflightText(command.OutOrStdout(), reports)
 	}
 	if err == nil && slices.ContainsFunc(reports, core.PreflightReport.HasFailed) {
-		return errors.New("preflight failed; nothing changed")
+		return errors.New(failure)
 	}
 	return err
 }

@@ -54,6 +54,7 @@ migration. With TLS it needs the orchestrator's certificate.`,
 	longestTTL := command.Flags().Duration("longest-ttl", replication.DefaultLongestTTL, "state that no lease had a longer TTL than this `duration`")
 	isDirect := command.Flags().Bool("without-orchestrator", false, "make --primary a standalone primary while no orchestrator runs")
 	command.MarkFlagsMutuallyExclusive("without-orchestrator", "discard")
+	command.MarkFlagsMutuallyExclusive("without-orchestrator", "dry-run")
 	command.MarkFlagsMutuallyExclusive("destroyed", "discard")
 	command.MarkFlagsMutuallyExclusive("longest-ttl", "discard")
 	command.MarkFlagsOneRequired("primary", "discard")
@@ -61,21 +62,21 @@ migration. With TLS it needs the orchestrator's certificate.`,
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		step := core.Step{Action: core.ActionRecover, Primary: kv.ClusterName(*primary), Destroyed: kv.ClusterName(*destroyed)}
 		if *longestTTL < time.Second {
-			return fmt.Errorf("--longest-ttl is %s, expected at least 1s", *longestTTL)
+			return withExitCode(exitCodeMisuse, fmt.Errorf("--longest-ttl is %s, expected at least 1s", *longestTTL))
 		}
 		if *primary != "" {
 			// An orchestrator of v0.2.0 would delay no lock, and refuses this field.
 			step.LongestTTL = *longestTTL
 		}
 		if err := step.ValidateStatements(); err != nil {
-			return err
+			return withExitCode(exitCodeMisuse, err)
 		}
 		migration, sites, err := options.loadSites(false)
 		if err == nil && *primary == "" {
 			step.Discard, err = parseRevisionRange(*discard)
 		}
 		if err != nil {
-			return err
+			return withExitCode(exitCodeMisuse, err)
 		}
 		if *isDirect {
 			message, err := takeOverStandalone(command, migration, sites[0], step)
@@ -95,6 +96,7 @@ func (o *planOptions) printDirectResult(command *cobra.Command, result core.Prog
 		result.Outcome, result.Message = core.OutcomeRefused, err.Error()
 	case err != nil:
 		result.Outcome, result.Message = core.OutcomeInterrupted, err.Error()
+		err = withExitCode(exitCodeInterrupted, err)
 	case !o.asJSON:
 		printLine(command.OutOrStdout(), "%s: %s", result.Site, result.Message)
 	}

@@ -21,7 +21,7 @@ responsive library clients remain on the source, or one of its nodes reaches no 
 	abandonsSource := command.Flags().Bool("abandon-source", false, "retire although the source does not answer or cannot forward; clients of its addresses may fail")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		migration, sites, err := options.loadSites(false)
-		if err == nil && !*confirmed {
+		if err == nil && !*confirmed && !options.isDryRun {
 			err = confirmRetire(command, sites)
 		}
 		if err != nil {

@@ -9,8 +9,6 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
-
-	"github.com/zorvanne/cutover/internal/consensus"
 )
 
 func newRootCommand() *cobra.Command {
@@ -54,16 +52,21 @@ func addUsageToArgumentErrors(command *cobra.Command) {
 	}
 }
 
-// exitCodeNeedsOperator is EX_CONFIG of sysexits.h. The systemd units restart no server after it.
-const exitCodeNeedsOperator = 78
-
 // Main runs the command line and returns the process's exit code.
 func Main(arguments []string) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	root := newRootCommand()
 	root.SetArgs(arguments)
+	output, isJSON, hasStarted := &trackedWriter{Writer: os.Stdout}, hasJSONFlag(arguments), false
+	if isJSON {
+		root.SetOut(output)
+	}
+	recordStart(root, &hasStarted)
 	err := root.ExecuteContext(ctx)
+	if !hasStarted {
+		err = withExitCode(exitCodeMisuse, err)
+	}
 	isLogDrained := serverLog.waitUntilDrained(logFlushTimeout)
 	if err == nil {
 		return 0
@@ -72,8 +75,8 @@ func Main(arguments []string) int {
 	if isLogDrained {
 		printError(os.Stderr, err)
 	}
-	if consensus.NeedsOperator(err) {
-		return exitCodeNeedsOperator
+	if isJSON && !output.hasOutput {
+		_ = printIndentedJSON(output, failureReport{err.Error(), getExitCode(err)}) // The exit code reports the failure anyway.
 	}
-	return 1
+	return getExitCode(err)
 }

@@ -18,12 +18,11 @@ command to follow it again, or stop it with pause or rollback.`,
 		Args:    cobra.NoArgs,
 	}
 	options := addStepFlags(command)
-	dryRun := command.Flags().Bool("dry-run", false, "run the checks and list the tasks, and change nothing")
 	retire := command.Flags().Bool("retire", false, "retire each site's source after its promote")
 	confirmed := command.Flags().Bool("yes", false, "do not ask for confirmation of --retire")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		step := core.Step{Action: core.ActionRun, Retire: *retire}
-		if *dryRun {
+		if options.isDryRun {
 			return options.reportPreflight(command, step)
 		}
 		migration, sites, err := options.loadSites(true)

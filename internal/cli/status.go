@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -35,6 +36,24 @@ type statusReport struct {
 	ExpiringCertificates []string `json:"expiring_certificates,omitempty"`
 }
 
+// checkHealth returns the worst problem in r, or nil.
+func (r statusReport) checkHealth() (alert error) {
+	for _, site := range r.Sites {
+		switch {
+		case site.WritesBlocked != "":
+			return withExitCode(exitCodeOutage, fmt.Errorf("the writes of site %s are blocked", site.Name))
+		case r.OrchestratorError != "" && site.IsMigrating:
+			return withExitCode(exitCodeOutage, fmt.Errorf("site %s is migrating without an orchestrator", site.Name))
+		case len(site.Alerts) > 0:
+			alert = fmt.Errorf("site %s has the alert %s", site.Name, site.Alerts[0].Kind)
+		}
+	}
+	if len(r.ExpiringCertificates) > 0 {
+		return cmp.Or(alert, errors.New("a certificate expires soon"))
+	}
+	return alert
+}
+
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
@@ -46,6 +65,8 @@ It reads the clusters directly, so it answers while the orchestrator or a cluste
 	}
 	options := addPlanFlags(command)
 	watch := command.Flags().Bool("watch", false, "print the status every second; with --json, one object a line")
+	isCheck := command.Flags().Bool("check", false, "exit with 3 if a site's writes are blocked or it migrates without an orchestrator, and with 1 for an alert")
+	command.MarkFlagsMutuallyExclusive("watch", "check")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		migration, sites, err := options.loadSites(true)
 		if err != nil {
@@ -73,6 +94,9 @@ It reads the clusters directly, so it answers while the orchestrator or a cluste
 				err = printIndentedJSON(output, report)
 			default:
 				err = writeStatusText(output, report)
+			}
+			if err == nil && *isCheck {
+				err = report.checkHealth()
 			}
 			if err != nil || !*watch {
 				return err

@@ -29,8 +29,8 @@ const (
 type planOptions struct {
 	path, site string
 	asJSON     bool
-	// replacePlan is a flag of the commands that submit a step.
-	replacePlan bool
+	// replacePlan and isDryRun are flags of the commands that submit a step.
+	replacePlan, isDryRun bool
 }
 
 func addPlanFlags(command *cobra.Command) *planOptions {
@@ -46,6 +46,7 @@ func addPlanFlags(command *cobra.Command) *planOptions {
 func addStepFlags(command *cobra.Command) *planOptions {
 	options := addPlanFlags(command)
 	command.Flags().BoolVar(&options.replacePlan, "replace-plan", false, "replace the site's running plan if this one differs from it")
+	command.Flags().BoolVar(&options.isDryRun, "dry-run", false, "run the checks and list the tasks, and change nothing")
 	return options
 }
 
@@ -54,13 +55,13 @@ func addStepFlags(command *cobra.Command) *planOptions {
 func (o *planOptions) loadSites(allByDefault bool) (*plan.Plan, []plan.Site, error) {
 	migration, err := plan.Load(o.path)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, withExitCode(exitCodeMisuse, err)
 	}
 	if o.site == "" && allByDefault {
 		return migration, migration.Sites, nil
 	}
 	site, err := migration.GetSite(o.site)
-	return migration, []plan.Site{site}, err
+	return migration, []plan.Site{site}, withExitCode(exitCodeMisuse, err)
 }
 
 func listSiteNames(sites []plan.Site) []string {
@@ -88,7 +89,7 @@ func newStepCommand(action core.Action, command *cobra.Command) *cobra.Command {
 		}
 		// JSON would replace bytes that are not UTF-8, and so name another group.
 		if err := kv.ValidateGroupName(step.Group); err != nil && step.Group != plan.AllGroups {
-			return err
+			return withExitCode(exitCodeMisuse, err)
 		}
 		return options.submitStep(command, migration, sites, step)
 	}
@@ -104,6 +105,13 @@ func (o *planOptions) submitStep(command *cobra.Command, migration *plan.Plan, s
 	client := orchestrator.NewClient(migration, dial)
 	defer client.Close()
 	client.ReplacePlan = o.replacePlan
+	if o.isDryRun {
+		reports, err := client.PreviewSequence(command.Context(), listSiteNames(sites), step)
+		if err != nil {
+			return err
+		}
+		return o.printReports(command, reports, step.String()+" would be refused; nothing changed")
+	}
 	started := time.Now()
 	printed := started
 	results, err := client.RunSequence(command.Context(), listSiteNames(sites), step, func(progress core.Progress) {
@@ -188,5 +196,5 @@ func confirmRetire(command *cobra.Command, sites []plan.Site) error {
 		return nil
 	}
 	fmt.Fprintln(command.ErrOrStderr())
-	return errors.New("retire was not confirmed; nothing changed; scripts pass --yes")
+	return withExitCode(exitCodeMisuse, errors.New("retire was not confirmed; nothing changed; scripts pass --yes"))
 }

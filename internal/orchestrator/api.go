@@ -13,6 +13,7 @@ import (
 const (
 	replicaPath    = "/v1/replica"
 	statusPath     = "/v1/status"
+	previewsPath   = "/v1/previews"
 	operationsPath = "/v1/operations"
 )
 

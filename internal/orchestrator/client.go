@@ -34,6 +34,9 @@ const (
 // ErrUnreachable is in the chain of an error if no replica answered as the leader.
 var ErrUnreachable = errors.New("no orchestrator leader is reachable")
 
+// ErrNoAnswer is in the chain of an error if a call gave up, so that its outcome may be unknown.
+var ErrNoAnswer = fmt.Errorf("no answer in %s", unreachableTimeout)
+
 // rejectedError is the leader's answer to a request that a retry cannot fix.
 type rejectedError struct {
 	message string
@@ -164,7 +167,7 @@ func (c *Client) RunStep(ctx context.Context, site string, step core.Step, repor
 // RunSequence is RunStep for several sites, one after another. The orchestrator
 // stores the whole sequence and halts it at the first site that fails.
 func (c *Client) RunSequence(ctx context.Context, sites []string, step core.Step, report func(core.Progress)) ([]core.Progress, error) {
-	submission := core.Submission{ID: core.OperationID(rand.Text()), Plan: c.plan, Sites: sites, Step: step, ReplacePlan: c.ReplacePlan}
+	submission := c.newSubmission(sites, step)
 	if err := c.callLeader(ctx, operationsPath, submission, &struct{}{}); err != nil {
 		return nil, fmt.Errorf("submit %s: %w", step, err)
 	}
@@ -183,6 +186,16 @@ func (c *Client) RunSequence(ctx context.Context, sites []string, step core.Step
 		}
 	}
 	return results, nil
+}
+
+// PreviewSequence says what RunSequence would do, and changes nothing.
+func (c *Client) PreviewSequence(ctx context.Context, sites []string, step core.Step) (reports []core.PreflightReport, err error) {
+	err = c.callLeader(ctx, previewsPath, c.newSubmission(sites, step), &reports)
+	return reports, err
+}
+
+func (c *Client) newSubmission(sites []string, step core.Step) core.Submission {
+	return core.Submission{ID: core.OperationID(rand.Text()), Plan: c.plan, Sites: sites, Step: step, ReplacePlan: c.ReplacePlan}
 }
 
 func (c *Client) waitForOutcome(ctx context.Context, site string, id core.OperationID, report func(core.Progress)) (core.Progress, error) {
@@ -206,7 +219,7 @@ func (c *Client) callLeader(ctx context.Context, path string, request, response 
 		address, err := c.getLeaderAddress(ctx)
 		if err == nil {
 			err = c.callReplica(ctx, address, path, request, response)
-			if _, hasNoEffect := errors.AsType[unavailableError](err); request != nil && !hasNoEffect {
+			if _, hasNoEffect := errors.AsType[unavailableError](err); path == operationsPath && !hasNoEffect {
 				warning = "; the step may still run, so check cutover status"
 			}
 		}
@@ -215,7 +228,7 @@ func (c *Client) callLeader(ctx context.Context, path string, request, response 
 		}
 		c.setLeaderAddress("")
 		if time.Now().After(deadline) {
-			return fmt.Errorf("%w%s", err, warning)
+			return fmt.Errorf("%w: %w%s", ErrNoAnswer, err, warning)
 		}
 		if !wakeup.Sleep(ctx, retryInterval) {
 			return fmt.Errorf("%w; last attempt: %w%s", ctx.Err(), err, warning)

@@ -92,7 +92,9 @@ func (d *siteDriver) run(ctx context.Context) {
 
 func (d *siteDriver) startCommand(ctx context.Context, command core.Command, version uint64) {
 	timeout := executeTimeout
-	if command.Execute == nil {
+	if command.Hook != nil {
+		timeout = core.HookTimeout
+	} else if command.Execute == nil {
 		timeout = core.ScanTimeout
 	}
 	callContext, cancel := context.WithTimeout(ctx, timeout)
@@ -122,6 +124,9 @@ func needsCurrentRecord(command *replication.Command) bool {
 }
 
 func (d *siteDriver) sendCommand(ctx context.Context, command core.Command, version uint64) core.Result {
+	if command.Hook != nil {
+		return core.Result{ID: command.ID, Err: callHook(ctx, command.Hook)}
+	}
 	name, client, result := getCommandName(command), d.observer.clusters[command.Cluster], core.Result{ID: command.ID}
 	if needsCurrentRecord(command.Execute) && !d.isCurrent(ctx, command.Execute, version) {
 		result.Err = core.ErrStaleDecision

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"mime"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
@@ -29,6 +30,7 @@ func (s *server) newHandler() http.Handler {
 	mux.HandleFunc("GET "+statusPath, s.requireLeader(s.handleStatus))
 	mux.HandleFunc("GET "+operationsPath, s.requireLeader(s.handleProgress))
 	mux.HandleFunc("POST "+operationsPath, s.requireLeader(s.handleSubmission))
+	mux.HandleFunc("POST "+previewsPath, s.requireLeader(s.handlePreview))
 	mux.HandleFunc("POST "+declarationsPath, s.handleDeclaration)
 	mux.HandleFunc("GET "+auditPath, s.requireLeader(s.handleAudit))
 	return s.refuseForeignPages(mux)
@@ -119,19 +121,19 @@ func (s *server) handleProgress(writer http.ResponseWriter, request *http.Reques
 	writeJSON(writer, http.StatusOK, s.log.getSnapshot().Sites[site].AddPauseWarning(progress, observation))
 }
 
-func (s *server) handleSubmission(writer http.ResponseWriter, request *http.Request) {
+// readSubmission answers the request itself if it returns false.
+func (s *server) readSubmission(writer http.ResponseWriter, request *http.Request) (_ core.Origin, submission core.Submission, isValid bool) {
 	origin, err := authorizeOrder(request)
 	if err != nil {
 		s.config.Logger.Warn("refused a step", "identity", origin.Identity, "client", origin.Address)
 		writeError(writer, http.StatusForbidden, "only an operator may order a step: %v", err)
-		return
+		return origin, submission, false
 	}
 	// A web page cannot send this content type to another origin without its consent.
 	if mediaType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type")); mediaType != "application/json" {
 		writeError(writer, http.StatusUnsupportedMediaType, "Content-Type must be application/json")
-		return
+		return origin, submission, false
 	}
-	var submission core.Submission
 	decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxRequestBytes))
 	decoder.DisallowUnknownFields()
 	err = decoder.Decode(&submission)
@@ -140,9 +142,33 @@ func (s *server) handleSubmission(writer http.ResponseWriter, request *http.Requ
 	}
 	if err != nil {
 		writeError(writer, http.StatusBadRequest, "invalid submission: %v", err)
+		return origin, submission, false
+	}
+	return origin, submission, true
+}
+
+func (s *server) handlePreview(writer http.ResponseWriter, request *http.Request) {
+	_, submission, isValid := s.readSubmission(writer, request)
+	if !isValid {
 		return
 	}
+	sites := slices.DeleteFunc(slices.Clone(submission.Plan.Sites), func(site plan.Site) bool {
+		return !slices.Contains(submission.Sites, site.Name)
+	})
+	observations := s.observeSites(request.Context(), sites)
+	reports, err := s.log.getSnapshot().PreviewSubmission(time.Now(), submission, observations)
+	if err != nil {
+		writeError(writer, http.StatusBadRequest, "invalid submission: %v", err)
+		return
+	}
+	writeJSON(writer, http.StatusOK, reports)
+}
 
+func (s *server) handleSubmission(writer http.ResponseWriter, request *http.Request) {
+	origin, submission, isValid := s.readSubmission(writer, request)
+	if !isValid {
+		return
+	}
 	if stall := s.findLogStall(); stall != nil {
 		// A queued step would run whenever the disks recover, long after its command has failed.
 		writeUnavailable(writer, stall.String())
@@ -152,7 +178,7 @@ func (s *server) handleSubmission(writer http.ResponseWriter, request *http.Requ
 	refusals := s.reviewSubmission(request.Context(), submission)
 	ctx, cancel := context.WithTimeout(request.Context(), quorumTimeout)
 	defer cancel()
-	err = s.commitEntry(ctx, core.Entry{Origin: origin, Submission: &submission, Refusals: refusals}, func(state core.State) bool {
+	err := s.commitEntry(ctx, core.Entry{Origin: origin, Submission: &submission, Refusals: refusals}, func(state core.State) bool {
 		_, found := state.Sites[state.GetOperationSite(submission.Sites[0], submission.ID)].FindProgress(submission.ID)
 		return found
 	})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
+	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/plan/certs"
 )
 
@@ -18,12 +19,19 @@ const (
 
 // reviewSubmission returns core.Entry.Refusals. It polls the clusters that no driver observes yet.
 func (s *server) reviewSubmission(ctx context.Context, submission core.Submission) map[string]string {
+	state := s.log.getSnapshot().State
+	observations := s.observeSites(ctx, state.ListSitesToReview(submission))
+	return state.ReviewSubmission(time.Now(), submission, observations)
+}
+
+// observeSites returns an observation of each of sites by name.
+func (s *server) observeSites(ctx context.Context, sites []plan.Site) map[string]core.Observation {
 	ctx, cancel := context.WithTimeout(ctx, clusterTimeout)
 	var group sync.WaitGroup
 	defer group.Wait()
 	defer cancel()
-	state, observers := s.log.getSnapshot().State, map[string]*Observer{}
-	for _, site := range state.ListSitesToReview(submission) {
+	observers := map[string]*Observer{}
+	for _, site := range sites {
 		if driver, found := s.getDriver(site.Name); found && driver.site.Source.Equal(site.Source) && driver.site.Target.Equal(site.Target) {
 			observers[site.Name] = driver.observer
 			continue
@@ -37,7 +45,7 @@ func (s *server) reviewSubmission(ctx context.Context, submission core.Submissio
 		observer.WaitForAnswers(ctx)
 		observations[name] = observer.GetObservation()
 	}
-	return state.ReviewSubmission(time.Now(), submission, observations)
+	return observations
 }
 
 // waitUntilPauseIsStored lets a pause outlast the loss of this log, on the clusters that answer within clusterTimeout.

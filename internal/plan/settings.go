@@ -9,10 +9,12 @@ import (
 const DefaultRetentionBytes = 2 << 30
 
 // Settings holds the optional fields of a plan. A nil field means its default, and 0 means 0.
-// The values are never modified in place. No field is nil after ApplyDefaults, but ClientsPerSecond if Unpaced.
+// The values are never modified in place. No field is nil after ApplyDefaults, but MaxClientLoss, and ClientsPerSecond if Unpaced.
 type Settings struct {
 	Gates Gates `yaml:"gates,omitempty" json:"gates"`
 	Pace  Pace  `yaml:"pace,omitempty" json:"pace"`
+	// Hooks lists the outside checks.
+	Hooks []Hook `yaml:"hooks,omitempty" json:"hooks,omitempty"`
 	// BakeTime is how long run observes the site after each move and after the promote.
 	BakeTime *time.Duration `yaml:"bake_time,omitempty" json:"bake_time_ns,omitempty"`
 	// RetentionBytes bounds the changes that the primary keeps for the standby.
@@ -38,9 +40,16 @@ type Gates struct {
 	MaxErrorRate *float64 `yaml:"max_error_rate,omitempty" json:"max_error_rate,omitempty"`
 	// MaxLeaseExpiryRate is the tolerated rise in lease expiries per second.
 	MaxLeaseExpiryRate *float64 `yaml:"max_lease_expiry_rate,omitempty" json:"max_lease_expiry_rate,omitempty"`
+	// MaxClientLoss is read with GetMaxClientLoss. Its default stays nil, because v0.2.0's orchestrator refuses the field.
+	MaxClientLoss *float64 `yaml:"max_client_loss,omitempty" json:"max_client_loss,omitempty"`
 	// RollbackAfter is how long a move stays paused by a gate before its group is moved back.
 	RollbackAfter *time.Duration `yaml:"rollback_after,omitempty" json:"rollback_after_ns,omitempty"`
 }
+
+const defaultMaxClientLoss = 0.5
+
+// GetMaxClientLoss returns the share of a moved group's clients that may vanish.
+func (g Gates) GetMaxClientLoss() float64 { return *cmp.Or(g.MaxClientLoss, new(defaultMaxClientLoss)) }
 
 // Pace says how fast a group moves.
 type Pace struct {
@@ -56,6 +65,9 @@ func (s Settings) ApplyDefaults() Settings {
 	s.Gates.MaxLag = cmp.Or(s.Gates.MaxLag, new(500*time.Millisecond))
 	s.Gates.MaxErrorRate = cmp.Or(s.Gates.MaxErrorRate, new(100.0))
 	s.Gates.MaxLeaseExpiryRate = cmp.Or(s.Gates.MaxLeaseExpiryRate, new(100.0))
+	if s.Gates.GetMaxClientLoss() == defaultMaxClientLoss {
+		s.Gates.MaxClientLoss = nil
+	}
 	s.Gates.RollbackAfter = cmp.Or(s.Gates.RollbackAfter, new(15*time.Second))
 	s.Pace.ClientsPerSecond = cmp.Or(s.Pace.ClientsPerSecond, new(4000))
 	if s.Pace.Unpaced {

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -201,7 +202,7 @@ func (o *Options) validate() error {
 	if len(o.Plan.Sites) != int(o.Scenario.SiteCount) {
 		return fmt.Errorf("the plan has %d sites, but site_count is %d", len(o.Plan.Sites), o.Scenario.SiteCount)
 	}
-	if o.Scenario.Plan != (plan.Settings{}) {
+	if !reflect.ValueOf(o.Scenario.Plan).IsZero() {
 		return errors.New("the scenario has a plan block, but an existing topology takes its settings from its plan file")
 	}
 	for _, site := range o.Plan.Sites {

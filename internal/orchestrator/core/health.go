@@ -22,6 +22,8 @@ const (
 type HealthLevels struct {
 	ErrorsPerSecond   float64 `json:"errors_per_second"`
 	ExpiriesPerSecond float64 `json:"expiries_per_second"`
+	// ClientCount is the steady size of the moved group, or of all groups for a promote. A move must not lower it.
+	ClientCount int64 `json:"client_count,omitempty"`
 }
 
 type counters struct{ errorCount, expiryCount int64 }
@@ -29,6 +31,7 @@ type counters struct{ errorCount, expiryCount int64 }
 type sample struct {
 	time time.Time
 	counters
+	clientCounts map[string]int64
 }
 
 // rateTracker turns the nodes' counters, which restart with their processes, into site-wide rates.
@@ -76,7 +79,7 @@ func (r *rateTracker) addSample(now time.Time, facts *siteFacts) {
 			nodes[view.Address] = current
 		}
 	}
-	latest.time = now
+	latest.time, latest.clientCounts = now, facts.countGroupClients()
 	r.nodes = nodes
 	r.samples = append(r.samples[max(0, len(r.samples)+1-maxSampleCount):], latest)
 }
@@ -115,7 +118,9 @@ func (t *tick) recordBaseline() bool {
 	if t.waitForRates() {
 		return false
 	}
-	t.next.Operation.Baseline = new(t.rates.getBaseline())
+	operation, baseline := t.next.Operation, t.rates.getBaseline()
+	baseline.ClientCount = t.rates.countSteadyClients(operation.Tasks[operation.TaskIndex].Group)
+	operation.Baseline = &baseline
 	return true
 }
 
@@ -139,13 +144,20 @@ func (t *tick) findHealthProblem() (problem string, isKnown bool) {
 		t.decide(DecisionAdvance, "measured the baseline of the gates")
 		return "", false
 	}
-	problem = t.findRateProblem()
+	problem = cmp.Or(t.findRateProblem(), t.findClientLoss())
 	if operation.ExceedsBaseline != (problem != "") {
 		operation.ExceedsBaseline = problem != ""
-		t.decide(DecisionAdvance, "%s", cmp.Or(problem, "failed requests and lease expiries are within their gates again"))
+		t.decide(DecisionAdvance, "%s", cmp.Or(problem, "failed requests, lease expiries and clients are within their gates again"))
 		return "", false
 	}
-	return problem, true
+	if problem != "" || !operation.isAtTask(taskBake) {
+		return problem, true
+	}
+	failed, isKnown := t.pollHooks()
+	if failed != nil {
+		problem = failed.reason
+	}
+	return problem, isKnown
 }
 
 func (t *tick) findRateProblem() string {

@@ -21,7 +21,7 @@ const (
 // CommandID pairs a Result with its Command.
 type CommandID uint64
 
-// Command is a call to make on one cluster. One of Execute, Scan and Inspect is set.
+// Command is a call to make on one cluster. One of Execute, Scan, Inspect and Hook is set.
 type Command struct {
 	ID      CommandID
 	Cluster Role
@@ -33,6 +33,8 @@ type Command struct {
 	NodeIndex int
 	// Inspect asks for Result.Findings about both clusters.
 	Inspect bool
+	// Hook goes to no cluster. Its Result has no Err if it passes.
+	Hook *HookCall
 }
 
 // Result is the answer to a Command. Results may be lost, repeated or late.
@@ -130,6 +132,8 @@ type tick struct {
 	failedGate *refusal
 	// isMovingForward is true once the tick has turned to a step that a pause holds.
 	isMovingForward bool
+	// isPreview is true if the tick's output will be discarded.
+	isPreview bool
 	// needsPreparation is true if the tick is working toward sync mode or a handover.
 	needsPreparation bool
 
@@ -201,6 +205,9 @@ func (m *Machine) beginTick(input Input) *tick {
 			m.topologySenders[role].receiveResult(result, t.now)
 		}
 		m.task.inspection.receiveResult(result)
+		for _, poll := range m.task.hooks {
+			poll.receiveResult(result, t.now)
+		}
 		if m.verification != nil {
 			m.verification.receiveResult(result)
 		}

@@ -125,7 +125,7 @@ func (t *tick) completeMove(group string, destination *clusterFacts) {
 		uncounted = failed.reason
 	}
 	// An update of an earlier step may change the route until the primary has seen this one. It need not see a later pause or resume.
-	if t.lacksStep(t.primary, t.durable.getBaseSerial()) {
+	if !t.isPreview && t.lacksStep(t.primary, t.durable.getBaseSerial()) {
 		t.blockTask(refuseTemporarily(commandStatus, "cluster %s has not confirmed this step%s", t.primary.Name, t.stepSenders[t.primary.role].describeError()))
 		return
 	}

@@ -173,6 +173,8 @@ type taskMemory struct {
 	// position in thousandths.
 	clientCount int64
 	admitted    float64
+	// hooks is indexed by name.
+	hooks map[string]*hookPoll
 	// firstCount and firstCountTime are the first nonzero progress count, for estimates.
 	firstCount     int64
 	firstCountTime time.Time
@@ -226,7 +228,8 @@ func (t *tick) advanceOperation() {
 		t.runTakeover(operation.Step)
 		return
 	}
-	if t.needsAdoption() {
+	// An adoption whose gate passes changes nothing that the other gates read.
+	if t.needsAdoption() && (!t.isPreview || t.checkAdoption() != nil) {
 		t.blockTask(cmp.Or(t.checkAdoption(), refuseTemporarily(commandStatus, "the clusters have not confirmed their epoch yet")))
 		return
 	}
@@ -252,7 +255,9 @@ func (t *tick) advanceOperation() {
 		t.blockTask(failed)
 		return
 	}
-	t.runTask(task)
+	if !t.waitForHooks(task) {
+		t.runTask(task)
+	}
 }
 
 // checkFinishedMoves fails if the primary lacks a move that the operation has finished, as after a restore.

@@ -51,11 +51,7 @@ func RunPreflight(site plan.Site, settings plan.Settings, observation Observatio
 	facts := newSiteFacts(site, settings.ApplyDefaults(), Record{}, observation)
 	report := PreflightReport{Site: site.Name}
 	report.Checks, _ = facts.listChecks()
-	for _, task := range listTasks(step, site.ListGroups(), settings) {
-		if effect := facts.describeEffect(task); effect != "" {
-			report.Tasks = append(report.Tasks, PlannedTask{Task: task.String(), Effect: effect})
-		}
-	}
+	report.Tasks = facts.describeTasks(listTasks(step, site.ListGroups(), settings))
 	return report
 }
 
@@ -167,12 +163,38 @@ func quoteAll(names []string) []string {
 	return quoted
 }
 
+// alreadyDone is the effect of a task that has nothing to do.
+const alreadyDone = "already done"
+
+func (f *siteFacts) describeTasks(tasks []Task) (described []PlannedTask) {
+	for _, task := range tasks {
+		if effect := f.describeEffect(task); effect != "" {
+			described = append(described, PlannedTask{Task: task.String(), Effect: effect})
+		}
+	}
+	return described
+}
+
 // describeEffect says what task would do now, or returns "" for a task without an effect.
 func (f *siteFacts) describeEffect(task Task) string {
-	const alreadyDone = "already done"
 	switch {
-	case task.Kind == taskPreflight:
+	case task.Kind == taskPreflight, task.Kind == taskListUnplanned:
 		return ""
+	case task.Kind == taskTakeover:
+		return "make the named cluster the sole primary, revoke every lease and delay locks"
+	case task.Kind == taskDiscard:
+		return fmt.Sprintf("erase cluster %s", f.standby.Name)
+	case f.isRetired() && (task.Kind == taskMoveBack || task.Kind == taskReturnAuthority || task.Kind == taskCloseLink):
+		return ""
+	case task.Kind == taskMoveBack && f.isRoutedTo(task.Group, f.source), task.Kind == taskCloseLink && f.isStandalone(),
+		task.Kind == taskReturnAuthority && f.primary == f.source:
+		return alreadyDone
+	case task.Kind == taskMoveBack:
+		return fmt.Sprintf("move %d clients to cluster %s", f.target.sumClients(task.Group).ActiveCount, f.source.Name)
+	case task.Kind == taskReturnAuthority:
+		return fmt.Sprintf("make cluster %s the primary, by force if cluster %s is unhealthy", f.source.Name, f.target.Name)
+	case task.Kind == taskCloseLink:
+		return fmt.Sprintf("stop mirroring to cluster %s", f.target.Name)
 	case f.isRetired(), task.Kind == taskSeed && f.hasCurrentCopy(), task.Kind == taskPromote && f.primary == f.target,
 		task.Kind == taskMove && f.isRoutedTo(task.Group, f.target):
 		return alreadyDone

@@ -58,7 +58,7 @@ func (s State) ReviewSubmission(now time.Time, submission Submission, observatio
 			}
 		}
 		if operation := site.Record.Operation; operation != nil && operation.ID == submission.ID && operation.Changes != "" {
-			refusals[name] = next.findFirstRefusal(now, site, observation)
+			refusals[name] = next.findFirstRefusal(now, site, observation, false)
 		}
 	}
 	return refusals
@@ -86,17 +86,20 @@ func (c *clusterFacts) checkVersionChange(stored plan.Cluster) *refusal {
 }
 
 // findFirstRefusal runs the site's operation up to its first effect or wait, and sends nothing. It returns the message of a refusal, or "".
-func (s State) findFirstRefusal(now time.Time, site SiteState, observation Observation) string {
+// With isStrict, so is a gate for which the step would wait.
+func (s State) findFirstRefusal(now time.Time, site SiteState, observation Observation, isStrict bool) string {
 	operation := *site.Record.Operation
 	operation.PreviousSite, operation.Changes = "", ""
 	site.Record.Operation = &operation
 	for range operation.Tasks {
 		t := NewMachine(site.Site.Name, s.Term).beginTick(Input{Now: now, State: s.replaceSite(site), Observation: observation})
+		t.isPreview = true
 		if t.advanceOperation(); t.decision.Outcome == OutcomeRefused {
 			return t.decision.Message
 		}
 		// A step that stops another is accepted while it waits for a gate, and so is any step during an election.
-		if t.failedGate != nil && !operation.Step.isStopping() && !t.needsAdoption() && !t.isTransitionPending() && t.checkClusters() == nil {
+		mayWait := operation.Step.isStopping() || t.needsAdoption() || t.isTransitionPending() || t.checkClusters() != nil
+		if t.failedGate != nil && (isStrict || !mayWait) {
 			return t.failedGate.describeWithoutEffect()
 		}
 		if !t.hasDecided() || t.decision.Outcome != "" || t.next.Operation.HasEffect {

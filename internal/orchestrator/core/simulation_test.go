@@ -41,8 +41,9 @@ type simulation struct {
 	// getDelays returns one delay, in ticks, for each delivery of a message.
 	getDelays func() []int
 	// queue maps a tick number to the deliveries that are due.
-	queue   map[int][]func()
-	results map[*Machine][]Result
+	queue      map[int][]func()
+	results    map[*Machine][]Result
+	answerHook func(*HookCall) error
 	// onDecision runs after each committed decision.
 	onDecision func(Decision)
 
@@ -146,6 +147,8 @@ func (s *simulation) tickMachine(site *fakeSite) {
 		s.scheduleDelivery(func() {
 			cluster, result := site.getCluster(command.Cluster), Result{ID: command.ID, Err: kv.ErrUnavailable}
 			switch {
+			case command.Hook != nil:
+				result.Err = s.answerHook(command.Hook)
 			case !cluster.isAvailable(s.now) || cluster.hidden || cluster.hung:
 			case command.Scan != nil:
 				result.Scan, result.Err = cluster.scanKeys(command.Scan)
@@ -245,8 +248,7 @@ func (s *simulation) runUntil(description string, condition func() bool) time.Du
 }
 
 // submitStep submits a step, written as on the command line, to every site.
-func (s *simulation) submitStep(text string) OperationID {
-	s.t.Helper()
+func (s *simulation) newSubmission(text string) Submission {
 	action, argument, _ := strings.Cut(text, " ")
 	step := Step{Action: Action(action), Group: argument}
 	if argument == "--retire" {
@@ -264,7 +266,12 @@ func (s *simulation) submitStep(text string) OperationID {
 	for _, site := range s.sites {
 		submission.Sites = append(submission.Sites, site.Name)
 	}
-	observations := map[string]Observation{}
+	return submission
+}
+
+func (s *simulation) submitStep(text string) OperationID {
+	s.t.Helper()
+	submission, observations := s.newSubmission(text), map[string]Observation{}
 	for _, planned := range s.state.ListSitesToReview(submission) {
 		observations[planned.Name] = s.sites[slices.Index(submission.Sites, planned.Name)].views
 	}
