@@ -38,7 +38,7 @@ func withExitCode(exitCode int, err error) error {
 	return codedError{err, exitCode}
 }
 
-func getExitCode(err error) int {
+func classifyFailure(err error) int {
 	coded, isCoded := errors.AsType[codedError](err)
 	step, isStep := errors.AsType[*orchestrator.StepError](err)
 	switch {

@@ -76,7 +76,7 @@ func Main(arguments []string) int {
 		printError(os.Stderr, err)
 	}
 	if isJSON && !output.hasOutput {
-		_ = printIndentedJSON(output, failureReport{err.Error(), getExitCode(err)}) // The exit code reports the failure anyway.
+		_ = printIndentedJSON(output, failureReport{err.Error(), classifyFailure(err)}) // The exit code reports the failure anyway.
 	}
-	return getExitCode(err)
+	return classifyFailure(err)
 }
