@@ -28,10 +28,12 @@ type client struct {
 	id         kv.ClientID
 	group      string
 	assignment kv.Assignment
-	session    *node
-	floor      kv.Revision
-	sequence   kv.RequestSequence
-	renewals   kv.RenewalSequencer
+	// routing is nil on a site without gateways. With it, session is nil while there is no active one.
+	routing  *routing
+	session  *node
+	floor    kv.Revision
+	sequence kv.RequestSequence
+	renewals kv.RenewalSequencer
 	// retry sends the operation in progress again. It is nil if there is none.
 	retry func()
 	// lease is nil if the client has none.
@@ -45,6 +47,9 @@ func newClient(s *site, index int) *client {
 	s.checker.lastClient += 301
 	c := &client{site: s, id: s.checker.lastClient, group: groupNames[index%len(groupNames)], session: s.drawNode()}
 	c.renewals.Writer = kv.WriterID(c.id)
+	if len(s.gateways) > 0 {
+		c.routing = newRouting(c, index)
+	}
 	return c
 }
 
@@ -55,11 +60,13 @@ func (s *site) drawNode() *node {
 // runClients keeps the client at index running, and replaces it now and then.
 func (s *site) runClients(index int) {
 	s.runEvery(clientInterval, func() {
-		if s.clients[index].id < s.checker.firstClient || !s.leasesEnded && s.drawChance(0.01) {
+		if !s.keepsClients && (s.clients[index].id < s.checker.firstClient || !s.leasesEnded && s.drawChance(0.01)) {
 			s.clients[index] = newClient(s, index)
 		}
 		c := s.clients[index]
-		c.followNotices()
+		if c.routing == nil {
+			c.followNotices()
+		}
 		if c.lease != nil && c.drawChance(0.5) {
 			c.renewLease(c.lease)
 		}
@@ -99,10 +106,17 @@ func (c *client) followNotices() {
 
 // sendRequest sends one attempt, sometimes to a node that the client has no reason to trust.
 func (c *client) sendRequest(request *kv.Request, handle func(*kv.Response, *kv.Error)) {
-	n := c.session
-	if c.drawChance(0.3) {
-		n = c.drawNode()
+	switch {
+	case c.routing != nil:
+		c.routing.sendRequest(request, handle)
+	case c.drawChance(0.3):
+		c.callNode(c.drawNode(), request, handle)
+	default:
+		c.callNode(c.session, request, handle)
 	}
+}
+
+func (c *client) callNode(n *node, request *kv.Request, handle func(*kv.Response, *kv.Error)) {
 	n.receive(func() {
 		n.startCall(request, serving.LocalOrigin, func(response *kv.Response, err *kv.Error) { c.send(func() { handle(response, err) }) })
 	})
@@ -140,7 +154,7 @@ func (c *client) run(request kv.Request, complete func(*kv.Response)) {
 				return
 			}
 			if c.floor = max(c.floor, response.Revision); request.IsWrite() {
-				c.writeStartedAt = startedAt
+				c.writeStartedAt, c.longestWrite = startedAt, max(c.longestWrite, c.Now-startedAt)
 			}
 			complete(response)
 		})

@@ -277,6 +277,13 @@ func (n *node) buildStatus() *replication.Status {
 		BuildVersion: version.Current, FreeDiskBytes: 1 << 30, Staged: n.staged.progress,
 	}
 	n.health.FillStatus(n.GetTime(), n.view, status)
+	if len(n.gateways) > 0 {
+		// The simulation has no client that a node would forward.
+		status.Forwarding = &replication.Forwarding{
+			TopologyVersion: n.view.Control.Topology.Version, IsReady: true,
+			IsRetired: n.peer.committed.Control.Excludes(n.Name, 0),
+		}
+	}
 	if status.IsLeader {
 		status.Leader = n.address
 	} else if n.hasLeader() {

@@ -26,6 +26,7 @@ type site struct {
 	plan           *plan.Plan
 	source, target *cluster
 	bridges        []*bridge
+	gateways       []*gateway
 	orchestrator   *orchestrator
 	clients        []*client
 	checker        *checker
@@ -37,6 +38,10 @@ type site struct {
 	needsOverride bool
 	// upgradeTime is when every build supports the current feature version. Until then the clusters are at version 3.
 	upgradeTime time.Duration
+	// keepsClients keeps every client running, also after a loss.
+	keepsClients bool
+	// longestWrite is the longest time from a write's first attempt to its reply.
+	longestWrite time.Duration
 	// coverage counts decisions, faults and client outcomes by name.
 	coverage map[string]int
 }
