@@ -76,7 +76,7 @@ func (g *gatewayRoute) updateOrder() {
 	isAliased := !slices.ContainsFunc(g.endpoints.all, func(e endpoint) bool { return e.isConfigured && e.wasListed })
 	g.order = g.endpoints.appendIDs(g.order[:0], func(e endpoint) bool { return isAliased && e.isConfigured })
 	g.aliasCount = len(g.order)
-	g.order = g.endpoints.appendIDs(g.order, func(e endpoint) bool { return e.isCurrent() && !(isAliased && e.isConfigured) })
+	g.order = g.endpoints.appendIDs(g.order, func(e endpoint) bool { return e.isCurrent() && (!isAliased || !e.isConfigured) })
 	g.currentCount = len(g.order)
 	g.order = g.endpoints.appendIDs(g.order, func(e endpoint) bool { return !e.isCurrent() })
 }

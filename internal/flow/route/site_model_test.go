@@ -361,11 +361,12 @@ func (m *siteModel) advanceSession(s *modelSession) {
 		return
 	}
 	interval := IdleInterval
-	if s.isAttached && s.via == nil {
+	switch {
+	case s.isAttached && s.via == nil:
 		interval = kv.ActiveHeartbeatInterval
-	} else if s.isAttached {
+	case s.isAttached:
 		interval = kv.ProgressInterval
-	} else if s.via != nil {
+	case s.via != nil:
 		interval = time.Hour
 	}
 	hasChanged := s.notice == nil || *s.notice != notice
