@@ -61,6 +61,7 @@ func (o *planOptions) reportPreflight(command *cobra.Command, step core.Step) er
 		cancel()
 		report := core.RunPreflight(site, migration.Settings, observers[index].GetObservation(), step)
 		report.AddFindings(findings, err)
+		report.Checks = append(report.Checks, observers[index].ListClients(ctx, site).CheckClients()...)
 		if site.IsEtcd() {
 			site.Bridges = nil // They listen on no address.
 		}

@@ -26,7 +26,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newInitCommand(), newRunCommand(), newPreflightCommand(), newStatusCommand(), newSeedCommand(), newVerifyCommand(), newMoveCommand(), newPromoteCommand())
 	root.AddCommand(newRollbackCommand(), newRetireCommand(), newRecoverCommand(), newCancelCommand(), newPauseCommand(), newResumeCommand())
 	root.AddCommand(newBackupCommand(), newRestoreCommand(), newImportCommand(), newSnapshotCommand())
-	root.AddCommand(newMemberCommand(), newVersionCommand())
+	root.AddCommand(newMemberCommand(), newClientsCommand(), newVersionCommand())
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see %s --help", err, command.CommandPath())
 	})

@@ -23,7 +23,10 @@ import (
 	"github.com/zorvanne/cutover/internal/plan/certs"
 )
 
-const statusWatchInterval = time.Second
+const (
+	statusWatchInterval = time.Second
+	maxEtcdHostRowCount = 20
+)
 
 // statusReport is the output of status, in both forms.
 type statusReport struct {
@@ -166,7 +169,7 @@ func writeStatusText(writer io.Writer, report statusReport) error {
 		writeClusterTable(table, site)
 		writeGatewayTable(table, site.Gateways)
 		writeGroupTable(table, site)
-		writeEtcdHostTable(table, site.EtcdHosts)
+		writeEtcdHostTable(table, site.EtcdHosts, maxEtcdHostRowCount)
 		if site.Next != "" {
 			printLine(table, "next: %s", site.Next)
 		}
@@ -294,8 +297,7 @@ func writeGroupTable(table io.Writer, site core.SiteStatus) {
 }
 
 // writeEtcdHostTable lists the hosts with the most connections to the source first.
-func writeEtcdHostTable(table io.Writer, hosts []core.EtcdHost) {
-	const maxRowCount = 20
+func writeEtcdHostTable(table io.Writer, hosts []core.EtcdHost, maxRowCount int) {
 	if len(hosts) > 0 {
 		fmt.Fprintln(table, "\n  ETCD CLIENTS OF\tLIBRARY\tON SOURCE\tON GATEWAYS\tGROUP")
 	}

@@ -133,6 +133,8 @@ type Status struct {
 	BuildVersion version.Number `field:"54" json:"build_version"`
 	// Instance is 0 until the node has joined its cluster.
 	Instance InstanceID `field:"45" json:"instance,omitempty"`
+	// Sessions is set only for StatusRequest.ListsSessions.
+	Sessions []Session `field:"62" json:"-"`
 	// Capacity is set by the server that answers, and zero from v0.2.0.
 	Capacity Capacity `field:"48" json:"capacity"`
 	// UnixMicroseconds is the node's clock.
@@ -147,6 +149,8 @@ type StatusRequest struct {
 	EtcdMembers []EtcdMember `field:"2"`
 	// PeerSilence is set by a bridge, to the positive time since any node of the other cluster last sent it anything.
 	PeerSilence time.Duration `field:"3"`
+	// ListsSessions asks for Status.Sessions.
+	ListsSessions bool `field:"20"`
 }
 
 // GetHeadroom returns the reading of the cluster whose nodes reported statuses.

@@ -7,7 +7,9 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-func isInvalid(err error) bool { return err != nil && kv.ConvertError(err).Code == kv.CodeInvalidRequest }
+func isInvalid(err error) bool {
+	return err != nil && kv.ConvertError(err).Code == kv.CodeInvalidRequest
+}
 
 func TestWriteBatchIsBoundedInItsRequestAndItsReply(t *testing.T) {
 	newPut := func(valueBytes int) kv.Op {

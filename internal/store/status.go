@@ -29,6 +29,9 @@ func (n *Node) GetStatus(_ context.Context, request *replication.StatusRequest) 
 	n.bulk.fillStatus(status)
 	n.config.Space.fillStatus(v.View, status)
 	n.fillGroups(status)
+	if request != nil && request.ListsSessions {
+		status.Sessions = n.listSessions()
+	}
 	return status, nil
 }
 

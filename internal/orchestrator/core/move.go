@@ -174,7 +174,7 @@ func (t *tick) waitForDrain(group string, origin *clusterFacts) {
 	t.reportActivity("group %q is fenced; waiting for %d responsive clients to leave cluster %s", group, remaining, origin.Name)
 	if t.measureDuration(t.getTaskTimer(timerDrain)) >= drainTimeout {
 		t.endOperation(OutcomeInterrupted, fmt.Sprintf("%d responsive clients of group %q are still on cluster %s %s after the fence, expected none; check that they can reach cluster %s; next: %s",
-			remaining, group, origin.Name, drainTimeout, t.getOtherCluster(origin).Name, commandStatus))
+			remaining, group, origin.Name, drainTimeout, t.getOtherCluster(origin).Name, "cutover clients --problems"))
 	}
 }
 
