@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/internal/network"
@@ -112,9 +111,7 @@ func (a *Adapter) Run(ctx context.Context) {
 		group.Go(func() { a.pollCounts(ctx, side) })
 		for _, polled := range connections.Clients[side].members {
 			group.Go(func() { a.pollMember(ctx, side, polled) })
-			group.Go(func() {
-				wakeup.RunEvery(ctx, metricsInterval, func() { a.refreshMetrics(ctx, side, polled.address) })
-			})
+			group.Go(func() { a.pollMetrics(ctx, side, polled.address) })
 		}
 	}
 	for _, address := range a.site.ListGateways() {

@@ -16,7 +16,10 @@ import (
 
 const (
 	firstViewTimeout = 400 * time.Millisecond
-	metricsInterval  = time.Second
+	// Only the leader counts expiries, and each page of metrics costs etcd milliseconds. So a leader's are read once in
+	// leaderMetricsPollCount polls, and a follower's, for its quota, ten times less often.
+	leaderMetricsPollCount = 20
+	minCountInterval       = 5 * time.Second
 	// A count walks the member's whole index, so the next one waits countRestFactor times as long as it took.
 	countRestFactor = 200
 )
@@ -61,6 +64,17 @@ func (a *Adapter) pollMember(ctx context.Context, side protocol.Side, polled *me
 	}
 }
 
+func (a *Adapter) pollMetrics(ctx context.Context, side protocol.Side, address string) {
+	for roundIndex := 1; wakeup.Sleep(ctx, leaderMetricsPollCount*a.PollInterval); roundIndex++ {
+		a.mutex.Lock()
+		status := a.servers[address].view.Status
+		a.mutex.Unlock()
+		if status != nil && (status.Leader == status.Node || roundIndex%10 == 0) {
+			a.refreshMetrics(ctx, side, address)
+		}
+	}
+}
+
 // refreshMetrics ignores an error, which an inspection reports.
 func (a *Adapter) refreshMetrics(ctx context.Context, side protocol.Side, address string) {
 	if metrics, err := a.connections.readMetrics(ctx, side, address); err == nil {
@@ -79,7 +93,7 @@ func (a *Adapter) pollCounts(ctx context.Context, side protocol.Side) {
 			rest = a.PollInterval
 			continue
 		}
-		rest = min(max(metricsInterval, countRestFactor*time.Since(start)), time.Minute)
+		rest = min(max(minCountInterval, countRestFactor*time.Since(start)), time.Minute)
 		a.mutex.Lock()
 		a.counts[side] = counts
 		a.mutex.Unlock()

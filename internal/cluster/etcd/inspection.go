@@ -11,12 +11,13 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
-// hashAttemptCount bounds the comparisons of members that a compaction may interrupt.
-const hashAttemptCount = 5
+// checkAttemptCount bounds the attempts of a check, which a compaction, an election or a busy member may interrupt.
+const checkAttemptCount = 5
 
 // supportedVersions is in ascending order.
 var supportedVersions = []string{"3.4", "3.5", "3.6", "3.7"}
@@ -65,23 +66,31 @@ func (i *inspection) fail(name, remedy, format string, arguments ...any) {
 
 func (i *inspection) inspectCluster(ctx context.Context, side protocol.Side) {
 	name := i.planned[side].Name
+	var uncheckedErr error
 	for index, candidate := range i.Clients[side].members {
-		callContext, cancel := context.WithTimeout(ctx, callTimeout)
+		callContext, cancel := context.WithTimeout(ctx, 2*callTimeout)
+		status, err := pb.NewMaintenanceClient(candidate).Status(callContext, &pb.StatusRequest{})
 		// No user has an empty name, so this only tells whether authentication is enabled.
 		_, authErr := pb.NewAuthClient(candidate).Authenticate(callContext, &pb.AuthenticateRequest{})
-		status, err := pb.NewMaintenanceClient(candidate).Status(callContext, &pb.StatusRequest{})
 		cancel()
 		if errors.Is(authErr, rpctypes.ErrGRPCAuthFailed) {
 			i.fail("authentication", "etcdctl auth disable, and restrict access with client certificates",
 				"cluster %s has etcd's own authentication enabled, whose users and roles the mirror cannot carry", name)
 			return
 		}
-		if err == nil && errors.Is(authErr, rpctypes.ErrGRPCAuthNotEnabled) {
+		switch {
+		case err != nil: // The check of the quorum reports it.
+		case errors.Is(authErr, rpctypes.ErrGRPCAuthNotEnabled):
 			i.members[side] = append(i.members[side], inspectedMember{member: candidate, index: index, status: status})
+		default:
+			uncheckedErr = fmt.Errorf("%s: %w", candidate.address, authErr)
 		}
 	}
 	if len(i.members[side]) == 0 {
-		return // The check of its quorum reports that.
+		if uncheckedErr != nil {
+			i.fail("authentication", "cutover preflight", "cluster %s could not be checked: %v", name, uncheckedErr)
+		}
+		return
 	}
 	i.pass("authentication", "cluster %s does not use etcd's own authentication", name)
 	for _, check := range []struct {
@@ -91,7 +100,13 @@ func (i *inspection) inspectCluster(ctx context.Context, side protocol.Side) {
 		{"alarms", i.checkAlarms}, {"members", i.checkMembership}, {"members", i.compareHashes},
 		{"reserved keys", i.checkReservedKeys}, {"limits", i.readLimits}, {"peers", i.checkPeers},
 	} {
-		if err := check.run(ctx, side); err != nil {
+		findingCount := len(i.findings)
+		err := check.run(ctx, side)
+		for attemptCount := 1; err != nil && attemptCount < checkAttemptCount && wakeup.Sleep(ctx, stallTimeout); attemptCount++ {
+			i.findings = i.findings[:findingCount]
+			err = check.run(ctx, side)
+		}
+		if err != nil {
 			i.fail(check.name, "cutover preflight", "cluster %s could not be checked: %v", name, err)
 		}
 	}
@@ -140,17 +155,8 @@ func (i *inspection) checkMembership(ctx context.Context, side protocol.Side) er
 	return nil
 }
 
-func (i *inspection) compareHashes(ctx context.Context, side protocol.Side) (err error) {
-	for range hashAttemptCount {
-		if err = i.compareHashesOnce(ctx, side); !errors.Is(err, rpctypes.ErrGRPCCompacted) {
-			break
-		}
-	}
-	return err
-}
-
-// compareHashesOnce hashes one member at a time, so that the others form a quorum without the one that it slows.
-func (i *inspection) compareHashesOnce(ctx context.Context, side protocol.Side) error {
+// compareHashes hashes one member at a time, so that the others form a quorum without the one that it slows.
+func (i *inspection) compareHashes(ctx context.Context, side protocol.Side) error {
 	state, err := i.ReadState(ctx, side, 0)
 	if err != nil {
 		return err

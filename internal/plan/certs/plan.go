@@ -112,7 +112,8 @@ func NewDialer(credentials *security.Credentials, dial network.DialFunc, migrati
 	for _, site := range migration.Sites {
 		if site.IsEtcd() {
 			// These servers use etcd's own PKI, so the caller adds the plan's tls.
-			for _, address := range slices.Concat(site.Source.Endpoints, site.Target.Endpoints, site.ListGateways()) {
+			for _, address := range slices.Concat(site.Source.Endpoints, site.Source.Peers, site.Target.Endpoints,
+				site.Target.Peers, site.ListGateways()) {
 				dialers[address] = dial
 			}
 			continue
