@@ -37,6 +37,8 @@ type StrayWrites struct {
 	Keys []string `field:"3" json:"keys,omitempty"`
 	// IsIncomplete is true until the standby's history has been read to its end.
 	IsIncomplete bool `field:"4" json:"is_incomplete,omitempty"`
+	// Shared is the revision through which the primary has the standby's writes, or the operator has discarded them.
+	Shared kv.Revision `field:"5" json:"shared,omitempty"`
 }
 
 // AdapterStatus is the part of a Status that only an adapter sets.

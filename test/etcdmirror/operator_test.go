@@ -2,6 +2,7 @@ package etcdmirror
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -58,6 +59,9 @@ func (s *simulation) followInstruction() {
 		snapshot = s.clusters[primary].takeSnapshot()
 		return snapshot.getRevision(), nil
 	})
+	if refusal, isStray := errors.AsType[*etcd.StrayError](err); isStray && !isRandom {
+		s.discardStrays(refusal.Standby, refusal.StrayWrites)
+	}
 	if err != nil {
 		return
 	}
@@ -108,16 +112,20 @@ func (s *simulation) checkErasure(standby protocol.Side, start time.Duration) {
 	}
 }
 
+func (s *simulation) discardStrays(standby protocol.Side, strays replication.StrayWrites) {
+	cluster := &s.clusters[standby]
+	cluster.discardedRevision = max(cluster.discardedRevision, int64(strays.Last))
+	s.runStep(core.Step{Action: core.ActionRecover, Discard: core.RevisionRange{First: strays.First, Last: strays.Last}},
+		2*time.Second)
+}
+
 // takeGuidedStep takes the step that leads toward the next handover, and reports whether it was that handover.
 func (s *simulation) takeGuidedStep(timeout time.Duration) bool {
 	standby, status := s.getPrimary().GetOther(), s.getSiteStatus()
 	strays := s.leader.monitor.DescribeCluster(standby).Adapter.Strays
 	switch {
 	case strays.First != 0 && !s.clusters[standby].isDestroyed:
-		cluster := &s.clusters[standby]
-		cluster.discardedRevision = max(cluster.discardedRevision, int64(strays.Last))
-		s.runStep(core.Step{Action: core.ActionRecover, Discard: core.RevisionRange{First: strays.First, Last: strays.Last}},
-			timeout)
+		s.discardStrays(standby, strays)
 	case status.Link != replication.LinkFollowing.String() || !status.Verified:
 		s.runStep(seedStep, timeout)
 	case standby == protocol.Target:

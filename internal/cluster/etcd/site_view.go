@@ -99,7 +99,7 @@ func (v *siteView) findLoss(side protocol.Side) (_ replication.Phase, isLost boo
 func (v *siteView) getStrayScan(side protocol.Side) strayScan {
 	state, primary := v.states[side], v.states[side.GetOther()].Epoch
 	if phase, isLost := v.findLoss(side); !isLost || phase == replication.PhaseEmpty {
-		return strayScan{through: math.MaxInt64}
+		return strayScan{shared: state.Revision, through: math.MaxInt64}
 	}
 	scan, shared := v.strayScans[side], state.GetSharedRevision(primary)
 	if scan.link != state.Epoch.Link || scan.shared != shared {
@@ -121,7 +121,7 @@ func (v *siteView) describeCluster(side protocol.Side, now time.Duration) replic
 	status.Control = v.describeControl(side)
 	scan := v.getStrayScan(side)
 	status.Adapter.Strays = scan.strays
-	status.Adapter.Strays.IsIncomplete = scan.through < state.Revision
+	status.Adapter.Strays.IsIncomplete, status.Adapter.Strays.Shared = scan.through < state.Revision, kv.Revision(scan.shared)
 	if state.IsPrimary() {
 		status.Adapter.Preparation = state.Epoch.GetPreparation()
 		status.Adapter.SnapshotRevision = kv.Revision(state.Epoch.Base)

@@ -1,10 +1,12 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/zorvanne/cutover/internal/base/snapshot"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
@@ -18,6 +20,18 @@ type SavedSnapshot struct {
 	Standby  protocol.Side
 	Seed     replication.SeedID
 	Revision kv.Revision
+}
+
+// StrayError refuses a snapshot whose restore would erase writes that the primary may lack.
+type StrayError struct {
+	Standby protocol.Side
+	replication.StrayWrites
+}
+
+func (e *StrayError) Error() string {
+	return fmt.Sprintf("a restore would erase revisions %d-%d, which only the %s holds (keys: %s); next: copy what is "+
+		"needed from it, and run cutover recover --discard %[1]d-%[2]d", e.First, e.Last, e.Standby,
+		cmp.Or(strings.Join(e.Keys, ", "), "compacted"))
 }
 
 // PublishSnapshot makes the snapshot that save takes the only one of a link. save must first make a linearizable read
@@ -81,8 +95,7 @@ func (d *Director) findSeedablePrimary(ctx context.Context) (protocol.State, err
 		return primary, err
 	}
 	if scan.strays.First != 0 {
-		return primary, fmt.Errorf("a restore would erase revisions %d-%d, which only the %s holds; next: cutover status",
-			scan.strays.First, scan.strays.Last, standby.Side)
+		return primary, &StrayError{standby.Side, scan.strays}
 	}
 	return primary, nil
 }

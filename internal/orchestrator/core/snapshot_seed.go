@@ -156,21 +156,24 @@ func (f *siteFacts) checkStrayWrites() *refusal {
 	return nil
 }
 
-// runStrayDiscard records that a restore may erase revisions, if they are exactly the standby's stray ones.
+// runStrayDiscard records that a restore may erase revisions, if they include the standby's stray ones.
+// After a compaction another reader must count more of them as stray than this one, which has read them before.
 func (t *tick) runStrayDiscard(revisions RevisionRange) {
 	strays, isStarted := t.standby.latest.Adapter.Strays, t.record.Operation.TaskStarted
 	switch failed := t.checkClusters(); {
 	case failed != nil:
 		t.blockTask(failed)
-	case (isStarted || t.hasDiscarded(revisions)) && (strays.First == 0 || strays.First > revisions.Last):
+	case (isStarted || t.hasDiscarded(revisions)) && strays.Shared >= revisions.Last:
 		t.finishTask("revisions %s of cluster %s no longer block a seed or a retire", revisions, t.standby.Name)
 	case isStarted:
 		command := replication.Command{Discard: &replication.Position{Revision: revisions.Last}}
 		t.executeCommand(&t.restartSenders[t.standby.role], 0, repeatInterval, t.standby, command)
 		t.reportActivity("recording the discard%s", t.restartSenders[t.standby.role].describeError())
-	case revisions != RevisionRange{strays.First, strays.Last}:
-		t.blockTask(cmp.Or(t.checkQuarantine(), refusePermanently("cutover status", "cluster %s is not quarantined",
-			t.standby.Name)))
+	case revisions.First <= strays.Shared || revisions.Last > t.standby.latest.Position.Revision:
+		t.blockTask(cmp.Or(t.checkQuarantine(), refusePermanently("cutover status",
+			"cluster %s does not hold revisions %s alone", t.standby.Name, revisions)))
+	case strays.First == 0 && strays.IsIncomplete, strays.First != 0 && (revisions.First > strays.First || revisions.Last < strays.Last):
+		t.blockTask(t.checkStandbyIsErasable())
 	default:
 		t.startTask()
 		t.decide(DecisionAdvance, "the operator discards revisions %s from cluster %s", revisions, t.standby.Name)
