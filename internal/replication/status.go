@@ -134,7 +134,7 @@ type Status struct {
 	// Instance is 0 until the node has joined its cluster.
 	Instance InstanceID `field:"45" json:"instance,omitempty"`
 	// Sessions is set only for StatusRequest.ListsSessions.
-	Sessions []Session `field:"62" json:"-"`
+	Sessions []Session `field:"47" json:"-"`
 	// Capacity is set by the server that answers, and zero from v0.2.0.
 	Capacity Capacity `field:"48" json:"capacity"`
 	// UnixMicroseconds is the node's clock.
