@@ -45,6 +45,9 @@ func (c *sessionCounts) addSessions(hello *kv.Hello, delta int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.total += delta
+	if hello.IsMonitor {
+		return
+	}
 	key := replication.HostClients{Library: libraryName}
 	if hello.Unmanaged {
 		if !hello.IsPoolSession() {
