@@ -35,7 +35,8 @@ func TestClientv3ThroughMigration(t *testing.T) {
 	lock := &contendedLock{}
 	s.migrateUnderLoad(newCompactor(t, etcd),
 		startCounter(t, "counter", etcd), startCounter(t, "counter with auto-sync", syncing), startLeaseHolder(t, etcd),
-		lock.startEtcdContender(t, etcd), lock.startEtcdContender(t, syncing), lock.startNativeContender(s))
+		lock.startEtcdContender(t, etcd), lock.startEtcdContender(t, syncing), lock.startNativeContender(s),
+		lock.startServiceContender(t, etcd, s.ListGateways()[0]), lock.startServiceContender(t, etcd, s.ListGateways()[1]))
 
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
@@ -124,7 +125,7 @@ func newSession(t *testing.T, etcd *clientv3.Client) *etcdconcurrency.Session {
 	return session
 }
 
-// contendedLock checks that clientv3's Mutex and the client library's Lock exclude each other.
+// contendedLock checks that clientv3's Mutex, the Lock service and the client library's Lock exclude each other.
 type contendedLock struct{ holderCount atomic.Int32 }
 
 func (l *contendedLock) runCriticalSection() error {

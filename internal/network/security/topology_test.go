@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -156,6 +157,17 @@ func (p topology) testStockClient(t *testing.T, address string) {
 	testsupport.RequireNoError(t, err)
 	if urls := members.Members[0].ClientURLs; !slices.Equal(urls, []string{"https://" + address}) {
 		t.Errorf("the client URLs are %v; expected https://%s", urls, address)
+	}
+	for _, protocol := range []string{"http/1.1", "h2"} {
+		transport := &http.Transport{TLSClientConfig: config.Clone(), ForceAttemptHTTP2: protocol == "h2"}
+		transport.TLSClientConfig.NextProtos = []string{protocol}
+		defer transport.CloseIdleConnections()
+		response, err := (&http.Client{Transport: transport}).Get("https://" + address + "/health")
+		testsupport.RequireNoError(t, err)
+		response.Body.Close()
+		if response.StatusCode != http.StatusOK || (response.ProtoMajor == 2) != (protocol == "h2") {
+			t.Errorf("/health over %s gave %s in %s; expected 200", protocol, response.Status, response.Proto)
+		}
 	}
 }
 

@@ -96,3 +96,32 @@ func TestTransactionsThatWaitForTheLockDelayDoNotBlockOtherCalls(t *testing.T) {
 	_, err := f.Get(f.ctx, "k")
 	testsupport.RequireNoError(t, err)
 }
+
+// delayedLocks refuses the writing transactions of a real store until isOver is set.
+type delayedLocks struct {
+	kv.Service
+	isOver       atomic.Bool
+	refusalCount atomic.Int64
+}
+
+func (s *delayedLocks) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
+	if request.Op.Txn != nil && request.IsWrite() && !s.isOver.Load() {
+		s.refusalCount.Add(1)
+		return nil, kv.ErrLockDelay
+	}
+	return s.Service.Do(ctx, request)
+}
+
+func TestLockServiceWaitsForTheLockDelay(t *testing.T) {
+	t.Parallel()
+	service := &delayedLocks{Service: startNode(t)}
+	f, result := serveService(t, service, newMember()), make(chan error, 1)
+	go func() {
+		_, err := f.lock(f.ctx, 0)
+		result <- err
+	}()
+	testsupport.WaitUntil(t, testTimeout, "the transaction is repeated", func() bool { return service.refusalCount.Load() > 1 })
+	requireEqual(t, "count of answers during the delay", len(result), 0)
+	service.isOver.Store(true)
+	testsupport.RequireNoError(t, <-result)
+}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"strings"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	lockgateway "go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb/gw"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/grpclog"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -30,6 +32,9 @@ const healthTimeout = 3 * time.Second
 
 var errBrowser = status.Error(codes.PermissionDenied,
 	"cutover: a request with an Origin header is refused, so that no web page can use a browser's access to the store")
+
+// The generated gateway would write an error to stderr for each client that leaves a watch.
+func init() { grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, io.Discard)) }
 
 // NewHandler returns a grpcserver.Server's HTTPHandler.
 func NewHandler() http.Handler {

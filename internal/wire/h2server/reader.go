@@ -66,6 +66,7 @@ func (r *reader) readFrames() (code http2.ErrCode, reason string) {
 	}
 	r.input.Discard(len(http2.ClientPreface))
 	_ = r.conn.SetReadDeadline(time.Time{})
+	defer r.chargeHeaderBlock(0)
 	framer := http2.NewFramer(io.Discard, r)
 	framer.SetMaxReadFrameSize(maxFrameBytes)
 	framer.SetReuseFrames()

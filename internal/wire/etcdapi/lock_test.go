@@ -1,0 +1,171 @@
+package etcdapi_test
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
+)
+
+func (f *fixture) lock(ctx context.Context, lease clientv3.LeaseID) (*v3lockpb.LockResponse, error) {
+	return v3lockpb.NewLockClient(f.ActiveConnection()).Lock(ctx, &v3lockpb.LockRequest{Name: []byte("name"), Lease: int64(lease)})
+}
+
+func (f *fixture) unlock(held *v3lockpb.LockResponse) error {
+	_, err := v3lockpb.NewLockClient(f.ActiveConnection()).Unlock(f.ctx, &v3lockpb.UnlockRequest{Key: held.Key})
+	return err
+}
+
+func (f *fixture) campaign(lease clientv3.LeaseID, value string) (*v3electionpb.CampaignResponse, error) {
+	request := &v3electionpb.CampaignRequest{Name: []byte("name"), Lease: int64(lease), Value: []byte(value)}
+	return v3electionpb.NewElectionClient(f.ActiveConnection()).Campaign(f.ctx, request)
+}
+
+func (f *fixture) waitForContenders(expected int64) {
+	f.t.Helper()
+	testsupport.WaitUntil(f.t, testTimeout, fmt.Sprint(expected, " keys contend"), func() bool {
+		return f.get("name/", clientv3.WithPrefix(), clientv3.WithCountOnly()).Count == expected
+	})
+}
+
+// More calls wait than the server has slots.
+func TestLockServiceHasOneHolderAndExcludesAStockMutex(t *testing.T) {
+	const waiterCount = 1100
+	f := newFixture(t)
+	session, err := concurrency.NewSession(f.Client)
+	testsupport.RequireNoError(t, err)
+	mutex := concurrency.NewMutex(session, "name")
+	testsupport.RequireNoError(t, mutex.Lock(f.ctx))
+	var holderCount, lastRevision atomic.Int64
+	holderCount.Store(1)
+	var waiters errgroup.Group
+	for range waiterCount {
+		waiters.Go(func() error {
+			held, err := f.lock(f.ctx, 0)
+			if err != nil {
+				return err
+			}
+			if count, previous := holderCount.Add(1), lastRevision.Swap(held.Header.Revision); count != 1 || previous >= held.Header.Revision {
+				return fmt.Errorf("the lock has %d holders at revision %d, after %d", count, held.Header.Revision, previous)
+			}
+			holderCount.Add(-1)
+			return f.unlock(held)
+		})
+	}
+	f.waitForContenders(waiterCount + 1)
+	holderCount.Add(-1)
+	testsupport.RequireNoError(t, mutex.Unlock(f.ctx))
+	testsupport.RequireNoError(t, waiters.Wait())
+}
+
+// etcd's own service tells this candidate that it leads, once the leader has gone.
+func TestCandidateWhoseLeaseEndsIsNotElected(t *testing.T) {
+	f := newFixture(t)
+	_, err := f.campaign(f.grant(60), "leader")
+	testsupport.RequireNoError(t, err)
+	lease, result := f.grant(60), make(chan error, 1)
+	go func() {
+		_, err := f.campaign(lease, "candidate")
+		result <- err
+	}()
+	f.waitForContenders(2)
+	_, err = f.Revoke(f.ctx, lease)
+	testsupport.RequireNoError(t, err)
+	requireEqual(t, "status code", status.Code(<-result), codes.NotFound)
+}
+
+func TestCancelledLockLeavesTheQueue(t *testing.T) {
+	f := newFixture(t)
+	_, err := f.lock(f.ctx, f.grant(60))
+	testsupport.RequireNoError(t, err)
+	ctx, cancel := context.WithCancel(f.ctx)
+	lease := f.grant(60)
+	go func() { _, _ = f.lock(ctx, lease) }()
+	f.waitForContenders(2)
+	cancel()
+	f.waitForContenders(1)
+}
+
+// delayedCleanup holds the transaction with which a cancelled call leaves its queue.
+type delayedCleanup struct {
+	kv.Service
+	watching, arrived, release, applied chan struct{}
+}
+
+func (s delayedCleanup) Open(hello kv.Hello) (kv.Session, error) {
+	close(s.watching)
+	return s.Service.Open(hello)
+}
+
+func (s delayedCleanup) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
+	if txn := request.Op.Txn; txn != nil && len(txn.Then) == 1 && request.IsWrite() {
+		close(s.arrived)
+		<-s.release
+		defer close(s.applied)
+	}
+	return s.Service.Do(ctx, request)
+}
+
+func TestCancelledLockDoesNotReleaseWhatItsRepetitionHolds(t *testing.T) {
+	t.Parallel()
+	service := delayedCleanup{startNode(t), make(chan struct{}), make(chan struct{}), make(chan struct{}), make(chan struct{})}
+	f := serveService(t, service, newMember())
+	first, err := f.lock(f.ctx, f.grant(60))
+	testsupport.RequireNoError(t, err)
+	ctx, cancel := context.WithCancel(f.ctx)
+	lease := f.grant(60)
+	go func() { _, _ = f.lock(ctx, lease) }()
+	<-service.watching
+	cancel()
+	<-service.arrived
+	testsupport.RequireNoError(t, f.unlock(first))
+	held, err := f.lock(f.ctx, lease)
+	testsupport.RequireNoError(t, err)
+	close(service.release)
+	<-service.applied
+	requireEqual(t, "count of the holder's key", f.get(string(held.Key)).Count, 1)
+}
+
+func TestElectionIsObservedThroughProclaimAndResign(t *testing.T) {
+	f := newFixture(t)
+	election, name := v3electionpb.NewElectionClient(f.ActiveConnection()), &v3electionpb.LeaderRequest{Name: []byte("name")}
+	_, err := election.Leader(f.ctx, name)
+	requireEqual(t, "error", status.Convert(err).Message(), concurrency.ErrElectionNoLeader.Error())
+	observer, err := election.Observe(f.ctx, name)
+	testsupport.RequireNoError(t, err)
+	expectValue := func(expected string, err error) {
+		t.Helper()
+		testsupport.RequireNoError(t, err)
+		observed, err := observer.Recv()
+		testsupport.RequireNoError(t, err)
+		current, err := election.Leader(f.ctx, name)
+		testsupport.RequireNoError(t, err)
+		requireEqual(t, "observed and current value", string(observed.Kv.Value)+string(current.Kv.Value), expected+expected)
+	}
+	first, err := f.campaign(f.grant(60), "a")
+	expectValue("a", err)
+	lease := f.grant(60)
+	go func() { _, _ = f.campaign(lease, "d") }()
+	f.waitForContenders(2)
+	_, err = election.Proclaim(f.ctx, &v3electionpb.ProclaimRequest{Leader: first.Leader, Value: []byte("b")})
+	expectValue("b", err)
+	_, err = f.campaign(clientv3.LeaseID(first.Leader.Lease), "c")
+	expectValue("c", err)
+	_, err = election.Resign(f.ctx, &v3electionpb.ResignRequest{Leader: first.Leader})
+	expectValue("d", err)
+	for _, former := range []*v3electionpb.LeaderKey{first.Leader, {Key: first.Leader.Key}} {
+		_, err = election.Proclaim(f.ctx, &v3electionpb.ProclaimRequest{Leader: former})
+		requireEqual(t, "error", status.Convert(err).Message(), concurrency.ErrElectionNotLeader.Error())
+	}
+}
