@@ -13,6 +13,15 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Site {{ $labels.site }} acknowledges no write. cutover status names the cause."
+      # This needs no orchestrator. Only nodes have the label site in the scrape configuration.
+      - alert: CutoverNoServingPrimary
+        expr: >-
+          count by (site) (up{job="cutover", site!=""})
+          unless on (site) (cutover_node_is_leader == 1 and cutover_node_is_primary == 1 and cutover_node_is_serving == 1)
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "No node of site {{ $labels.site }} leads a serving primary, so writes wait. Check its nodes."
       - alert: CutoverRollbackUnavailable
         expr: >-
           max by (site) (cutover_site_rollback_available and on (job, instance) cutover:reporting_replica) == 0
@@ -21,8 +30,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Site {{ $labels.site }} cannot roll back. Repair the source or the bridges."
+      # The orchestrator may be stopped once the nodes show that no site is migrating.
       - alert: CutoverOrchestratorHasNoLeader
-        expr: absent(cutover_orchestrator_is_leader == 1)
+        expr: >-
+          absent(cutover_orchestrator_is_leader == 1)
+          and on () (cutover_node_state{phase="ready", mode!="standalone"} or absent(cutover_node_state))
         for: 15s
         labels: {severity: critical}
         annotations:
