@@ -50,7 +50,8 @@ func newBenchCommand() *cobra.Command {
 				return err
 			}
 			startsEtcd := options.Scenario.IsStockEtcd && planPath == ""
-			if err := checkEtcdProgramFlags(command, startsEtcd, "a scenario with stock_etcd, and no --plan"); err != nil {
+			if err := checkEtcdProgramFlags(command, startsEtcd,
+				"a scenario with stock_etcd, and no --plan"); err != nil {
 				return err
 			}
 			if planPath != "" {

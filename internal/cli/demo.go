@@ -17,8 +17,9 @@ func newDemoCommand() *cobra.Command {
 		Long: "Starts 5 + 5 nodes, the bridges and the orchestrator, and puts four client groups under load.\n" +
 			"It then seeds, moves the groups, promotes, rolls back, migrates again and retires the source,\n" +
 			"and checks every promise against what the clients saw. It leaves nothing running.",
-		Example: "  cutover demo\n  cutover demo --gateways 2 --tls\n  cutover demo --etcd --source-etcd /opt/etcd-3.5/etcd",
-		Args:    cobra.NoArgs,
+		Example: "  cutover demo\n  cutover demo --gateways 2 --tls\n" +
+			"  cutover demo --etcd --source-etcd /opt/etcd-3.5/etcd",
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if err := checkEtcdProgramFlags(command, usesEtcd, "--etcd"); err != nil {
 				return err
@@ -38,7 +39,8 @@ func newDemoCommand() *cobra.Command {
 	}
 	reports.addFlags(command)
 	command.Flags().StringVar(&options.Directory, "dir", "", "keep the logs and the history in this empty directory")
-	command.Flags().IntVar(&gatewayCount, gatewaysFlag, 0, "start this many gateways, and connect the clients only to them")
+	command.Flags().IntVar(&gatewayCount, gatewaysFlag, 0,
+		"start this many gateways, and connect the clients only to them")
 	command.Flags().BoolVar(&options.TLS, "tls", false, "issue certificates and use mutual TLS on every connection")
 	command.Flags().BoolVar(&usesEtcd, "etcd", false, "migrate between two unmodified etcd clusters")
 	addEtcdProgramFlags(command, &options.Etcd)

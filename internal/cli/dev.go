@@ -64,7 +64,8 @@ func newDevUpCommand() *cobra.Command {
 				config.GatewayCount = defaultEtcdGatewayCount
 			}
 			if config.GatewayCount < minGatewayCount || config.GatewayCount > scenario.MaxGatewayCount {
-				return fmt.Errorf("--gateways must be from %d to %d, got %d", minGatewayCount, scenario.MaxGatewayCount, config.GatewayCount)
+				return fmt.Errorf("--gateways must be from %d to %d, got %d", minGatewayCount, scenario.MaxGatewayCount,
+					config.GatewayCount)
 			}
 			if err := checkExistingPlan(command, config); err != nil {
 				return err
@@ -94,7 +95,8 @@ func newDevUpCommand() *cobra.Command {
 	command.Flags().StringVar(&config.Directory, "dir", "", "directory for the plan, logs and data")
 	command.Flags().BoolVar(&config.TLS, "tls", false, "use mutual TLS in a new topology, with certificates in DIR/certs")
 	command.Flags().IntVar(&config.SiteCount, "sites", 1, "number of sites in a new topology")
-	command.Flags().IntVar(&config.GatewayCount, gatewaysFlag, 0, "number of gateways at each site of a new topology (with --etcd, default 2)")
+	command.Flags().IntVar(&config.GatewayCount, gatewaysFlag, 0,
+		"number of gateways at each site of a new topology (with --etcd, default 2)")
 	command.Flags().StringSliceVar(&config.Groups, "groups", []string{"group_1", "group_2", "group_3", "group_4"}, "client groups of a new topology")
 	command.Flags().BoolVar(&usesEtcd, "etcd", false, "use two unmodified etcd clusters in a new topology")
 	addEtcdProgramFlags(command, &programs)
@@ -119,7 +121,8 @@ func checkExistingPlan(command *cobra.Command, config testbed.Config) error {
 		return fmt.Errorf("%s holds a topology without --etcd; use another --dir for one with it", config.Directory)
 	}
 	flags, groups := command.Flags(), existing.Sites[0].Groups
-	if flags.Changed("sites") && config.SiteCount != len(existing.Sites) || flags.Changed("groups") && !slices.Equal(config.Groups, groups) ||
+	if flags.Changed("sites") && config.SiteCount != len(existing.Sites) || flags.Changed("groups") &&
+		!slices.Equal(config.Groups, groups) ||
 		flags.Changed(gatewaysFlag) && config.GatewayCount != len(existing.Sites[0].Gateways) {
 		return fmt.Errorf("%s holds a topology with --sites %d --groups %s --gateways %d; use another --dir for a different one",
 			config.Directory, len(existing.Sites), strings.Join(groups, ","), len(existing.Sites[0].Gateways))

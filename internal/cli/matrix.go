@@ -37,7 +37,8 @@ func newMatrixCommand() *cobra.Command {
 			listCases := matrix.ListCases
 			if usesEtcd {
 				listCases, options.BenchArguments = matrix.ListEtcdCases, []string{
-					"--" + sourceEtcdFlag, programs.Source, "--" + targetEtcdFlag, programs.Target, "--" + etcdutlFlag, programs.Etcdutl,
+					"--" + sourceEtcdFlag, programs.Source, "--" + targetEtcdFlag, programs.Target, "--" + etcdutlFlag,
+					programs.Etcdutl,
 				}
 			}
 			cases, err := listCases(scenarioDirectory, options.Scale, seed)

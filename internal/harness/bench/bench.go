@@ -207,14 +207,16 @@ func (o *Options) validate() error {
 	}
 	for _, site := range o.Plan.Sites {
 		if o.Scenario.GatewayCount > 0 && len(site.Gateways) == 0 {
-			return fmt.Errorf("the scenario's clients use gateways, but site %s of the plan has no dedicated one", site.Name)
+			return fmt.Errorf("the scenario's clients use gateways, but site %s of the plan has no dedicated one",
+				site.Name)
 		}
 		if site.IsEtcd() != o.Scenario.IsStockEtcd {
 			return fmt.Errorf("site %s of the plan has version %s, but the scenario's stock_etcd is %t",
 				site.Name, site.Source.Version, o.Scenario.IsStockEtcd)
 		}
 		for _, name := range o.Scenario.GroupNames {
-			if routed := o.Scenario.GetRoutedGroup(name, site); !site.IsEtcd() && !slices.Contains(site.ListGroups(), routed) {
+			if routed := o.Scenario.GetRoutedGroup(name, site); !site.IsEtcd() &&
+				!slices.Contains(site.ListGroups(), routed) {
 				return fmt.Errorf("site %s of the plan has no group %q", site.Name, routed)
 			}
 		}

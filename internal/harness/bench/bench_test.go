@@ -153,7 +153,8 @@ func TestGatewaysCarryLibraryAndStockGroups(t *testing.T) {
     operations: [{type: put, keyspace: state, rate_per_s: 100}]
 `+migrationSteps), "--gateways", "2", "--tls")
 	// Each of the 300 requests a second takes at least two segments on each side of a gateway.
-	if usage := report.Roles["gateway"]; usage.ProcessCount != 2 || usage.LoadCPUSeconds <= 0 || report.Steps[0].PacketsPerS["gateway"] < 600 {
+	if usage := report.Roles["gateway"]; usage.ProcessCount != 2 || usage.LoadCPUSeconds <= 0 ||
+		report.Steps[0].PacketsPerS["gateway"] < 600 {
 		t.Errorf("the gateways have usage %+v, and the packets a second are %v", usage, report.Steps[0].PacketsPerS)
 	}
 	if _, hasOwnRoute := report.ShedRequestCount["stock"]; !hasOwnRoute {

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"fmt"
 	"hash/maphash"
 	"slices"
 
@@ -54,10 +53,17 @@ func (h *etcdHistory) getLast() kv.Revision {
 	return h.revisions[len(h.revisions)-1].number
 }
 
-// compareEtcdHistories returns how many revisions are equal in source and target, up to the first that differs.
-// That is an error, unless mayFork is set and neither cluster replayed it: after a takeover, the former primary keeps
-// what it never released. The checker then judges whether a client saw any of that.
-func compareEtcdHistories(source, target *etcdHistory, mayFork bool) (equalCount int64, err error) {
+// etcdComparison describes two histories up to the first revision at which they differ.
+type etcdComparison struct {
+	equalCount int64
+	// difference is that revision, or 0 if there is none.
+	difference kv.Revision
+	// isFork is true if neither cluster replayed it. After a takeover, for example, the former primary keeps what
+	// it never released. The checker judges whether a client saw any of that.
+	isFork bool
+}
+
+func compareEtcdHistories(source, target *etcdHistory) (result etcdComparison) {
 	remaining := target.revisions
 	for _, first := range source.revisions {
 		for len(remaining) > 0 && remaining[0].number < first.number {
@@ -66,17 +72,13 @@ func compareEtcdHistories(source, target *etcdHistory, mayFork bool) (equalCount
 		if len(remaining) == 0 || remaining[0].number != first.number {
 			continue
 		}
-		second := remaining[0]
-		switch {
-		case first.digest == second.digest:
-			equalCount++
-		case mayFork && !first.isReplayed && !second.isReplayed:
-			return equalCount, nil
-		default:
-			return equalCount, fmt.Errorf("revision %d has different events in the source and the target", first.number)
+		if second := remaining[0]; first.digest != second.digest {
+			result.difference, result.isFork = first.number, !first.isReplayed && !second.isReplayed
+			return result
 		}
+		result.equalCount++
 	}
-	return equalCount, nil
+	return result
 }
 
 // listReservedRevisions returns the ranges of the revisions without an event of a client's key.

@@ -25,19 +25,16 @@ func TestEtcdHistoriesAreComparedWithoutReservedKeys(t *testing.T) {
 	const anchor = protocol.ReservedStart + "lease"
 	source := newEtcdHistory(2, []string{"a"}, []string{anchor}, []string{"b", "c"}, []string{"d"})
 	for name, test := range map[string]struct {
-		revisions        [][]string
-		mayFork, isEqual bool
-		expectedCount    int64
+		revisions [][]string
+		expected  etcdComparison
 	}{
-		"equal":                {[][]string{{cursorKey}, {"b", "c", cursorKey}}, false, true, 2},
-		"dropped event":        {[][]string{{cursorKey}, {"b", cursorKey}}, true, false, 1},
-		"reordered events":     {[][]string{{cursorKey}, {"c", "b", cursorKey}}, true, false, 1},
-		"fork without a fault": {[][]string{{cursorKey}, {"x"}}, false, false, 1},
-		"fork after a fault":   {[][]string{{cursorKey}, {"x"}, {"y", cursorKey}}, true, true, 1},
+		"equal":            {[][]string{{cursorKey}, {"b", "c", cursorKey}}, etcdComparison{2, 0, false}},
+		"dropped event":    {[][]string{{cursorKey}, {"b", cursorKey}}, etcdComparison{1, 4, false}},
+		"reordered events": {[][]string{{cursorKey}, {"c", "b", cursorKey}}, etcdComparison{1, 4, false}},
+		"fork":             {[][]string{{cursorKey}, {"x"}, {"y", cursorKey}}, etcdComparison{1, 4, true}},
 	} {
-		count, err := compareEtcdHistories(source, newEtcdHistory(3, test.revisions...), test.mayFork)
-		if count != test.expectedCount || (err == nil) != test.isEqual {
-			t.Errorf("%s: got %d equal revisions and error %v, expected %d", name, count, err, test.expectedCount)
+		if actual := compareEtcdHistories(source, newEtcdHistory(3, test.revisions...)); actual != test.expected {
+			t.Errorf("%s: got %+v, expected %+v", name, actual, test.expected)
 		}
 	}
 	target := newEtcdHistory(6, []string{anchor}, []string{cursorKey}, []string{"e", cursorKey})

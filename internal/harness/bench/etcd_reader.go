@@ -41,7 +41,8 @@ func newEtcdReader(ctx context.Context, planned plan.Cluster) (*etcdReader, erro
 		return nil, err
 	}
 	redial := grpc.WithConnectParams(grpc.ConnectParams{
-		Backoff: backoff.Config{BaseDelay: statusInterval, Multiplier: 1, MaxDelay: statusInterval}, MinConnectTimeout: scanPageTimeout,
+		Backoff:           backoff.Config{BaseDelay: statusInterval, Multiplier: 1, MaxDelay: statusInterval},
+		MinConnectTimeout: scanPageTimeout,
 	})
 	reader := &etcdReader{}
 	for _, endpoint := range planned.Endpoints {
@@ -148,15 +149,22 @@ func (r *run) judgeEtcdHistories(s *site) {
 	defer source.mutex.Unlock()
 	target.mutex.Lock()
 	defer target.mutex.Unlock()
-	mayFork := r.options.HasExternalFaults || r.scenario.HasEvent(func(event scenario.Event) bool { return event.HitsProcesses() })
+	hasFaults := r.options.HasExternalFaults ||
+		r.scenario.HasEvent(func(event scenario.Event) bool { return event.HitsProcesses() })
 	var total int64
 	for _, first := range source.histories {
 		for _, second := range target.histories {
-			count, err := compareEtcdHistories(first, second, mayFork)
-			if err != nil {
-				r.addViolation(history.RuleHistoryMismatch, "%s: %v", s.Name, err)
+			result := compareEtcdHistories(first, second)
+			total += result.equalCount
+			switch isRetired := s.retireRevision != 0 && result.difference > s.retireRevision; {
+			case result.difference == 0:
+			case !result.isFork:
+				r.addViolation(history.RuleHistoryMismatch, "%s: revision %d was replayed with different events",
+					s.Name, result.difference)
+			case !hasFaults && !isRetired:
+				r.addViolation(ruleHistoryFork, "%s: the clusters fork at revision %d, although no fault occurred",
+					s.Name, result.difference)
 			}
-			total += count
 		}
 	}
 	if total == 0 && slices.ContainsFunc(r.manifest.Steps, func(step history.Step) bool {
@@ -165,5 +173,6 @@ func (r *run) judgeEtcdHistories(s *site) {
 		r.addViolation(ruleFinalScan, "%s was seeded, but the direct watches saw no revision on both clusters", s.Name)
 	}
 	r.report.ComparedRevisionCount += total
-	r.manifest.Sites[s.index].ReservedRevisions = listReservedRevisions(slices.Concat(source.histories, target.histories))
+	r.manifest.Sites[s.index].ReservedRevisions = listReservedRevisions(slices.Concat(source.histories,
+		target.histories))
 }

@@ -22,7 +22,8 @@ type GatewayBypass struct {
 // The failure of one of several gateways does not.
 func isBypassExcused(start time.Time, events []history.Event, gatewayCount scenario.Count) bool {
 	return slices.ContainsFunc(events, func(event history.Event) bool {
-		leavesGateway := gatewayCount > 1 && (event.Target == scenario.TargetOneGateway || event.Target == scenario.TargetGatewayLink)
+		leavesGateway := gatewayCount > 1 && (event.Target == scenario.TargetOneGateway ||
+			event.Target == scenario.TargetGatewayLink)
 		isSevere := event.OpensFaultWindow && !leavesGateway || event.Action == string(scenario.EventLimitNetwork)
 		return isSevere && start.Add(time.Second).After(event.Start) && start.Before(event.End.Add(faultWindowTail))
 	})
@@ -38,7 +39,8 @@ func (r *run) checkGatewayUse(ctx context.Context) error {
 	bypass.ClientCount = counts.ClientCount
 	for second, count := range counts.DialCounts {
 		bypass.DialCount += count
-		if r.options.HasExternalFaults || isBypassExcused(time.Unix(second, 0), r.manifest.Events, r.scenario.GatewayCount) {
+		if r.options.HasExternalFaults || isBypassExcused(time.Unix(second, 0), r.manifest.Events,
+			r.scenario.GatewayCount) {
 			bypass.ExcusedDialCount += count
 		}
 	}

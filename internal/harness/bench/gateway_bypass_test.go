@@ -20,7 +20,8 @@ func TestOnlyAnOutageExcusesABypassOfTheGateways(t *testing.T) {
 		{scenario.TargetOneGateway, 1, 101, true}, {scenario.TargetOneGateway, 2, 101, false},
 		{scenario.TargetGatewayLink, 2, 101, false},
 	} {
-		events := []history.Event{{Target: test.target, Start: time.Unix(100, 0), End: time.Unix(104, 0), OpensFaultWindow: true}}
+		events := []history.Event{{Target: test.target, Start: time.Unix(100, 0), End: time.Unix(104, 0),
+			OpensFaultWindow: true}}
 		if actual := isBypassExcused(time.Unix(test.second, 0), events, test.gatewayCount); actual != test.isExcused {
 			t.Errorf("%+v: got %t", test, actual)
 		}

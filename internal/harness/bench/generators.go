@@ -39,7 +39,8 @@ func (r *run) startGenerators(ctx context.Context) (err error) {
 		err = r.acceptGenerators(ctx)
 	} else {
 		// PlanShares gives the generators' threads about half of the cores.
-		shares = workload.PlanShares(r.scenario, cmp.Or(2*r.options.GeneratorCoreCount, runtime.GOMAXPROCS(0))/len(r.sites))
+		shares = workload.PlanShares(r.scenario, cmp.Or(2*r.options.GeneratorCoreCount,
+			runtime.GOMAXPROCS(0))/len(r.sites))
 		err = r.startLocalGenerators(shares)
 	}
 	if err != nil {

@@ -61,10 +61,12 @@ func (r *run) startTopology(ctx context.Context) (err error) {
 		config := testbed.Config{
 			Binary: r.options.Binary, Directory: r.directory, SiteCount: int(r.scenario.SiteCount),
 			Groups: r.scenario.GroupNames, Settings: r.scenario.Plan, TLS: r.options.TLS, DefersTarget: r.scenario.DefersTarget(),
-			GatewayCount: int(r.scenario.GatewayCount), EtcdGroups: workload.ListEtcdGroups(r.scenario), Cores: r.serverCores,
+			GatewayCount: int(r.scenario.GatewayCount), EtcdGroups: workload.ListEtcdGroups(r.scenario),
+			Cores: r.serverCores,
 		}
 		if r.scenario.IsStockEtcd {
-			config.Etcd, config.ProxiesEtcd, config.Log = &r.options.Etcd, r.scenario.HasNodeNetworkFault(), r.progress.printLine
+			config.Etcd, config.ProxiesEtcd, config.Log = &r.options.Etcd, r.scenario.HasNodeNetworkFault(),
+				r.progress.printLine
 		}
 		if r.testbed, err = testbed.Start(config, r.abort); err != nil {
 			return err

@@ -24,6 +24,7 @@ const (
 	ruleFaultPoint    history.Rule = "fault_point_reached"
 	ruleFinalScan     history.Rule = "final_scan_completed"
 	ruleGatewayBypass history.Rule = "gateway_bypass"
+	ruleHistoryFork   history.Rule = "history_fork"
 )
 
 // Report is the verdict and the figures of one run. Its JSON form is stable.

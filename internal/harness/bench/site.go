@@ -36,6 +36,8 @@ type site struct {
 	generators        workload.Controllers
 	// etcdReaders is parallel to listClusters, and holds nil unless the clusters are etcd.
 	etcdReaders [2]*etcdReader
+	// retireRevision is the primary's when the retire began, or 0. The source's leases expire by themselves after it.
+	retireRevision kv.Revision
 
 	leaderChangeCount, compactionCount atomic.Int64
 
@@ -153,7 +155,8 @@ func (c siteCluster) findNode(revision kv.Revision) (cluster.NodeView, bool) {
 type sendFunc func(context.Context, *kv.Request) (*kv.Response, error)
 
 // dialNode opens a connection that stays on one node, unlike the client library.
-func (c siteCluster) dialNode(ctx context.Context, node cluster.NodeView) (send sendFunc, closeConnection func(), err error) {
+func (c siteCluster) dialNode(ctx context.Context, node cluster.NodeView) (send sendFunc, closeConnection func(),
+	err error) {
 	if c.etcd != nil {
 		member := c.etcd.members[slices.Index(c.Endpoints, node.Address)]
 		return func(ctx context.Context, request *kv.Request) (*kv.Response, error) {

@@ -66,7 +66,11 @@ func (r *run) runStep(ctx, eventCtx context.Context, index int, step scenario.St
 	retires := step.Action == scenario.StepRetire && !step.ExpectRefusal
 	if retires {
 		r.progress.setPhase("scanning the source")
-		_ = r.runOnSites(func(s *site) error { r.scanSource(ctx, s); return nil })
+		_ = r.runOnSites(func(s *site) error {
+			r.scanSource(ctx, s)
+			s.retireRevision = s.getRevisionAt(time.Now())
+			return nil
+		})
 	}
 	r.progress.setPhase(name)
 	record := history.Step{Action: string(step.Action), Target: step.Target, Timeout: step.Timeout.Duration()}

@@ -160,7 +160,8 @@ func (m *Manifest) validate() error {
 	for _, site := range m.Sites {
 		for _, bounds := range site.ReservedRevisions {
 			if bounds[0] < 1 || bounds[1] < bounds[0] || bounds[1] > maxReservedRevision {
-				return fmt.Errorf("reserved_revisions has the range %v; expected 1 <= first <= last <= %d", bounds, maxReservedRevision)
+				return fmt.Errorf("reserved_revisions has the range %v; expected 1 <= first <= last <= %d", bounds,
+					maxReservedRevision)
 			}
 		}
 	}

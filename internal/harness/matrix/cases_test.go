@@ -32,7 +32,8 @@ func TestCasesAreValidAndCoverEveryFaultOnEveryRoleInEveryPhase(t *testing.T) {
 	}
 	for _, phase := range []matrix.Phase{"seed", "move", "promote", "sync", "rollback", "retire"} {
 		for action, targets := range map[string][]string{
-			"kill": {"one_gateway"}, "pause": {"one_gateway"}, "stop": {"one_gateway"}, "partition": {"one_gateway", "gateway_link"},
+			"kill": {"one_gateway"}, "pause": {"one_gateway"}, "stop": {"one_gateway"},
+			"partition": {"one_gateway", "gateway_link"},
 		} {
 			for _, target := range targets {
 				if !covered[cell{phase, action, target, true}] || !covered[cell{phase, action, target, false}] {

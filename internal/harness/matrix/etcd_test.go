@@ -61,7 +61,8 @@ func TestStockEtcdMigratesUnderFaults(t *testing.T) {
 	load, err := scenario.Parse([]byte(etcdScenario))
 	testsupport.RequireNoError(t, err)
 	// .ci/install-tools builds these.
-	programs := testbed.EtcdPrograms{Source: "../../../bin/etcd", Target: "../../../bin/etcd", Etcdutl: "../../../bin/etcdutl"}
+	programs := testbed.EtcdPrograms{Source: "../../../bin/etcd", Target: "../../../bin/etcd",
+		Etcdutl: "../../../bin/etcdutl"}
 	report, err := bench.Run(t.Context(), bench.Options{
 		Scenario: load, Scale: 1, Seed: 1, TLS: true, Binary: os.Args[0], Etcd: programs, Progress: t.Output(),
 	})

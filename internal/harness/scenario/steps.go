@@ -103,7 +103,8 @@ const (
 
 var processTargets = []string{
 	TargetOldLeader, TargetOldFollower, TargetOldCluster, TargetNewLeader, TargetNewFollower, TargetNewCluster,
-	TargetOrchestrator, TargetOrchestratorCluster, TargetMirror, TargetAllProcesses, TargetOneGateway, TargetAllGateways,
+	TargetOrchestrator, TargetOrchestratorCluster, TargetMirror, TargetAllProcesses, TargetOneGateway,
+	TargetAllGateways,
 }
 
 var (

@@ -11,7 +11,8 @@ var nodeTargets = []string{
 // HasNodeNetworkFault reports whether an event partitions or delays a node.
 func (s *Scenario) HasNodeNetworkFault() bool {
 	return s.HasEvent(func(event Event) bool {
-		return (event.Action == EventPartition || event.Action == EventDelay) && slices.Contains(nodeTargets, event.Target)
+		return (event.Action == EventPartition || event.Action == EventDelay) &&
+			slices.Contains(nodeTargets, event.Target)
 	})
 }
 

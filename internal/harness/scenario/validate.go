@@ -44,7 +44,8 @@ func (s *Scenario) validate(root cursor) {
 	for _, name := range s.GroupNames {
 		if at := groups.getField(name); at.check(s.Groups[name] != nil, "has no fields") {
 			checkName(at, name)
-			at.check(name != AllGroups && name != kv.GatewayGroup && !slices.Contains(slices.Concat(linkTargets, processTargets), name),
+			at.check(name != AllGroups && name != kv.GatewayGroup &&
+				!slices.Contains(slices.Concat(linkTargets, processTargets), name),
 				"has a name that is reserved for a target")
 			err := kv.ValidateGroupName(name)
 			at.check(err == nil || name == AllGroups, "has an invalid name: %v", err)
@@ -239,7 +240,8 @@ func (s *Scenario) listTargets(action EventAction) []string {
 
 func (s *Scenario) validateEvent(at cursor, event *Event) {
 	action := event.Action
-	if !checkOneOf(at.getField("action"), action, EventBurst, EventKill, EventPause, EventPartition, EventDelay, EventStop,
+	if !checkOneOf(at.getField("action"), action, EventBurst, EventKill, EventPause, EventPartition, EventDelay,
+		EventStop,
 		EventLimitCPU, EventLimitNetwork, EventCompact, EventDestroy, EventWipe, EventRestoreOldDisk, EventCorruptDisk, EventBackup, EventRestoreBackup) {
 		return
 	}

@@ -78,7 +78,8 @@ func (l *layout) takeEtcdListener(role Role, isProxied bool) EtcdListener {
 func (l *layout) addEtcdCluster(siteName string, siteIndex int, role Role, config Config) plan.Cluster {
 	cluster := plan.Cluster{Name: kv.ClusterName(role), Version: codec.Etcd}
 	// The first two flags leave room for the gateways' wrapping of a request, and for the planned data.
-	scheme, sharedFlags := "http://", []string{"--max-txn-ops", "1024", "--quota-backend-bytes", fmt.Sprint(int64(8 << 30))}
+	scheme, sharedFlags := "http://", []string{"--max-txn-ops", "1024", "--quota-backend-bytes",
+		fmt.Sprint(int64(8 << 30))}
 	if config.TLS {
 		files := l.listTLSFiles(certs.GetNode(siteName, cluster))
 		scheme, cluster.TLS, cluster.PeerTLS = "https://", l.listTLSFiles(certs.GetDefaultClient(siteName)), files

@@ -67,7 +67,8 @@ func (t *Testbed) proxyConnection(ctx context.Context, accepted net.Conn, server
 
 // findDialingMember returns the etcd member that owns the other end of accepted, or nil.
 func (t *Testbed) findDialingMember(accepted net.Conn) *Process {
-	local, remote := netip.MustParseAddrPort(accepted.LocalAddr().String()), netip.MustParseAddrPort(accepted.RemoteAddr().String())
+	local, remote := netip.MustParseAddrPort(accepted.LocalAddr().String()),
+		netip.MustParseAddrPort(accepted.RemoteAddr().String())
 	var inode uint32
 	err := hoststat.VisitSockets(func(socket hoststat.Socket) {
 		if socket.Local == remote && socket.Remote == local {

@@ -145,7 +145,8 @@ func (l *layout) addSite(siteIndex int, config Config) {
 	for index := range bridgesPerSite {
 		bridge := plan.Bridge{Name: fmt.Sprintf("bridge-%d", index+1)}
 		if config.Etcd == nil {
-			bridge.SourceRelay, bridge.TargetRelay = l.takeAddress(RoleBridge, RoleSource), l.takeAddress(RoleBridge, RoleTarget)
+			bridge.SourceRelay, bridge.TargetRelay = l.takeAddress(RoleBridge, RoleSource),
+				l.takeAddress(RoleBridge, RoleTarget)
 		}
 		if config.GatewayCount == 0 {
 			bridge.Gateway = l.takeAddress(RoleBridge, "")

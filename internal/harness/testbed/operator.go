@@ -25,7 +25,8 @@ const (
 	instructionPollTimeout  = time.Second
 )
 
-// operator does for local etcd clusters what a seed asks of a person: it saves a snapshot, and starts the standby from it.
+// operator does for local etcd clusters what a seed asks of a person: it saves a snapshot, and starts the standby from
+// it.
 type operator struct {
 	binary, directory string
 	plan              *plan.Plan
@@ -86,7 +87,8 @@ func (o *operator) restoreStandby(ctx context.Context, siteIndex int, instructio
 	}
 	defer os.RemoveAll(directory)
 	path := filepath.Join(directory, "snapshot.db")
-	err = runProgram(ctx, o.binary, "snapshot", "--plan", filepath.Join(o.directory, PlanFile), "--site", siteName, path)
+	err = runProgram(ctx, o.binary, "snapshot", "--plan", filepath.Join(o.directory, PlanFile), "--site", siteName,
+		path)
 	if err != nil {
 		return err
 	}
@@ -106,7 +108,8 @@ func (o *operator) restoreStandby(ctx context.Context, siteIndex int, instructio
 		return tasks.Wait()
 	})
 	if err == nil {
-		o.log("saved a snapshot and started %s %s from it in %.2f s", siteName, instruction.Cluster, time.Since(start).Seconds())
+		o.log("saved a snapshot and started %s %s from it in %.2f s", siteName, instruction.Cluster,
+			time.Since(start).Seconds())
 	}
 	return err
 }
@@ -145,7 +148,8 @@ func OperateBackground(ctx context.Context, binary, directory string, log func(f
 	return o.run(ctx)
 }
 
-func replaceBackgroundCluster(directory string, siteIndex int, role Role, restore func([]Spec) error, reportExit func(error)) error {
+func replaceBackgroundCluster(directory string, siteIndex int, role Role, restore func([]Spec) error,
+	reportExit func(error)) error {
 	lock, err := lockDirectory(directory)
 	if err != nil {
 		return err

@@ -63,7 +63,8 @@ func (c *PacketCounter) Count() (map[Role]float64, error) {
 		for _, socket := range dialed {
 			role := owners[formatSocketDescriptor(socket.Inode)]
 			// The remaining dialers are the gateways, which have too many descriptors to list.
-			if remote := roles[socket.Remote]; role == "" && remote != RoleGateway && len(c.testbed.Plan.Sites[0].Gateways) > 0 {
+			if remote := roles[socket.Remote]; role == "" && remote != RoleGateway &&
+				len(c.testbed.Plan.Sites[0].Gateways) > 0 {
 				role = RoleGateway
 			}
 			addSocket(socket, role)

@@ -44,7 +44,8 @@ func (t *Testbed) ResolveTarget(ctx context.Context, monitor *Monitor, target st
 	case scenario.TargetOrchestratorCluster:
 		selected = orchestrators
 	case scenario.TargetMirror:
-		selected = t.Select(0, RoleBridge).selectMirroringBridge(random, site.GetView(RoleSource), site.GetView(RoleTarget))
+		selected = t.Select(0, RoleBridge).selectMirroringBridge(random, site.GetView(RoleSource),
+			site.GetView(RoleTarget))
 	case scenario.TargetClusterLink:
 		selected = t.Select(0, RoleBridge)
 	case scenario.TargetOneGateway, scenario.TargetGatewayLink:

@@ -29,7 +29,8 @@ type Config struct {
 	// GatewayCount is the number of dedicated gateways at each site. With 0, the bridges run gateways.
 	GatewayCount int
 	EtcdGroups   []plan.EtcdGroup
-	// Etcd, unless nil, replaces each cluster by three members of unmodified etcd, which needs gateways and has no groups.
+	// Etcd, unless nil, replaces each cluster by three members of unmodified etcd, which needs gateways and has no
+	// groups.
 	// The target is started when a seed asks for it. Log, unless nil, gets a line for each such restore.
 	Etcd *EtcdPrograms
 	Log  func(format string, arguments ...any)
@@ -107,7 +108,8 @@ func startProcesses(config Config, reportFailure func(error)) (*Testbed, error) 
 		}
 	}
 	if config.Etcd != nil {
-		o := operator{binary: config.Binary, directory: layout.directory, plan: t.Plan, replaceCluster: t.replaceCluster, log: config.Log}
+		o := operator{binary: config.Binary, directory: layout.directory, plan: t.Plan,
+			replaceCluster: t.replaceCluster, log: config.Log}
 		if o.log == nil {
 			o.log = func(string, ...any) {}
 		}

@@ -54,7 +54,8 @@ func (r *siteRecorder) newActor(ctx context.Context, historyGroup string, faults
 // ctx bounds only this call.
 func (a *actor) connect(ctx context.Context, group string) error {
 	config := client.Config{
-		Gateways: a.listGateways(group), Direct: a.load.Groups[group].IsDirect, Group: a.load.GetRoutedGroup(group, a.site),
+		Gateways: a.listGateways(group), Direct: a.load.Groups[group].IsDirect,
+		Group:       a.load.GetRoutedGroup(group, a.site),
 		Credentials: a.credentials, Dial: a.newDialer(group), TraceRenewal: a.traceRenewal,
 	}
 	if len(config.Gateways) == 0 {

@@ -50,7 +50,8 @@ func TestDialsPastTheGatewaysAreCounted(t *testing.T) {
 	} {
 		connection, err := a.newDialer(test.group)(t.Context(), test.address)
 		testsupport.RequireNoError(t, err)
-		group := kv.FindEtcdGroup(a.site.EtcdGroups, "", netip.MustParseAddrPort(connection.LocalAddr().String()).Addr())
+		group := kv.FindEtcdGroup(a.site.EtcdGroups, "",
+			netip.MustParseAddrPort(connection.LocalAddr().String()).Addr())
 		connection.Close()
 		count := int64(len(a.bypassingDials.getCounts()))
 		clear(a.bypassingDials.counts)
@@ -72,7 +73,8 @@ func TestRequestTimeoutRunsFromTheScheduledTime(t *testing.T) {
 	a := newTestActor(t, plan.Site{})
 	a.driver, a.requestTimeout = silentDriver{}, time.Hour
 	close(a.connected)
-	call := history.Invocation{Type: history.Put, Keys: []history.Key{history.NewKey(0, 0)}, Scheduled: time.Now().Add(-time.Hour)}
+	call := history.Invocation{Type: history.Put, Keys: []history.Key{history.NewKey(0, 0)},
+		Scheduled: time.Now().Add(-time.Hour)}
 	if reply, _ := a.write(&call, []int{minValueBytes}); reply.Outcome != history.OutcomeUnknown {
 		t.Errorf("the outcome is %v, expected %v", reply.Outcome, history.OutcomeUnknown)
 	}

@@ -19,6 +19,8 @@ const (
 	harnessConnectTimeout = 30 * time.Second
 	preloadConcurrency    = 32
 	preloadBatchBytes     = 512 << 10
+	// maxPreloadAttemptCount is for clientv3, which does not repeat a write that has timed out.
+	maxPreloadAttemptCount = 5
 )
 
 // Harness is the harness's own client of one site. It preloads the keys, observes
@@ -88,8 +90,12 @@ func (h *Harness) Preload(seed uint64) error {
 		flushBatch := func() {
 			call, batchSizes := history.Invocation{Type: history.Put, Keys: batch}, sizes
 			tasks.Go(func() error {
-				_, err := a.write(&call, batchSizes)
-				return err
+				for attemptCount := 1; ; attemptCount++ {
+					reply, err := a.write(&call, batchSizes)
+					if reply.Outcome != history.OutcomeUnknown || attemptCount == maxPreloadAttemptCount {
+						return err
+					}
+				}
 			})
 			batch, sizes, batchBytes = nil, nil, 0
 		}

@@ -42,7 +42,8 @@ type siteRecorder struct {
 
 func newSiteRecorder(load *scenario.Scenario, site plan.Site, siteIndex int, writer *history.Writer, credentials *client.Credentials) *siteRecorder {
 	r := &siteRecorder{
-		writer: writer, load: load, site: site, siteIndex: siteIndex, credentials: credentials, shapes: ListKeyspaces(load),
+		writer: writer, load: load, site: site, siteIndex: siteIndex, credentials: credentials,
+		shapes: ListKeyspaces(load),
 	}
 	for _, cluster := range []plan.Cluster{SourceIndex: site.Source, TargetIndex: site.Target} {
 		r.clusters = append(r.clusters, client.Cluster{Protocol: cluster.Version.String(), Endpoints: cluster.Endpoints, Name: cluster.Name})

@@ -193,7 +193,9 @@ func (s *Shard) stopLoad() {
 
 // countMisplaced counts the reachable clients of the groups that the cluster at clusterIndex does not serve.
 func (s *Shard) countMisplaced(groups []string, clusterIndex int) int {
-	return s.countClients(groups, func(status client.Status) bool { return status.Cluster != s.clusters[clusterIndex].Name })
+	return s.countClients(groups, func(status client.Status) bool {
+		return status.Cluster != s.clusters[clusterIndex].Name
+	})
 }
 
 // GatewayBypass counts the cases in which clients that should use only gateways did not.
@@ -208,7 +210,9 @@ func (s *Shard) countBypass() GatewayBypass {
 	groups := slices.DeleteFunc(slices.Clone(s.load.GroupNames), func(name string) bool {
 		return len(s.listGateways(name)) == 0
 	})
-	count := s.countClients(groups, func(status client.Status) bool { return status.Address != "" && status.Gateway == "" })
+	count := s.countClients(groups, func(status client.Status) bool {
+		return status.Address != "" && status.Gateway == ""
+	})
 	return GatewayBypass{DialCounts: s.bypassingDials.getCounts(), ClientCount: int64(count)}
 }
 
