@@ -166,6 +166,7 @@ func (m *multiplexer) openSession(h *channel, body mux.Payload) error {
 // evictChannel frees the memory that the budget has taken from h, also if h is ending already.
 func (m *multiplexer) evictChannel(h *channel) {
 	h.abort(errEvicted)
+	h.session.stopUpdates()
 	m.connection.outbox.DropSession(h.id)
 }
 

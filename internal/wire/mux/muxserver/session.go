@@ -61,6 +61,8 @@ type session struct {
 	heartbeat      Heartbeat
 	// sendMutex keeps a heartbeat or periodicUpdate from following an update that closed the window.
 	sendMutex sync.Mutex
+	// areUpdatesStopped belongs to the holder of sendMutex.
+	areUpdatesStopped bool
 	// periodicUpdate waits for a packet that is sent anyway. It is set without sendMutex, because
 	// a heartbeat that finds sendMutex locked relies on the holder to send something.
 	periodicUpdate atomic.Pointer[kv.Update]
@@ -180,6 +182,9 @@ func (s *session) sendUpdate(update *kv.Update, isDeferrable bool) {
 	}
 	s.sendMutex.Lock()
 	defer s.sendMutex.Unlock()
+	if s.areUpdatesStopped {
+		return
+	}
 	// Earlier progress must not follow update.
 	s.periodicUpdate.Store(nil)
 	if isLarge {
@@ -197,6 +202,13 @@ func (s *session) sendUpdate(update *kv.Update, isDeferrable bool) {
 	default:
 		s.connection.outbox.SendMessage(next)
 	}
+}
+
+// stopUpdates must precede the dropping of queued updates. A later one would hide the gap from the client.
+func (s *session) stopUpdates() {
+	s.sendMutex.Lock()
+	defer s.sendMutex.Unlock()
+	s.areUpdatesStopped = true
 }
 
 // markDeferrable lets a gateway send next with a reply, or as its heartbeat.
