@@ -15,10 +15,12 @@ import (
 const (
 	// maxMultiplexedCount bounds the sessions of all multiplexed connections of a server. They use no descriptors.
 	maxMultiplexedCount = 4 * mux.MaxSessionCount
+	// Each tick reaches the sessions of one shard, so few of their updates precede a request in the workers' queue.
+	tickInterval = 50 * time.Millisecond
+	shardCount   = int64(kv.ProgressInterval / tickInterval)
 	// A connection ends after maxSilentTickCount ticks without a frame. A pause of the server counts as one tick.
-	maxSilentTickCount = 20
-	// Each tick reaches one session in ticksPerProgressInterval, which spreads their updates.
-	ticksPerProgressInterval = int64(kv.ProgressInterval / mux.PingInterval)
+	maxSilentTickCount = 200
+	ticksPerPong       = 10
 )
 
 var (
@@ -35,32 +37,36 @@ type multiplexer struct {
 	pacer           mux.WritePacer
 
 	mutex sync.Mutex
-	// channels holds each one until its FrameClose has left the outbox, which bounds the queue of those frames.
-	// It is nil once the connection has ended.
-	channels  map[mux.SessionID]*channel
+	// shards holds each channel until its FrameClose has left the outbox, which bounds the queue of those frames.
+	shards    [shardCount]map[mux.SessionID]*channel
+	isClosed  bool
 	timer     *time.Timer
 	tickCount int64
 }
 
 func startMultiplexer(c *connection) *multiplexer {
-	m := &multiplexer{connection: c, channels: map[mux.SessionID]*channel{}}
+	m := &multiplexer{connection: c}
+	for index := range m.shards {
+		m.shards[index] = map[mux.SessionID]*channel{}
+	}
 	m.batches.open, m.pacer.Outbox = map[batchKey]*batch{}, &c.outbox
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.timer = time.AfterFunc(mux.PingInterval, m.handleTick)
+	m.timer = time.AfterFunc(tickInterval, m.handleTick)
 	return m
 }
 
 func (m *multiplexer) handleTick() {
+	due, tickCount := m.advanceTick()
 	switch silentTickCount := m.silentTickCount.Add(1); {
 	case silentTickCount > maxSilentTickCount:
 		m.connection.transport.Close()
 		return
-	case silentTickCount == 1:
+	case silentTickCount <= ticksPerPong && tickCount%ticksPerPong == 0:
 		// The gateway's frames arrive, although its pings may wait behind a backlog of them.
 		m.connection.sendPong(0)
 	}
-	for _, h := range m.advanceTick() {
+	for _, h := range due {
 		if s := h.getOpenSession(); s != nil && s.ticked != nil {
 			s.ticked.HandleTick()
 		}
@@ -68,20 +74,19 @@ func (m *multiplexer) handleTick() {
 }
 
 // advanceTick schedules the next tick, and returns the channels that are due in this one.
-func (m *multiplexer) advanceTick() (due []*channel) {
+func (m *multiplexer) advanceTick() (due []*channel, tickCount int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.channels == nil {
-		return nil
-	}
 	m.tickCount++
-	m.timer.Reset(mux.PingInterval)
-	for id, h := range m.channels {
-		if (int64(id)+m.tickCount)%ticksPerProgressInterval == 0 {
-			due = append(due, h)
-		}
+	if !m.isClosed {
+		m.timer.Reset(tickInterval)
 	}
-	return due
+	return slices.Collect(maps.Values(m.shards[m.tickCount%shardCount])), m.tickCount
+}
+
+// getShard returns nil once the connection has ended. The caller holds the mutex.
+func (m *multiplexer) getShard(id mux.SessionID) map[mux.SessionID]*channel {
+	return m.shards[int64(id)%shardCount]
 }
 
 // flushOutbox follows Outbox.QueueMessage.
@@ -110,7 +115,7 @@ func (h *channel) getOpenSession() *session {
 func (m *multiplexer) findChannel(id mux.SessionID) *channel {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.channels[id]
+	return m.getShard(id)[id]
 }
 
 // dispatchMessage returns an error only if the connection must end. Any other error ends one session.
@@ -128,16 +133,13 @@ func (m *multiplexer) dispatchMessage(header mux.Header, body mux.Payload) error
 }
 
 func (m *multiplexer) openChannel(id mux.SessionID, body mux.Payload) error {
-	m.mutex.Lock()
-	isInUse, channelCount := m.channels[id] != nil, len(m.channels)
-	m.mutex.Unlock()
-	if isInUse || channelCount == mux.MaxSessionCount {
+	if m.findChannel(id) != nil || m.channelCount.Load() == mux.MaxSessionCount {
 		return mux.NewMalformedError("session %d is already open, or exceeds the limit of %d", id, mux.MaxSessionCount)
 	}
 	h := &channel{connection: m.connection, id: id, peer: m.connection.root.peer}
 	err := m.openSession(h, body)
 	m.mutex.Lock()
-	m.channels[id] = h
+	m.getShard(id)[id] = h
 	m.mutex.Unlock()
 	m.channelCount.Add(1)
 	if err != nil {
@@ -184,8 +186,8 @@ func (m *multiplexer) closeChannel(h *channel, last mux.Message) {
 
 func (m *multiplexer) removeChannel(h *channel) {
 	m.mutex.Lock()
-	isPresent := m.channels[h.id] == h
-	delete(m.channels, h.id)
+	isPresent := m.getShard(h.id)[h.id] == h
+	delete(m.getShard(h.id), h.id)
 	m.mutex.Unlock()
 	if isPresent {
 		m.releaseChannel(h)
@@ -201,8 +203,12 @@ func (m *multiplexer) releaseChannel(h *channel) {
 // close ends every session. It follows the read loop.
 func (m *multiplexer) close() {
 	m.mutex.Lock()
-	channels := slices.Collect(maps.Values(m.channels))
-	m.channels = nil
+	var channels []*channel
+	for _, shard := range m.shards {
+		channels = slices.AppendSeq(channels, maps.Values(shard))
+	}
+	clear(m.shards[:])
+	m.isClosed = true
 	m.timer.Stop()
 	m.mutex.Unlock()
 	for _, h := range channels {
