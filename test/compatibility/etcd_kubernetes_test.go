@@ -22,21 +22,22 @@ func findProgressFlag(binary string) string {
 	return regexp.MustCompile(`--[a-z-]*watch-progress-notify-interval`).FindString(string(help)) + "=1s"
 }
 
-// stopMember stops a member as a follower. etcd drops the proposals that arrive while it transfers its leadership, with
-// or without gateways, so the test's calls wait for that transfer.
+// stopMember stops a member as a follower. With or without gateways, etcd drops the proposals that arrive while it
+// transfers its leadership, and 3.4 with TLS fails the calls in progress at SIGTERM. The test's calls wait for both.
 func stopMember(s *etcdSite, server *apiServer, side, index int) {
+	server.callMutex.Lock()
 	if endpoints := s.getCluster(side).Endpoints; s.findLeader(side) == index {
 		leader := s.newClient(endpoints[index])
 		successor, err := leader.Status(s.t.Context(), endpoints[(index+len(endpoints)-1)%len(endpoints)])
 		testsupport.RequireNoError(s.t, err)
-		server.callMutex.Lock()
 		_, err = leader.MoveLeader(s.t.Context(), successor.Header.MemberId)
-		server.callMutex.Unlock()
 		testsupport.RequireNoError(s.t, err)
 	}
-	// The member would wait 7 s for its watch streams to end.
 	s.members[side][index].SendSignal(syscall.SIGTERM)
-	time.Sleep(stepPause)
+	time.Sleep(stepPause / 5)
+	server.callMutex.Unlock()
+	// The member would wait 7 s for its watch streams to end.
+	time.Sleep(stepPause / 5)
 	s.members[side][index].Kill()
 }
 

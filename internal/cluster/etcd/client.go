@@ -10,7 +10,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
@@ -83,7 +85,14 @@ func (c *Client) callMember(ctx context.Context, call func(context.Context, *mem
 		return err
 	}
 	defer endCall()
-	return call(ctx, selected)
+	err = call(ctx, selected)
+	switch {
+	case err == nil:
+		c.recordAnswer(selected)
+	case errors.Is(context.Cause(ctx), errAbandoned):
+		return status.Errorf(codes.Unavailable, "etcd member %s: %v", selected.address, errAbandoned)
+	}
+	return err
 }
 
 // Txn implements Cluster. Concurrent reads of the state share one call, which starts after all of them.

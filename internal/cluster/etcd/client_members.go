@@ -17,14 +17,18 @@ import (
 // See journal/etcd-gateway-timeouts.md.
 const (
 	// probeInterval separates two linearizable reads on each member.
-	probeInterval = 100 * time.Millisecond
-	// A member whose probe has taken stallTimeout gets no new call.
+	probeInterval = 200 * time.Millisecond
+	// A member that has answered no call for stallTimeout gets no new one.
 	stallTimeout = 300 * time.Millisecond
+	// After silenceTimeout its calls are cancelled too, if another member answers.
+	silenceTimeout = time.Second
 	// abandonDelay lets the answers that are already on their way arrive, before a member's calls are cancelled.
 	abandonDelay = 200 * time.Millisecond
 	// statusInterval separates two reads of a member's status in one term.
 	statusInterval = 5 * time.Second
 )
+
+var errAbandoned = errors.New("it stopped answering, or an election interrupted the call")
 
 // member is one etcd process. memberSet.mutex guards its fields.
 type member struct {
@@ -32,8 +36,9 @@ type member struct {
 	address string
 	// isProbed is true once a probe has ended, and isHealthy if the last one succeeded.
 	isProbed, isHealthy bool
-	// probeStart is zero between two probes.
-	probeStart time.Time
+	isProbing           bool
+	// silentSince is the later of the last answer and the first call after it, or zero if none is known to wait.
+	silentSince time.Time
 	// status is nil before the first successful probe.
 	status *pb.StatusResponse
 	// probeErr is the result of the last probe.
@@ -49,11 +54,24 @@ func (m *member) readHeader(ctx context.Context) (*pb.ResponseHeader, error) {
 	return response.GetHeader(), err
 }
 
-func (m *member) isStalled(now time.Time) bool {
-	return !m.probeStart.IsZero() && now.Sub(m.probeStart) >= stallTimeout
+func (m *member) isSilent(now time.Time, timeout time.Duration) bool {
+	return !m.silentSince.IsZero() && now.Sub(m.silentSince) >= timeout
 }
 
-func (m *member) isUsable(now time.Time) bool { return m.isHealthy && !m.isStalled(now) }
+func (m *member) isUsable(now time.Time) bool { return m.isHealthy && !m.isSilent(now, stallTimeout) }
+
+func (m *member) recordCall(now time.Time) {
+	if m.silentSince.IsZero() {
+		m.silentSince = now
+	}
+}
+
+func (m *member) recordAnswer() {
+	m.silentSince = time.Time{}
+	if m.isProbing {
+		m.silentSince = time.Now()
+	}
+}
 
 func (m *member) abandonCalls() {
 	time.AfterFunc(abandonDelay, m.cancelCalls)
@@ -78,7 +96,7 @@ type memberSet struct {
 	mutex sync.Mutex
 	// probed is closed and replaced after each probe.
 	probed chan struct{}
-	// contactTime is the end of the last successful probe, or an hour before the start.
+	// contactTime is that of the last answer to a call or probe, or an hour before the start.
 	contactTime time.Time
 }
 
@@ -120,7 +138,8 @@ func (s *memberSet) runProbes(ctx context.Context, probed *member) {
 	for isRunning := true; isRunning; isRunning = wakeup.Sleep(ctx, probeInterval) {
 		start := time.Now()
 		s.mutex.Lock()
-		probed.probeStart = start
+		probed.isProbing = true
+		probed.recordCall(start)
 		s.mutex.Unlock()
 		probeContext, cancel := context.WithTimeout(ctx, callTimeout)
 		header, err := probed.readHeader(probeContext)
@@ -132,28 +151,31 @@ func (s *memberSet) runProbes(ctx context.Context, probed *member) {
 		if err != nil {
 			status = nil
 		}
-		s.recordProbe(probed, status, err)
+		s.recordProbe(probed, start, status, err)
 	}
 }
 
-func (s *memberSet) recordProbe(probed *member, status *pb.StatusResponse, err error) {
+func (s *memberSet) recordProbe(probed *member, start time.Time, status *pb.StatusResponse, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	start := probed.probeStart
-	probed.probeStart, probed.isProbed, probed.probeErr = time.Time{}, true, err
+	probed.isProbing, probed.isProbed, probed.probeErr = false, true, err
 	close(s.probed)
 	s.probed = make(chan struct{})
 	if err != nil {
-		probed.markFailed()
+		// A probe may time out behind the other calls of an overloaded member.
+		if now := time.Now(); now.Sub(start) < callTimeout || probed.isSilent(now, silenceTimeout) {
+			probed.markFailed()
+		}
 		return
 	}
+	probed.recordAnswer()
 	if probed.isHealthy && status.Header.RaftTerm != probed.status.Header.RaftTerm {
 		// etcd answers a proposal that an election has dropped only after 7 s.
 		probed.abandonCalls()
 	}
 	probed.isHealthy, probed.status, s.contactTime = true, status, time.Now()
 	for _, other := range s.members {
-		if other.isStalled(start) {
+		if other.isSilent(start, silenceTimeout-probeInterval) {
 			other.markFailed()
 		}
 	}
@@ -164,7 +186,7 @@ func (s *memberSet) AbandonStalledCalls() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, candidate := range s.members {
-		if candidate.isStalled(time.Now()) {
+		if candidate.isSilent(time.Now(), stallTimeout) {
 			candidate.markFailed()
 		}
 	}
@@ -180,7 +202,7 @@ func (s *memberSet) GetStatus() *pb.StatusResponse {
 	return nil
 }
 
-// GetContactAge returns the time since a member last answered a linearizable read.
+// GetContactAge returns the time since a member last answered a call.
 func (s *memberSet) GetContactAge() time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -197,6 +219,14 @@ func (s *memberSet) GetProbeErrors() (err error) {
 		}
 	}
 	return err
+}
+
+// recordAnswer follows a call that has succeeded.
+func (s *memberSet) recordAnswer(answering *member) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	answering.recordAnswer()
+	s.contactTime = time.Now()
 }
 
 // selectMember prefers the leader, to which a follower would forward each write and renewal. It needs s.mutex.
@@ -217,10 +247,11 @@ func (s *memberSet) beginCall(ctx context.Context) (_ context.Context, _ *member
 		s.mutex.Lock()
 		selected, probed := s.selectMember(), s.probed
 		if selected != nil {
-			callContext, cancel := context.WithCancel(ctx)
-			stop := context.AfterFunc(selected.callContext, cancel)
+			selected.recordCall(time.Now())
+			callContext, cancel := context.WithCancelCause(ctx)
+			stop := context.AfterFunc(selected.callContext, func() { cancel(errAbandoned) })
 			s.mutex.Unlock()
-			return callContext, selected, func() { stop(); cancel() }, nil
+			return callContext, selected, func() { stop(); cancel(nil) }, nil
 		}
 		timeout := stallTimeout
 		for _, candidate := range s.members {

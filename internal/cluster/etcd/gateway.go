@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -254,30 +255,44 @@ func (g *Gateway) Compact(ctx context.Context, revision int64) error {
 }
 
 // Watch passes each revision after the given one to deliver, once and in order, until ctx ends or the next revision has
-// been compacted. Each batch is confirmed like a read, so a former primary's later revisions are never delivered.
+// been compacted. Each batch is confirmed, so a former primary's later revisions are never delivered.
 func (g *Gateway) Watch(ctx context.Context, after int64, deliver func([]protocol.Revision)) error {
 	open := func(primary protocol.Side, after int64) Reader { return g.Clusters[primary].OpenWatch(ctx, after) }
-	return g.WatchReaders(ctx, after, open, deliver)
+	return g.watchReaders(ctx, after, open, true, deliver)
 }
 
-// WatchReaders is Watch for the revisions of the readers that open returns.
-func (g *Gateway) WatchReaders(ctx context.Context, after int64, open func(primary protocol.Side, after int64) Reader,
+// WatchRange is Watch for readers that omit keys and revisions.
+func (g *Gateway) WatchRange(ctx context.Context, after int64, open func(primary protocol.Side, after int64) Reader,
 	deliver func([]protocol.Revision),
+) error {
+	return g.watchReaders(ctx, after, open, false, deliver)
+}
+
+// watchReaders confirms a reader's first batch like a read. If the reader has all keys, it then shows a change of the
+// epoch itself, and the batches before that need only their release.
+func (g *Gateway) watchReaders(ctx context.Context, after int64, open func(protocol.Side, int64) Reader,
+	hasAllKeys bool, deliver func([]protocol.Revision),
 ) error {
 	return g.repeatAttempt(ctx, func(epoch protocol.Epoch, _ Cluster) error {
 		reader := open(epoch.Primary, after)
 		defer reader.Close()
-		for g.GetEpoch() == epoch && ctx.Err() == nil {
+		for isConfirmed := false; g.GetEpoch() == epoch && ctx.Err() == nil; {
 			revisions, err := reader.Read(ctx, idleInterval)
-			if err == nil && len(revisions) == 0 {
+			switch {
+			case err == nil && len(revisions) == 0:
 				continue
+			case err != nil || !isConfirmed || slices.ContainsFunc(revisions, protocol.Revision.HasEpoch):
+				err, isConfirmed = g.confirmResult(ctx, epoch, err), hasAllKeys
+			case !g.waitForRelease(ctx, epoch, revisions[len(revisions)-1].Number):
+				err = errRetry
 			}
-			if err := g.confirmResult(ctx, epoch, err); err != nil {
+			if err != nil {
 				return err
 			}
 			for index, revision := range revisions {
 				revisions[index].Events, after = revision.GetClientEvents(), revision.Number
 			}
+			g.recordRelease(after)
 			deliver(revisions)
 		}
 		return errRetry

@@ -44,7 +44,7 @@ func (u siteUpstream) WatchKeys(ctx context.Context, keys *kv.KeyRange, after in
 	open := func(side protocol.Side, after int64) etcd.Reader {
 		return u.clients[side].OpenRangeWatch(ctx, *keys, after)
 	}
-	return u.WatchReaders(ctx, after, open, deliver)
+	return u.WatchRange(ctx, after, open, deliver)
 }
 
 // run fills the history and runs its hub until ctx ends. One loader of all keys serves the earliest watches, so that

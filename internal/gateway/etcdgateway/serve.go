@@ -29,8 +29,8 @@ import (
 
 const (
 	// healthInterval separates two reads of the revision. The gateway is serving for healthLifetime after each.
-	healthInterval = 100 * time.Millisecond
-	healthLifetime = 500 * time.Millisecond
+	healthInterval = 200 * time.Millisecond
+	healthLifetime = 600 * time.Millisecond
 	// leaderlessOutage is the outage from which the gateway reports no leader. It outlasts an election.
 	leaderlessOutage = 3 * time.Second
 )
@@ -115,21 +115,22 @@ func (s *Server) IsServing() bool { return int64(s.site.Clock.GetTime()) < s.ser
 func (s *Server) observeClusters(ctx context.Context) {
 	var loggedEpoch protocol.Epoch
 	var hadErrors [2]bool
-	wakeup.RunEvery(ctx, healthInterval/2, func() {
+	wakeup.RunEvery(ctx, healthInterval/4, func() {
 		epoch := s.site.GetEpoch()
 		if !epoch.IsSync() {
 			s.site.clients[epoch.Primary.GetOther()].AbandonStalledCalls()
 		}
 		if epoch != loggedEpoch {
 			loggedEpoch = epoch
-			s.config.Logger.Info("following a new epoch", "epoch", epoch.Number, "primary", epoch.Primary, "sync", epoch.IsSync())
+			s.config.Logger.Info("following a new epoch", "epoch", epoch.Number, "primary", epoch.Primary.String(),
+				"sync", epoch.IsSync())
 		}
 		for index, client := range s.site.clients {
 			side, err := protocol.Side(index), client.GetProbeErrors()
 			// Without a link, the other cluster need not be running.
 			hasErrors := err != nil && (side == epoch.Primary || epoch.Mode >= protocol.ModeAsync)
 			if hasErrors && !hadErrors[side] {
-				s.config.Logger.Warn("etcd members do not answer", "cluster", side, "error", err)
+				s.config.Logger.Warn("etcd members do not answer", "cluster", side.String(), "error", err)
 			}
 			hadErrors[side] = hasErrors
 		}

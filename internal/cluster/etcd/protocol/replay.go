@@ -20,6 +20,11 @@ func (r Revision) GetClientEvents() []*mvccpb.Event {
 	return slices.DeleteFunc(slices.Clone(r.Events), func(event *mvccpb.Event) bool { return IsReserved(event.Kv.Key) })
 }
 
+// HasEpoch reports whether the revision changes the epoch.
+func (r Revision) HasEpoch() bool {
+	return slices.ContainsFunc(r.Events, func(event *mvccpb.Event) bool { return string(event.Kv.Key) == epochKey })
+}
+
 // KeyCounter returns the number of keys in [start, end) that the primary had at revision.
 type KeyCounter func(start, end []byte, revision int64) (int64, error)
 
