@@ -162,8 +162,11 @@ func (r *watchReader) readRound(ctx context.Context, after int64) (int64, error)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	streams := make([]pb.Watch_WatchClient, min(max(head-after, 0)/catchUpRevisionCount+1, maxWatchCount))
+	closeStream := make([]context.CancelFunc, len(streams))
 	for index := range streams {
-		streams[index], err = r.openWatch(ctx, kv.Prefix(""), after+1+int64(index)*catchUpRevisionCount)
+		streamContext, cancelStream := context.WithCancel(ctx)
+		closeStream[index] = cancelStream
+		streams[index], err = r.openWatch(streamContext, kv.Prefix(""), after+1+int64(index)*catchUpRevisionCount)
 		if err != nil {
 			return after, err
 		}
@@ -195,6 +198,7 @@ func (r *watchReader) readRound(ctx context.Context, after int64) (int64, error)
 				return after, nil
 			}
 		}
+		closeStream[index]() // etcd would go on sending, and then retry a blocked watch every 10 ms.
 	}
 	return after, nil
 }

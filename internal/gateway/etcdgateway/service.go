@@ -26,12 +26,13 @@ const (
 
 // service is a kv.Service for package etcdapi only: it ignores request ids, so it cannot serve library clients.
 type service struct {
-	gateway      *etcd.Gateway
-	history      *history
-	renewals     *etcd.Batcher[int64, []int64]
-	stopRenewals context.CancelFunc
-	logger       *slog.Logger
-	failureLog   rate.Sometimes
+	gateway               *etcd.Gateway
+	history               *history
+	renewals              *etcd.Batcher[int64, []int64]
+	stopRenewals          context.CancelFunc
+	logger                *slog.Logger
+	failureLog            rate.Sometimes
+	readSlots, writeSlots slots
 	// failedCount and writes are for etcd.GatewayStatus.
 	failedCount atomic.Int64
 	writes      latencyTracker
@@ -45,6 +46,7 @@ func newService(site siteUpstream, logger *slog.Logger) *service {
 		return site.Renew(ctx, leaseIDs)
 	}
 	return &service{gateway: site.Gateway, history: newHistory(site), stopRenewals: cancel, logger: logger,
+		readSlots: make(slots, slotCount), writeSlots: make(slots, slotCount),
 		failureLog: rate.Sometimes{Interval: time.Second},
 		renewals:   etcd.NewBatcher(renewalWorkerCount, renew)}
 }
@@ -60,15 +62,28 @@ func (s *service) Do(ctx context.Context, request *kv.Request) (*kv.Response, er
 		defer cancel()
 	}
 	// A compaction is held on purpose while the standby is seeded, and the gateway's own probes read the revision.
+	start := time.Now()
 	isMeasured := request.Compact == nil && request.GetRevision == nil
 	if isMeasured && request.IsWrite() {
 		defer s.writes.endCall(s.writes.beginCall())
+	}
+	if isMeasured && request.Renew == nil {
+		used := s.readSlots
+		if request.IsWrite() {
+			used = s.writeSlots
+		}
+		if err := used.acquire(ctx); err != nil {
+			s.failedCount.Add(1)
+			return nil, err
+		}
+		defer used.release()
 	}
 	response, err := s.executeRequest(ctx, request)
 	if err != nil {
 		converted := convertError(err)
 		isUnanswered := converted.Code == kv.CodeUnavailable || converted.Code == kv.CodeUnknownOutcome
-		if isMeasured && isUnanswered {
+		// A client that leaves cancels its calls.
+		if isMeasured && isUnanswered && (!errors.Is(ctx.Err(), context.Canceled) || time.Since(start) >= maxSlotWait) {
 			s.failedCount.Add(1)
 			s.failureLog.Do(func() { s.logger.Warn("a request got no answer from etcd", "error", err) })
 		}
