@@ -12,7 +12,7 @@ import (
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 )
 
-// maxAwaitedSeconds is the longest remaining TTL of an unanchored lease that a retire waits for. It revokes the others.
+// maxAwaitedSeconds is the longest TTL of an unanchored lease that a retire waits for. It revokes the others.
 const maxAwaitedSeconds = 60
 
 // AnchorLeases anchors the primary's leases. epoch is in protocol.ModeAdopting, in which gateways anchor later grants,
@@ -78,7 +78,7 @@ func (s Site) endUnanchoredLease(ctx context.Context, epoch protocol.Epoch, leas
 		if err != nil || lease.GrantedTTL == 0 {
 			return err
 		}
-		isRevocable := lease.TTL > maxAwaitedSeconds
+		isRevocable := lease.GrantedTTL > maxAwaitedSeconds
 		if isRevocable {
 			err = s.executeInEpoch(ctx, epoch, protocol.NewAnchorRequest(epoch, protocol.Lease{ID: leaseID}))
 		}
