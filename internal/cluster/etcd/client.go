@@ -172,37 +172,3 @@ func (c *Client) Compact(ctx context.Context, revision int64) error {
 	request := &pb.CompactionRequest{Revision: revision}
 	return c.invoke(ctx, pb.KV_Compact_FullMethodName, request, &pb.CompactionResponse{})
 }
-
-// Renew pipelines the renewals on one stream. The timeout applies to each answer.
-func (c *Client) Renew(ctx context.Context, leaseIDs []int64) (ttls []int64, err error) {
-	ctx, selected, endCall, err := c.beginCall(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer endCall()
-	timer := time.AfterFunc(callTimeout, endCall)
-	defer timer.Stop()
-	stream, err := pb.NewLeaseClient(selected).LeaseKeepAlive(ctx)
-	if err != nil {
-		return nil, err
-	}
-	go func() {
-		for _, leaseID := range leaseIDs {
-			if stream.Send(&pb.LeaseKeepAliveRequest{ID: leaseID}) != nil {
-				return // Recv reports the cause.
-			}
-		}
-	}()
-	for range leaseIDs {
-		response, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			err = io.ErrUnexpectedEOF
-		}
-		if err != nil {
-			return ttls, err
-		}
-		ttls = append(ttls, max(response.TTL, 0))
-		timer.Reset(callTimeout)
-	}
-	return ttls, nil
-}

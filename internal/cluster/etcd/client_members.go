@@ -30,10 +30,11 @@ const (
 
 var errAbandoned = errors.New("it stopped answering, or an election interrupted the call")
 
-// member is one etcd process. memberSet.mutex guards its fields.
+// member is one etcd process. memberSet.mutex guards the fields after idleStreams.
 type member struct {
 	*grpc.ClientConn
-	address string
+	address     string
+	idleStreams chan renewalStream
 	// isProbed is true once a probe has ended, and isHealthy if the last one succeeded.
 	isProbed, isHealthy bool
 	isProbing           bool
@@ -113,7 +114,8 @@ func newMemberSet(addresses []string, options []grpc.DialOption) (*memberSet, er
 			s.Close()
 			return nil, err
 		}
-		added := &member{ClientConn: connection, address: address}
+		added := &member{ClientConn: connection, address: address,
+			idleStreams: make(chan renewalStream, maxIdleStreamCount)}
 		added.callContext, added.cancelCalls = context.WithCancel(context.Background())
 		s.members = append(s.members, added)
 	}
