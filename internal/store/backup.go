@@ -207,7 +207,7 @@ func (n *Node) waitUntilCurrent(ctx context.Context, origin replication.SeedID) 
 	return n.waitUntilReleased(ctx, state.Result{Sequence: sequence, Origin: origin})
 }
 
-// backupPace limits a backup's bytes as those of a seed, and its work as that of a Scan.
+// backupPace limits a backup to a page in headroom.PageInterval, and to half of a thread.
 type backupPace struct {
 	ctx      context.Context
 	output   io.Writer

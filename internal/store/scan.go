@@ -1,12 +1,17 @@
 package store
 
 import (
+	"bytes"
 	"context"
+	"runtime"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/flow/headroom"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state/mvcc"
 	"github.com/zorvanne/cutover/kv"
@@ -14,8 +19,11 @@ import (
 
 const (
 	scanPageBytes = 256 << 10
-	// At its full rate a scan pauses for scanSliceDuration after working for as long, so it takes half of a thread.
+	// A thread of a scan works for scanSliceDuration between two pauses.
 	scanSliceDuration = 2 * time.Millisecond
+	// A scan takes half of the node's threads, up to maxScanThreadCount.
+	maxScanThreadCount = 4
+	scanPartsPerThread = 8
 )
 
 // Scan implements replication.Endpoint.
@@ -38,30 +46,70 @@ func (n *Node) Scan(ctx context.Context, request *replication.ScanRequest) (*rep
 	defer release()
 	defer n.holdHistory(ctx, request.Revision)()
 
+	// Each thread takes several parts, because their sizes differ.
+	threadCount := min(max(runtime.GOMAXPROCS(0)/2, 1), maxScanThreadCount)
+	bounds := slices.Concat([][]byte{nil}, v.Keys.SplitKeys(scanPartsPerThread*threadCount), [][]byte{nil})
+	parts := make([]replication.ScanResult, len(bounds)-1)
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(threadCount)
+	for index := range parts {
+		scanner := partScanner{keys: v.Keys, revision: request.Revision, listed: &listed, getShare: func() headroom.Share {
+			return n.headroom.Load().GetScanShare(n.getDataBytes(), threadCount)
+		}}
+		group.Go(func() error { return scanner.scanPart(groupContext, bounds[index], bounds[index+1], &parts[index]) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
 	result := &replication.ScanResult{BucketHashes: make([]uint64, replication.ScanBucketCount)}
-	sliceStart := time.Now()
-	for from, more := []byte(nil), true; more; more = from != nil {
-		var pairs []kv.KeyValue
-		if pairs, from, err = v.Keys.ScanKeys(request.Revision, from, scanPageBytes); err != nil {
-			return nil, err
-		}
-		if time.Since(sliceStart) >= scanSliceDuration {
-			interval := n.getCopyShare().StretchInterval(2 * scanSliceDuration)
-			if !wakeup.Sleep(ctx, interval-scanSliceDuration) {
-				return nil, ctx.Err()
-			}
-			sliceStart = time.Now()
-		}
-		for i := range pairs {
-			bucket, hash := xxh3.Hash(pairs[i].Key)%replication.ScanBucketCount, mvcc.HashKeyValue(&pairs[i])
-			result.KeyCount++
+	for _, part := range parts {
+		result.KeyCount, result.Keys = result.KeyCount+part.KeyCount, append(result.Keys, part.Keys...)
+		for bucket, hash := range part.BucketHashes {
 			result.BucketHashes[bucket] += hash
-			if listed[bucket] {
-				result.Keys = append(result.Keys, replication.KeyHash{Key: pairs[i].Key, Hash: hash})
-			}
 		}
 	}
 	return result, nil
+}
+
+// partScanner hashes keys on one thread.
+type partScanner struct {
+	keys     *mvcc.Store
+	revision kv.Revision
+	listed   *[replication.ScanBucketCount]bool
+	// getShare returns the fraction of the time for which the thread may work.
+	getShare func() headroom.Share
+}
+
+// scanPart sets result for the keys in [from, end). A nil bound is no bound.
+func (s *partScanner) scanPart(ctx context.Context, from, end []byte, result *replication.ScanResult) error {
+	result.BucketHashes = make([]uint64, replication.ScanBucketCount)
+	for sliceStart := time.Now(); ; {
+		pairs, next, err := s.keys.ScanKeys(s.revision, from, scanPageBytes)
+		if err != nil {
+			return err
+		}
+		for i := range pairs {
+			if end != nil && bytes.Compare(pairs[i].Key, end) >= 0 {
+				return nil
+			}
+			bucket, hash := xxh3.Hash(pairs[i].Key)%replication.ScanBucketCount, mvcc.HashKeyValue(&pairs[i])
+			result.KeyCount++
+			result.BucketHashes[bucket] += hash
+			if s.listed[bucket] {
+				result.Keys = append(result.Keys, replication.KeyHash{Key: pairs[i].Key, Hash: hash})
+			}
+		}
+		if from = next; from == nil {
+			return nil
+		}
+		if time.Since(sliceStart) >= scanSliceDuration {
+			runtime.Gosched()
+			if !wakeup.Sleep(ctx, s.getShare().StretchInterval(scanSliceDuration)-scanSliceDuration) {
+				return ctx.Err()
+			}
+			sliceStart = time.Now()
+		}
+	}
 }
 
 func (n *Node) waitForRevision(ctx context.Context, revision kv.Revision) (*view, error) {

@@ -12,7 +12,7 @@ const (
 	SeedPageInterval = 3 * time.Millisecond
 	// minSeedLatencyLimit is the mean write latency that a seed may cause on any site. Twice the baseline of a fast
 	// site is below what the seed's own disk writes add at any rate.
-	minSeedLatencyLimit = 15 * time.Millisecond
+	minSeedLatencyLimit = 20 * time.Millisecond
 	// retentionLatencyLimit replaces the limit for the rate that ends a copy within its retention. Beyond it
 	// the clients come first, because a broken link costs only a new seed.
 	retentionLatencyLimit = 250 * time.Millisecond
@@ -47,6 +47,12 @@ func (r Reading) GetSeedInterval(seed Seed) time.Duration {
 		seconds = min(seconds, max(remainingSeconds/remainingPageCount, SeedPageInterval.Seconds())/float64(r.getUnboundedCopyShare()))
 	}
 	return time.Duration(math.Round(seconds * float64(time.Second)))
+}
+
+// GetScanShare returns the fraction of the time for which each of a verification's threadCount threads works.
+// Together they get at least half of the minimum share of one thread.
+func (r Reading) GetScanShare(dataBytes int64, threadCount int) Share {
+	return max(r.WithSeedLimit().getUnboundedCopyShare(), getMinCopyShare(dataBytes)/Share(2*threadCount))
 }
 
 // Ramp bounds how fast the rate of one copy rises. The zero value is ready to use.

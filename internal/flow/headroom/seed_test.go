@@ -15,7 +15,7 @@ func TestSeedFollowsAnAbsoluteLatencyLimit(t *testing.T) {
 	}{
 		"no writes":                     {Reading{}, SeedPageInterval},
 		"five times a fast baseline":    {Reading{Latency: 12 * ms, Limit: 6 * ms}, SeedPageInterval},
-		"twice the absolute limit":      {Reading{Latency: 30 * ms, Limit: 6 * ms}, 16 * SeedPageInterval},
+		"twice the absolute limit":      {Reading{Latency: 40 * ms, Limit: 6 * ms}, 16 * SeedPageInterval},
 		"the baseline of a slow site":   {Reading{Latency: 40 * ms, Limit: 81 * ms}, SeedPageInterval},
 		"a stall, at the minimum share": {Reading{Latency: time.Minute, Limit: 6 * ms}, 5 * PageInterval},
 	} {

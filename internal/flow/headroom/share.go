@@ -42,7 +42,7 @@ func (r Reading) getShare() Share {
 	return ratio * ratio
 }
 
-// GetCopyShare returns the share of a backlog, a scan or a backup of a site with dataBytes, whose cost ends with it. It is never 0.
+// GetCopyShare returns the share of a backlog or a backup of a site with dataBytes, whose cost ends with it. It is never 0.
 // It falls faster than a move's, because a copy seldom reaches its full rate, and only a share well below 1 slows it.
 func (r Reading) GetCopyShare(dataBytes int64) Share {
 	return max(r.getUnboundedCopyShare(), getMinCopyShare(dataBytes))
