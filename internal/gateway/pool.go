@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -19,18 +20,22 @@ import (
 )
 
 const (
-	// poolSize spreads the load over the nodes, and leaves enough on each connection to batch.
+	// poolSize spreads the watches, and the requests of a high load, over the nodes.
 	poolSize = 8
+	// A client takes batchRequestCount requests before the next takes any, so that they share packets and read barriers.
+	batchRequestCount = 64
 	// groupConnectTimeout bounds one attempt to connect the pools of new groups.
 	groupConnectTimeout = 5 * time.Second
 )
 
 // pool is the library clients of one group. They retry its requests, follow its route and resume its watches.
 type pool struct {
-	clients                    [poolSize]*client.Client
-	requestCount, sessionCount atomic.Uint64
-	users                      referenceCount
-	topics                     topicTable
+	clients [poolSize]*client.Client
+	// requestCounts holds the requests in progress on each client.
+	requestCounts [poolSize]atomic.Int64
+	sessionCount  atomic.Uint64
+	users         referenceCount
+	topics        topicTable
 }
 
 // referenceCount cannot rise again once it has fallen to 0.
@@ -67,6 +72,20 @@ func connectPool(ctx context.Context, group string, newConfig func() client.Conf
 		return nil, err
 	}
 	return p, nil
+}
+
+// selectClient returns the index of the first client with room in its batch, or else of the least busy one.
+func (p *pool) selectClient() (selected int) {
+	lowestCount := int64(math.MaxInt64)
+	for index := range p.requestCounts {
+		switch count := p.requestCounts[index].Load(); {
+		case count < batchRequestCount:
+			return index
+		case count < lowestCount:
+			selected, lowestCount = index, count
+		}
+	}
+	return selected
 }
 
 func (p *pool) getKeyspace() kv.KeyspaceID { return p.clients[0].GetStatus().Keyspace }

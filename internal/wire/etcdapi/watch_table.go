@@ -256,7 +256,7 @@ func (t *watchTable) handleUpdate(update *kv.Update) error {
 func (t *watchTable) addEvents(w *watch, events []kv.Event) {
 	w.resumeAfter, w.sentEvents = events[len(events)-1].KV.ModRevision, true
 	t.head, w.knownResumeAfter = max(t.head, w.resumeAfter), w.resumeAfter
-	for remaining := convertSlice(events, convertEvent); len(remaining) > 0; {
+	for remaining := convertEvents(events); len(remaining) > 0; {
 		// The header is not at head, because the npm client etcd3 resumes after it and more events may be pending.
 		count, revision := len(remaining), w.resumeAfter
 		switch {
