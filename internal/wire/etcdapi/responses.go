@@ -8,13 +8,10 @@ import (
 )
 
 func convertKeyValue(pair kv.KeyValue) *mvccpb.KeyValue {
-	return fillKeyValue(new(mvccpb.KeyValue), &pair)
-}
-
-func fillKeyValue(converted *mvccpb.KeyValue, pair *kv.KeyValue) *mvccpb.KeyValue {
-	converted.Key, converted.Value, converted.Version, converted.Lease = pair.Key, pair.Value, pair.Version, int64(pair.Lease)
-	converted.CreateRevision, converted.ModRevision = int64(pair.CreateRevision), int64(pair.ModRevision)
-	return converted
+	return &mvccpb.KeyValue{
+		Key: pair.Key, Value: pair.Value, Version: pair.Version, Lease: int64(pair.Lease),
+		CreateRevision: int64(pair.CreateRevision), ModRevision: int64(pair.ModRevision),
+	}
 }
 
 func convertPrevious(previous *kv.KeyValue) *mvccpb.KeyValue {
@@ -24,20 +21,10 @@ func convertPrevious(previous *kv.KeyValue) *mvccpb.KeyValue {
 	return convertKeyValue(*previous)
 }
 
-// convertEvents allocates the messages of all events together, because each watch of a key converts them again.
-func convertEvents(events []kv.Event) []*mvccpb.Event {
-	converted := make([]*mvccpb.Event, len(events))
-	storage := make([]struct {
-		event mvccpb.Event
-		pair  mvccpb.KeyValue
-	}, len(events))
-	for index := range events {
-		event := &storage[index].event
-		event.Kv, event.PrevKv = fillKeyValue(&storage[index].pair, &events[index].KV), convertPrevious(events[index].Previous)
-		if events[index].Type == kv.EventDelete {
-			event.Type = mvccpb.Event_DELETE
-		}
-		converted[index] = event
+func convertEvent(event kv.Event) *mvccpb.Event {
+	converted := &mvccpb.Event{Type: mvccpb.Event_PUT, Kv: convertKeyValue(event.KV), PrevKv: convertPrevious(event.Previous)}
+	if event.Type == kv.EventDelete {
+		converted.Type = mvccpb.Event_DELETE
 	}
 	return converted
 }

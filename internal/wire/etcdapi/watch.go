@@ -36,6 +36,8 @@ type resolvedRequest struct {
 	isResumed bool
 	// isInResumption is true for every create that the resumption has counted.
 	isInResumption bool
+	// compaction is the compaction revision if a new watch with prev_kv starts there or before, or else 0.
+	compaction kv.Revision
 }
 
 // watchStream drives a watchTable. Only the handler's goroutine sends, to either side.
@@ -139,6 +141,10 @@ func (w *watchStream) receiveRequests(ctx context.Context, fail context.CancelCa
 		countBefore := resumed.watchCount
 		resolved.isResumed = create != nil && resumed.recordCreate(start, resolved.head, now)
 		resolved.isInResumption = resumed.watchCount > countBefore
+		resolved.compaction = 0
+		if create.GetPrevKv() && start > 1 && start <= resolved.head && !resolved.isResumed && !reusesHead {
+			resolved.compaction = w.readCompaction(ctx, start-1)
+		}
 		if !requests.pushRequest(ctx, resolved) {
 			return nil
 		}
@@ -176,6 +182,16 @@ func (w *watchStream) readRevision(ctx context.Context) (kv.Revision, error) {
 	}
 }
 
+// readCompaction returns the compaction revision if it is after revision. It returns 0 otherwise, or if the read fails.
+func (w *watchStream) readCompaction(ctx context.Context, revision kv.Revision) kv.Revision {
+	read := &kv.RangeRequest{Keys: kv.KeyRange{Key: []byte{0}}, Revision: revision, CountOnly: true}
+	_, err := w.server.service.Do(ctx, &kv.Request{Op: kv.Op{Range: read}, Group: w.call.GetGroup()})
+	if !errors.Is(err, kv.ErrCompacted) {
+		return 0
+	}
+	return kv.ConvertError(err).CompactRevision
+}
+
 func (w *watchStream) runLoop(ctx context.Context, requests *requestQueue, updates <-chan *kv.Update) error {
 	ticker := time.NewTicker(min(healthCheckInterval, w.server.member.ProgressNotifyInterval))
 	defer ticker.Stop()
@@ -185,6 +201,7 @@ func (w *watchStream) runLoop(ctx context.Context, requests *requestQueue, updat
 		select {
 		case <-requests.ready:
 			resolved := requests.popRequest(len(w.table.byEtcdID))
+			w.table.createCompaction = resolved.compaction
 			w.table.handleRequest(resolved.request, resolved.head, resolved.isResumed)
 			if resolved.isInResumption {
 				w.resumeAnsweredAt.Store(new(time.Now()))

@@ -42,6 +42,8 @@ type watch struct {
 	caughtUp                 bool
 	// caughtUpAt is watchTable.updateCount at the Update in which the watch caught up.
 	caughtUpAt int64
+	// compactionAtCreate is a revision whose events have no prev_kv, as in etcd, or 0.
+	compactionAtCreate kv.Revision
 	// sentEvents is true if the watch had events in this progress_notify interval.
 	sentEvents bool
 }
@@ -75,6 +77,8 @@ type watchTable struct {
 	head kv.Revision
 	// compaction is the highest compaction revision that has ended a watch.
 	compaction kv.Revision
+	// createCompaction is resolvedRequest.compaction of the request that is being handled.
+	createCompaction kv.Revision
 	// progress is the latest Progress, and progressAt the updateCount at its Update.
 	progress                kv.Revision
 	progressAt, updateCount int64
@@ -122,6 +126,7 @@ func (t *watchTable) createWatch(request *pb.WatchCreateRequest, head kv.Revisio
 	w := &watch{
 		etcdID: request.GetWatchId(), sessionID: t.lastSessionID, requestedStart: kv.Revision(request.GetStartRevision()),
 		resumeAfter: head, fragment: request.GetFragment(), progressNotify: request.GetProgressNotify(),
+		compactionAtCreate: t.createCompaction,
 	}
 	if w.etcdID == 0 {
 		w.etcdID = t.allocateEtcdID()
@@ -256,7 +261,11 @@ func (t *watchTable) handleUpdate(update *kv.Update) error {
 func (t *watchTable) addEvents(w *watch, events []kv.Event) {
 	w.resumeAfter, w.sentEvents = events[len(events)-1].KV.ModRevision, true
 	t.head, w.knownResumeAfter = max(t.head, w.resumeAfter), w.resumeAfter
-	for remaining := convertEvents(events); len(remaining) > 0; {
+	remaining := convertSlice(events, convertEvent)
+	for index := 0; index < len(events) && events[index].KV.ModRevision == w.compactionAtCreate; index++ {
+		remaining[index].PrevKv = nil
+	}
+	for len(remaining) > 0 {
 		// The header is not at head, because the npm client etcd3 resumes after it and more events may be pending.
 		count, revision := len(remaining), w.resumeAfter
 		switch {

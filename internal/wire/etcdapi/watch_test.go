@@ -205,3 +205,17 @@ func TestRequireLeader(t *testing.T) {
 	f.put("k", "1")
 	requireEqual(t, "events", receiveEvents(t, ordinaryWatch, 1), "PUT k=1@2")
 }
+
+// Kubernetes' storage layer expects this.
+func TestWatchFromTheCompactionRevisionGetsNoPreviousValueThere(t *testing.T) {
+	f := newFixture(t)
+	f.put("k", "a")
+	compacted := f.put("k", "b").Header.Revision
+	f.put("k", "c")
+	_, err := f.Compact(f.ctx, compacted)
+	testsupport.RequireNoError(t, err)
+	events := (<-f.Watch(f.ctx, "k", clientv3.WithRev(compacted), clientv3.WithPrevKV())).Events
+	if len(events) != 2 || events[0].PrevKv != nil || string(events[1].PrevKv.GetValue()) != "b" {
+		t.Fatalf("the watch delivered %v, expected a previous value only in the second of two events", events)
+	}
+}
