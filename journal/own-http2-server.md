@@ -1,0 +1,1 @@
+# An HTTP/2 server of our own for stock clients
