@@ -70,12 +70,12 @@ func (c *realCluster) listMemberFlags(host string) []string {
 		"--initial-cluster", strings.Join(peers, ","), "--initial-advertise-peer-urls", "http://" + host + ":2480"}
 }
 
-func (c *realCluster) start() {
+func (c *realCluster) start(flags ...string) {
 	for index, host := range c.hosts {
 		arguments := append(c.listMemberFlags(host), "--listen-peer-urls", "http://"+host+":2480",
 			"--listen-client-urls", "http://"+c.addresses[index],
 			"--advertise-client-urls", "http://"+c.addresses[index])
-		child, err := testbed.StartChild(c.binary, arguments, filepath.Join(c.directory, host+".log"),
+		child, err := testbed.StartChild(c.binary, append(arguments, flags...), filepath.Join(c.directory, host+".log"),
 			func(output io.Reader) {
 				_, _ = io.Copy(io.Discard, output)
 			})
@@ -113,10 +113,10 @@ func (c *realCluster) killLeader() {
 	c.tb.Fatal("the cluster has no leader")
 }
 
-// restoreSnapshot starts the cluster from the snapshot at path.
-func (c *realCluster) restoreSnapshot(path string) {
-	for _, host := range c.hosts {
-		arguments := append([]string{"snapshot", "restore", path}, c.listMemberFlags(host)...)
+// restoreSnapshots starts the members from the snapshots at paths, which it takes in turn.
+func (c *realCluster) restoreSnapshots(paths ...string) {
+	for index, host := range c.hosts {
+		arguments := append([]string{"snapshot", "restore", paths[index%len(paths)]}, c.listMemberFlags(host)...)
 		if output, err := exec.CommandContext(c.tb.Context(), *etcdutlBinary, arguments...).CombinedOutput(); err != nil {
 			c.tb.Fatalf("etcdutl %q: %v\n%s", arguments, err, output)
 		}
@@ -254,16 +254,26 @@ func (s *realSite) runStep(name string, step func(context.Context) error) {
 	}
 }
 
-// seedTarget returns the snapshot's revision.
-func (s *realSite) seedTarget() int64 {
+func (s *realSite) openSeed() *replication.SeedCommand {
 	seed := &replication.SeedCommand{Configuration: s.configuration, Link: replication.Link{SeedID: 1, Keyspace: 1}}
 	s.runCommand(protocol.Source, replication.Command{OpenLink: seed})
-	path := filepath.Join(s.tb.TempDir(), "snapshot.db")
+	return seed
+}
+
+func (s *realSite) saveSnapshot() (path string, revision int64) {
+	path = filepath.Join(s.tb.TempDir(), "snapshot.db")
 	saved, err := s.connect().SaveSnapshot(s.tb.Context(), path)
 	testsupport.RequireNoError(s.tb, err)
-	s.clusters[protocol.Target].restoreSnapshot(path)
+	return path, int64(saved.Revision)
+}
+
+// seedTarget returns the snapshot's revision.
+func (s *realSite) seedTarget() int64 {
+	seed := s.openSeed()
+	path, revision := s.saveSnapshot()
+	s.clusters[protocol.Target].restoreSnapshots(path)
 	s.runCommand(protocol.Source, replication.Command{CompleteSeed: seed})
-	return int64(saved.Revision)
+	return revision
 }
 
 func (s *realSite) readState(side protocol.Side) (state protocol.State) {

@@ -1,0 +1,139 @@
+//go:build external
+
+package etcdmirror
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/zorvanne/cutover/internal/cluster/etcd"
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
+)
+
+func (s *realSite) startAdapter() *etcd.Adapter {
+	adapter := etcd.NewAdapter(s.describe(), network.DialTCP)
+	s.startTasks(1, func(ctx context.Context, _ int) { adapter.Run(ctx) })
+	return adapter
+}
+
+// requireFailures inspects the site, and compares the names of the failed checks. It accepts no warning.
+func requireFailures(t *testing.T, adapter *etcd.Adapter, expected ...string) {
+	t.Helper()
+	findings, err := adapter.Inspect(t.Context())
+	testsupport.RequireNoError(t, err)
+	var names []string
+	for _, finding := range findings {
+		if finding.Remedy != "" || finding.IsWarning {
+			names = append(names, finding.Name)
+		}
+	}
+	slices.Sort(names)
+	if !slices.Equal(names, expected) || len(findings) == 0 {
+		t.Fatalf("the checks %q failed, expected %q: %+v", names, expected, findings)
+	}
+}
+
+func TestInspectionRefusesWhatCannotBeCarried(t *testing.T) {
+	source, target := newRealCluster(t, *sourceBinary, 1), newRealCluster(t, *targetBinary, 1)
+	s := &realSite{tb: t, clusters: [2]*realCluster{source, target}}
+	source.start("--max-txn-ops", "256")
+	adapter := s.startAdapter()
+	requireFailures(t, adapter)
+
+	for range 3 {
+		_, err := source.direct.Put(t.Context(), "large", strings.Repeat("x", 1<<20))
+		testsupport.RequireNoError(t, err)
+	}
+	_, err := source.direct.Put(t.Context(), protocol.ReservedStart+"own", "value")
+	testsupport.RequireNoError(t, err)
+	alarm := &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: 1, Alarm: pb.AlarmType_NOSPACE}
+	_, err = pb.NewMaintenanceClient(source.direct.ActiveConnection()).Alarm(t.Context(), alarm)
+	testsupport.RequireNoError(t, err)
+	target.start("--quota-backend-bytes", "2000000", "--max-request-bytes", "1000000", "--auto-compaction-retention", "1h")
+	testsupport.WaitUntil(t, waitTimeout, "the adapter reaches the target",
+		func() bool { return adapter.GetView(protocol.Target).Nodes[0].IsFresh() })
+	requireFailures(t, adapter, "alarms", "automatic compaction", "quota", "request limit", "reserved keys",
+		"transaction limit")
+
+	_, err = source.direct.UserAdd(t.Context(), "root", "password")
+	testsupport.RequireNoError(t, err)
+	_, err = source.direct.UserGrantRole(t.Context(), "root", "root")
+	testsupport.RequireNoError(t, err)
+	_, err = source.direct.AuthEnable(t.Context())
+	testsupport.RequireNoError(t, err)
+	requireFailures(t, adapter, "authentication")
+}
+
+// Two members that were restored from different snapshots form a cluster, and etcd does not notice.
+func TestMembersFromDifferentSnapshotsAreRefused(t *testing.T) {
+	s := startRealSite(t, 1)
+	target := newRealCluster(t, *targetBinary, 2)
+	s.clusters[protocol.Target] = target
+	s.openSeed()
+	var paths []string
+	for range target.hosts {
+		path, _ := s.saveSnapshot()
+		paths = append(paths, path)
+	}
+	target.restoreSnapshots(paths...)
+	adapter := s.startAdapter()
+	requireFailures(t, adapter, "members")
+	testsupport.WaitUntil(t, waitTimeout, "the adapter reaches the target",
+		func() bool { return len(adapter.GetView(protocol.Target).GetFresh()) == 2 })
+	if status := adapter.GetView(protocol.Target).Nodes[0].Status; status.Staged.Complete {
+		t.Errorf("the member of the replaced snapshot counts as restored: %+v", status)
+	}
+}
+
+func TestScanFindsADifferentKey(t *testing.T) {
+	s := startRealSite(t, 1)
+	for chunk := range 10 {
+		request := newTxn()
+		for index := range 100 {
+			request.Success = append(request.Success, newPut(string(rune('a'+chunk))+strings.Repeat("k", index), "value", 0))
+		}
+		_, err := s.gateway.Txn(t.Context(), request)
+		testsupport.RequireNoError(t, err)
+	}
+	s.seedTarget()
+	stopBridge := s.startBridge("proposal")
+	request := &replication.ScanRequest{Revision: kv.Revision(s.waitForMirror())}
+	stopBridge()
+	adapter := s.startAdapter()
+	countDifferences := func() (count int) {
+		var results [2]*replication.ScanResult
+		for _, side := range sides {
+			var err error
+			results[side], err = adapter.Scan(t.Context(), side, 0, request)
+			testsupport.RequireNoError(t, err)
+			if results[side].KeyCount != 1000 {
+				t.Fatalf("the %s has %d keys, expected 1000", side, results[side].KeyCount)
+			}
+		}
+		for bucket, hash := range results[0].BucketHashes {
+			if hash != results[1].BucketHashes[bucket] {
+				count++
+			}
+		}
+		return count
+	}
+	if count := countDifferences(); count != 0 {
+		t.Errorf("%d buckets of a mirrored copy differ", count)
+	}
+	for _, side := range sides {
+		_, err := s.clusters[side].direct.Put(t.Context(), "j", side.String())
+		testsupport.RequireNoError(t, err)
+	}
+	request.Revision++
+	if count := countDifferences(); count != 1 {
+		t.Errorf("%d buckets differ after one different write, expected 1", count)
+	}
+}
