@@ -83,8 +83,10 @@ func (d *Director) executeSteps(ctx context.Context, side protocol.Side, plan pl
 
 func (d *Director) executeStep(ctx context.Context, step *protocol.Step) error {
 	side := step.Previous.Side
-	if err := d.doWork(ctx, step.Work, step.Previous.Epoch); err != nil {
-		return err
+	for work := protocol.Work(1); work != 0; work <<= 1 {
+		if err := d.doWork(ctx, step.Work&work, step.Previous.Epoch); err != nil {
+			return err
+		}
 	}
 	response, err := d.Clusters[side].Txn(ctx, step.NewRequest())
 	switch {
@@ -92,7 +94,7 @@ func (d *Director) executeStep(ctx context.Context, step *protocol.Step) error {
 		return err
 	case !response.Succeeded:
 		return fmt.Errorf("%w: the epoch of the %s has changed meanwhile", protocol.ErrRefused, side)
-	case step.Work == protocol.WorkRenewPrimary:
+	case step.Work&protocol.WorkRenewPrimary != 0:
 		d.lastDrain.Store(&drain{step.Next, d.Clock.GetTime()})
 	}
 	return nil

@@ -19,13 +19,12 @@ const stepBits = 32
 // ErrRefused means that a command does not fit the cluster's state.
 var ErrRefused = errors.New("transition refused")
 
-// Work is what must succeed between the read of a State and the transaction of its Step.
+// Work is the set of what must succeed between the read of a State and the transaction of its Step.
 type Work uint8
 
-// The kinds of work.
+// The kinds of work, in their order.
 const (
-	WorkNone Work = iota
-	WorkAnchorLeases
+	WorkAnchorLeases Work = 1 << iota
 	// WorkProveStandby renews the standby's leases, between two reads that pass CheckCaughtUp.
 	WorkProveStandby
 	WorkRenewPrimary
@@ -33,6 +32,8 @@ const (
 	WorkAwaitDrain
 	WorkEndUnanchoredLeases
 	WorkDeleteAnchors
+
+	WorkNone Work = 0
 )
 
 // Step is one write of the epoch key.
@@ -218,14 +219,19 @@ func (s State) planPreparation(level replication.Preparation) (*Step, error) {
 		return nil, s.refuse("sync mode without a standby")
 	case epoch.Mode == ModeAsync:
 		return newStep(s, WorkNone, ModeSync), nil
-	case !epoch.IsStandbyReady:
-		step := newStep(s, WorkProveStandby, ModeSync)
-		step.Next.IsStandbyReady = true
-		return step, nil
-	case level == replication.PreparationHandover && epoch.Mode != ModeDraining:
-		return newStep(s, WorkRenewPrimary, ModeDraining), nil
 	}
-	return nil, nil
+	// Each write of the key makes the gateways repeat their calls in progress, so one step does all that is left.
+	step := newStep(s, WorkNone, s.Epoch.Mode)
+	if !s.Epoch.IsStandbyReady {
+		step.Work, step.Next.IsStandbyReady = WorkProveStandby, true
+	}
+	if level == replication.PreparationHandover && s.Epoch.Mode != ModeDraining {
+		step.Work, step.Next.Mode = step.Work|WorkRenewPrimary, ModeDraining
+	}
+	if step.Work == WorkNone {
+		return nil, nil
+	}
+	return step, nil
 }
 
 // CheckCaughtUp returns nil if standby has replayed epoch, and has no stray revision.
