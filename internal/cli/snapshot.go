@@ -98,6 +98,7 @@ func newSnapshotReport(path string, saved etcd.SavedSnapshot, standby plan.Clust
 func writeSnapshotText(writer io.Writer, report snapshotReport) {
 	printLine(writer, "saved seed %d at revision %d in %s", report.Seed, report.Revision, report.File)
 	printLine(writer, "1. Keep the bridges running, and stop every member of cluster %s.", report.Cluster)
+	printLine(writer, "   If it has run before and was stopped already, keep its data: it was not checked for writes that bypassed the gateways.")
 	printLine(writer, "2. Copy the file to each member's machine, and restore it there. Names and data directories are yours to choose.")
 	for _, member := range report.Members {
 		words := make([]string, len(member.Command))

@@ -3,6 +3,7 @@ package orchestrator
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -106,6 +107,14 @@ func (o *Observer) WaitForAnswers(ctx context.Context) {
 			for ctx.Err() == nil && isAwaited(o.GetObservation()[role][index]) {
 				time.Sleep(10 * time.Millisecond)
 			}
+		}
+	}
+	// Until then a status cannot tell whether a standby that has stopped following is quarantined.
+	isScanning := func(node core.NodeView) bool { return node.Status != nil && node.Status.Adapter.Strays.IsIncomplete }
+	for start := time.Now(); ctx.Err() == nil && time.Since(start) < firstAnswerTimeout; time.Sleep(10 * time.Millisecond) {
+		observation := o.GetObservation()
+		if !slices.ContainsFunc(slices.Concat(observation[core.RoleSource], observation[core.RoleTarget]), isScanning) {
+			return
 		}
 	}
 }

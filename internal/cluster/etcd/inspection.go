@@ -157,13 +157,17 @@ func (i *inspection) checkMembership(ctx context.Context, side protocol.Side) er
 
 // compareHashes hashes one member at a time, so that the others form a quorum without the one that it slows.
 func (i *inspection) compareHashes(ctx context.Context, side protocol.Side) error {
-	state, err := i.ReadState(ctx, side, 0)
-	if err != nil {
-		return err
+	var revision int64
+	for _, inspected := range i.members[side] {
+		header, err := inspected.readHeaderWithTimeout(ctx)
+		if err != nil {
+			return fmt.Errorf("read from %s: %w", inspected.address, err)
+		}
+		revision = max(revision, header.Revision)
 	}
 	var first *pb.HashKVResponse
 	for _, inspected := range i.members[side] {
-		hash, err := inspected.readHash(ctx, state.Revision)
+		hash, err := inspected.readHash(ctx, revision)
 		first = cmp.Or(first, hash)
 		isDifferent := errors.Is(err, rpctypes.ErrGRPCFutureRev)
 		switch {
@@ -176,20 +180,24 @@ func (i *inspection) compareHashes(ctx context.Context, side protocol.Side) erro
 		if isDifferent || hash.Hash != first.Hash {
 			i.fail("members", "replace the damaged member, as etcd's guide to data corruption describes",
 				"the members of cluster %s differ: %s does not hold the same keys as the others at revision %d",
-				i.planned[side].Name, inspected.address, state.Revision)
+				i.planned[side].Name, inspected.address, revision)
 			return nil
 		}
 	}
 	i.pass("members", "%d members of cluster %s run etcd %s, and have the same hash at revision %d", len(i.members[side]),
-		i.planned[side].Name, getMinorVersion(i.members[side][0].status.Version), state.Revision)
+		i.planned[side].Name, getMinorVersion(i.members[side][0].status.Version), revision)
 	return nil
+}
+
+func (m *member) readHeaderWithTimeout(ctx context.Context) (*pb.ResponseHeader, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return m.readHeader(ctx)
 }
 
 // readHash follows a linearizable read, after which a member that lacks revision has diverged.
 func (m *member) readHash(ctx context.Context, revision int64) (*pb.HashKVResponse, error) {
-	readContext, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	if _, err := m.readHeader(readContext); err != nil {
+	if _, err := m.readHeaderWithTimeout(ctx); err != nil {
 		return nil, err
 	}
 	return pb.NewMaintenanceClient(m).HashKV(ctx, &pb.HashKVRequest{Revision: revision})

@@ -13,7 +13,7 @@ type GatewayStatus struct {
 	Address string `json:"address"`
 	// Problem says why it serves no client, and is empty if it does.
 	Problem string `json:"problem,omitempty"`
-	// Capacity is nil if it does not answer.
+	// Capacity is nil if it does not answer, or reports none.
 	Capacity *replication.Capacity `json:"capacity,omitempty"`
 }
 
@@ -33,7 +33,9 @@ func (f *siteFacts) describeGateways() (gateways []GatewayStatus) {
 		gateway := GatewayStatus{Name: planned.Name, Address: planned.Address}
 		switch {
 		case view.isAnswering():
-			gateway.Capacity = &view.Status.Capacity
+			if view.Status.Capacity != (replication.Capacity{}) {
+				gateway.Capacity = &view.Status.Capacity
+			}
 			if view.Status.Node != planned.Name {
 				gateway.Problem = fmt.Sprintf("answers as %q", view.Status.Node)
 			} else if !view.Status.Serving {

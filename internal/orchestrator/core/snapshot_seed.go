@@ -68,8 +68,8 @@ func (f *siteFacts) checkLinkIsIntact() *refusal {
 	if f.primary.getLink().State != replication.LinkBroken || f.isSeedPending() || f.checkQuarantineIsFinal() != nil {
 		return nil
 	}
-	return refusePermanently(commandSeed, "cluster %s no longer follows, and must be restored from a new snapshot",
-		f.standby.Name)
+	next := cmp.Or(f.checkStandbyIsErasable(), &refusal{next: commandSeed}).next
+	return refusePermanently(next, "cluster %s no longer follows, and must be restored from a new snapshot", f.standby.Name)
 }
 
 func (t *tick) runSnapshotSeed() {
