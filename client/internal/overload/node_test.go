@@ -37,6 +37,7 @@ const (
 
 // node has one core, and commits its own clients' writes with one of its peers.
 type node struct {
+	copyRamp headroom.Ramp
 	*site
 	cpu      *resource
 	link     *link

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/flow/headroom"
 	"github.com/zorvanne/cutover/internal/flow/route"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
@@ -17,7 +18,7 @@ const (
 	nodeCount = 3
 	// clusterWriteRate is the number of writes a second that saturates the cluster's CPU.
 	clusterWriteRate = nodeCount * nodeWriteRate
-	// A page of a copy takes pageCost on the node that serves it, and pageInterval at the full rate.
+	// A page of a copy takes pageCost on the node that serves it, and a node with headroom serves at least a fifth of one in pageInterval.
 	pageCost     = 6 * time.Millisecond
 	pageInterval = 10 * time.Millisecond
 	dataBytes    = 1 << 30
@@ -165,8 +166,9 @@ func (s *site) copyPages(n *node) {
 	for _, member := range s.nodes {
 		statuses = append(statuses, &member.status)
 	}
-	share := min(replication.GetHeadroom(statuses).GetCopyShare(dataBytes), replication.GetHeadroom([]*replication.Status{&n.status}).GetCopyShare(dataBytes))
-	nextAt := s.Now + share.StretchInterval(pageInterval)
+	seed := headroom.Seed{DataBytes: dataBytes}
+	interval := max(replication.GetHeadroom(statuses).GetSeedInterval(seed), replication.GetHeadroom([]*replication.Status{&n.status}).GetSeedInterval(seed))
+	nextAt := s.Now + n.copyRamp.LimitInterval(interval, 1)
 	n.cpu.addJob(pageCost, func() {
 		s.current.pageCount++
 		s.Schedule(max(nextAt-s.Now, 2*linkLatency), func() { s.copyPages(n) })
