@@ -176,14 +176,16 @@ func (l *changeLog) readPage(after, through replication.Sequence, maxBytes int) 
 // getPage returns about maxBytes of the changes that follow after, with their events.
 func (l *changeLog) getPage(keys *mvcc.Store, after replication.Sequence, maxBytes int) ([]replication.Change, error) {
 	page, eventCounts := l.readPage(after, l.last, maxBytes)
-	for start, end := 0, 0; start < len(eventCounts); start = end + 1 {
+	for start := 0; start < len(eventCounts); {
 		// One scan serves the changes between two that omit their events, of which there may be millions.
-		for end = start; end < len(eventCounts) && !page[end].OmitsEvents; {
+		end := start
+		for end < len(eventCounts) && !page[end].OmitsEvents {
 			end++
 		}
 		if err := restoreEvents(keys, page[start:end], eventCounts[start:end]); err != nil {
 			return nil, err
 		}
+		start = end + 1
 	}
 	return page, nil
 }
