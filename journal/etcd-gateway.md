@@ -76,3 +76,9 @@ On three cores for eleven processes, 500 writes/s with TLS collapsed to about 20
 - A reader's staggered watches stayed open after their part. etcd went on sending, with a lookup of `prev_kv` for each event.
 - Thousands of calls waited inside etcd, where probes, renewals and reads queue behind the writes. Now 256 writes and 256 reads are in progress,
   and a call that has waited 2 s is refused unsent. The nodes' admission queue was no substitute: it measures this process's CPU, not etcd's.
+
+That run then finished, and lost 218 leases. A batch of renewals used one stream, and before 3.7 etcd waits for its applied index before each renewal of a stream: a pass over
+600 leases took 17 s. A batch now uses up to 64 streams, which are kept, and the rollback with that pass took 1.4 s.
+
+The next run of the same load still collapsed, after the second promote, with all three cores busy and the generator seconds late. An open loop above the machine's capacity is not solved.
+A write that its client cancels frees its slot while etcd still applies it, so the bound is not exact.

@@ -39,11 +39,9 @@ Two things do not fit, and neither needs a condition on etcd.
 
 ## What remains
 
-1. **Adoption and retire.** Existing leases need anchors before the first comparison of one. That takes a mode in which gateways anchor new grants and check nothing. Retire is the reverse,
-   and must first let the leases without an anchor expire. Simulate both.
-2. **The gateway's API.** Serve gRPC over `etcd.Gateway`. Share one confirming read among concurrent calls, and one watch among clients: today each call polls by itself. A client's watch from exactly the compaction revision must work.
-   Answer `TimeToLive` and `Leases` from the anchors. Keep serializable reads monotonic. Implement locks and elections, rewrite ids and member lists, and enforce NOSPACE on 3.4, where a nested put passes it.
-3. **Timeouts.** `Client` waits 3 s for a stopped member before it tries the next. Hedge reads, and pick members from the polls.
+1. **Adoption and retire**, and
+2. **the gateway's API**, are [built](etcd-gateway.md).
+3. So are the [timeouts](etcd-gateway-timeouts.md).
 4. **Seed.** Take one snapshot for each link, after a linearizable read on that member, and record its revision. Bridges must reach the restored cluster within the shortest TTL. Never erase a standby with a stray
    revision unless the operator accepts it. A 3.7 snapshot does not seed an older source.
 5. **Bridges.** Both send every replay, which doubles the standby's log. Let one wait while the cursor moves. The list of anchors is read four times a second; watch them instead. Report why a proposal

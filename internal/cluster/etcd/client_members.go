@@ -40,6 +40,8 @@ type member struct {
 	isProbing           bool
 	// silentSince is the later of the last answer and the first call after it, or zero if none is known to wait.
 	silentSince time.Time
+	// confirmedTime is the start of the last successful probe.
+	confirmedTime time.Time
 	// status is nil before the first successful probe.
 	status *pb.StatusResponse
 	// probeErr is the result of the last probe.
@@ -171,6 +173,7 @@ func (s *memberSet) recordProbe(probed *member, start time.Time, status *pb.Stat
 		return
 	}
 	probed.recordAnswer()
+	probed.confirmedTime = start
 	if probed.isHealthy && status.Header.RaftTerm != probed.status.Header.RaftTerm {
 		// etcd answers a proposal that an election has dropped only after 7 s.
 		probed.abandonCalls()
@@ -231,15 +234,25 @@ func (s *memberSet) recordAnswer(answering *member) {
 	s.contactTime = time.Now()
 }
 
-// selectMember prefers the leader, to which a follower would forward each write and renewal. It needs s.mutex.
-func (s *memberSet) selectMember() (selected *member) {
+// selectMember prefers the leader, to which a follower would forward each write and renewal. While the leader is
+// silent, a follower must first show that it still has one, or its writes would be lost too. It needs s.mutex.
+func (s *memberSet) selectMember() *member {
 	now := time.Now()
+	var leaderSilentSince time.Time
 	for _, candidate := range s.members {
-		if candidate.isUsable(now) && (selected == nil || candidate.status.Leader == candidate.status.Header.MemberId) {
-			selected = candidate
+		if candidate.isHealthy && candidate.status.Leader == candidate.status.Header.MemberId {
+			if candidate.isUsable(now) {
+				return candidate
+			}
+			leaderSilentSince = candidate.silentSince
 		}
 	}
-	return selected
+	for _, candidate := range s.members {
+		if candidate.isUsable(now) && candidate.confirmedTime.After(leaderSilentSince) {
+			return candidate
+		}
+	}
+	return nil
 }
 
 // beginCall returns a member, and the context of a call to it, which endCall cancels. It fails with ErrNotSent if no
