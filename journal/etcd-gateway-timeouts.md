@@ -25,10 +25,15 @@ A probe is a linearizable read, every 200 ms on each member. At 100 ms, the prob
 | none for 300 ms, on a cluster that the epoch no longer needs | the same, so that a detach or a takeover frees the calls that wait for it |
 
 A cancelled read, renewal or watch is repeated. A cancelled write has an unknown outcome, so a cluster that is slow everywhere keeps its calls.
-The leader gets all calls while it is usable: a follower forwards renewals to it one at a time.
+The leader gets all calls while it is usable: a follower forwards renewals to it one at a time. While it is silent, a follower gets calls only after a new probe.
+
+At 150 writes/s from 3.4 to 3.7 with TLS, eight faults of leaders and gateways lost no lease, ended no watch and broke no invariant. 231 writes had an unknown outcome.
+The longest write after a leader's fault took 1.1 to 2.3 s, with etcd's default election of 1 to 2 s. A gateway that is paused or cut off keeps the writes that it has sent
+for the whole fault, 3 to 4 s here.
 
 ## What a restart of etcd costs anyway
 
 The Kubernetes test restarts every member, to move its address. Two errors reached the API server's clients. A write timed out when its leader transferred its
 leadership at SIGTERM. And 3.4.23 with TLS failed a call with "malformed header: missing HTTP content-type", which a control run without any gateway did too.
+It ends its watches with the same error, so the test kills a 3.4 member.
 The test now holds its calls for those moments, and for no step of a gateway or of the migration.

@@ -30,7 +30,7 @@ var (
 	gatewayLeaseCount = flag.Int("leases", 60_000, "leases of BenchmarkEtcdGateway")
 )
 
-const gatewayPhaseDuration = 4 * time.Second
+const gatewayPhaseDuration = 3 * time.Second
 
 // gatewayBenchmark is one member with TLS, and one gateway that runs only while it is measured.
 type gatewayBenchmark struct {
@@ -55,7 +55,7 @@ func BenchmarkEtcdGateway(b *testing.B) {
 		{"list-10000", 1, s.listKeys}, {"grant-64", 64, s.grantLease}, {"renew-100x64", 64, s.renewLeases},
 		{"catch-up-60x50000", 1, s.resumeWatches},
 	} {
-		for _, path := range []string{"direct", "gateway"} {
+		for _, path := range slices.Repeat([]string{"direct", "gateway"}, 3) {
 			b.Run(phase.name+"/"+path, func(b *testing.B) { s.measure(b, path == "gateway", phase.callerCount, phase.call) })
 		}
 	}

@@ -22,23 +22,26 @@ func findProgressFlag(binary string) string {
 	return regexp.MustCompile(`--[a-z-]*watch-progress-notify-interval`).FindString(string(help)) + "=1s"
 }
 
-// stopMember stops a member as a follower. With or without gateways, etcd drops the proposals that arrive while it
-// transfers its leadership, and 3.4 with TLS fails the calls in progress at SIGTERM. The test's calls wait for both.
+// stopMember stops a member as a follower. With or without gateways, etcd can fail the calls in progress while it stops
+// or transfers its leadership, so the test's calls wait for that.
 func stopMember(s *etcdSite, server *apiServer, side, index int) {
 	server.callMutex.Lock()
-	if endpoints := s.getCluster(side).Endpoints; s.findLeader(side) == index {
-		leader := s.newClient(endpoints[index])
-		successor, err := leader.Status(s.t.Context(), endpoints[(index+len(endpoints)-1)%len(endpoints)])
-		testsupport.RequireNoError(s.t, err)
-		_, err = leader.MoveLeader(s.t.Context(), successor.Header.MemberId)
-		testsupport.RequireNoError(s.t, err)
+	defer server.callMutex.Unlock()
+	endpoints := s.getCluster(side).Endpoints
+	client := s.newClient(endpoints[index])
+	other, err := client.Status(s.t.Context(), endpoints[(index+len(endpoints)-1)%len(endpoints)])
+	if err == nil && s.findLeader(side) == index {
+		_, err = client.MoveLeader(s.t.Context(), other.Header.MemberId)
 	}
-	s.members[side][index].SendSignal(syscall.SIGTERM)
-	time.Sleep(stepPause / 5)
-	server.callMutex.Unlock()
+	testsupport.RequireNoError(s.t, err)
+	// At SIGTERM, 3.4 with TLS ends its watches with an error after which no client resumes them.
+	if !strings.HasPrefix(other.Version, "3.4.") {
+		s.members[side][index].SendSignal(syscall.SIGTERM)
+	}
 	// The member would wait 7 s for its watch streams to end.
 	time.Sleep(stepPause / 5)
 	s.members[side][index].Kill()
+	time.Sleep(stepPause / 10)
 }
 
 // The server's three addresses lead first to the source's members, then to gateways, and then to the target's members.

@@ -18,6 +18,8 @@ import (
 const (
 	// probeInterval separates two linearizable reads on each member.
 	probeInterval = 200 * time.Millisecond
+	// failedProbeDelay replaces it after an error, such as the one with which an election ends.
+	failedProbeDelay = 20 * time.Millisecond
 	// A member that has answered no call for stallTimeout gets no new one.
 	stallTimeout = 300 * time.Millisecond
 	// After silenceTimeout its calls are cancelled too, if another member answers.
@@ -139,7 +141,7 @@ func (s *memberSet) Close() {
 func (s *memberSet) runProbes(ctx context.Context, probed *member) {
 	var status *pb.StatusResponse
 	var statusTime time.Time
-	for isRunning := true; isRunning; isRunning = wakeup.Sleep(ctx, probeInterval) {
+	for delay := time.Duration(0); wakeup.Sleep(ctx, delay); {
 		start := time.Now()
 		s.mutex.Lock()
 		probed.isProbing = true
@@ -152,8 +154,9 @@ func (s *memberSet) runProbes(ctx context.Context, probed *member) {
 			statusTime = start
 		}
 		cancel()
+		delay = probeInterval
 		if err != nil {
-			status = nil
+			status, delay = nil, failedProbeDelay
 		}
 		s.recordProbe(probed, start, status, err)
 	}

@@ -54,7 +54,7 @@ func (s *Step) NewRequest() *pb.TxnRequest {
 	case s.isTakeover:
 		guard = compareValue(epochKey, pb.Compare_LESS, s.Next.Number) // The mirror may still change the key.
 	case s.Previous.Epoch.Number == 0:
-		guard = compareModRevision(epochKey, pb.Compare_EQUAL, 0)
+		guard = compareModRevision(epochKey, 0)
 	}
 	operations := []*pb.RequestOp{newPut(epochKey, encodeValue(s.Next), 0)}
 	if s.cursorOperation != nil {

@@ -108,7 +108,7 @@ func hasPut(request *pb.TxnRequest) bool {
 func addFence(epoch Epoch, request *pb.TxnRequest) *pb.TxnRequest {
 	fence := compareValue(epochKey, pb.Compare_EQUAL, epoch)
 	if epoch.Number == 0 {
-		fence = compareModRevision(epochKey, pb.Compare_EQUAL, 0)
+		fence = compareModRevision(epochKey, 0)
 	} else if epoch.Mode == ModeTransparent {
 		fence = compareValue(epochKey, pb.Compare_LESS, epoch.Number+1) // InheritEpoch may have changed the value.
 	}

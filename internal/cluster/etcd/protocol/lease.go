@@ -33,7 +33,7 @@ func isAnchor(key []byte) bool { return string(key) >= anchorPrefix && string(ke
 func NewAnchorRequest(epoch Epoch, lease Lease) *pb.TxnRequest {
 	key := getAnchorKey(lease.ID)
 	return addFence(epoch, &pb.TxnRequest{
-		Compare: []*pb.Compare{compareModRevision(key, pb.Compare_EQUAL, 0)},
+		Compare: []*pb.Compare{compareModRevision(key, 0)},
 		Success: []*pb.RequestOp{newPut(key, encodeValue(lease.TTL), lease.ID)},
 	})
 }

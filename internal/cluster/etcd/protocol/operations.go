@@ -26,8 +26,8 @@ func compareValue(key string, result pb.Compare_CompareResult, value any) *pb.Co
 		TargetUnion: &pb.Compare_Value{Value: encodeValue(value)}}
 }
 
-// compareModRevision takes revision 0 for an absent key.
-func compareModRevision(key string, result pb.Compare_CompareResult, revision int64) *pb.Compare {
-	return &pb.Compare{Key: []byte(key), Result: result, Target: pb.Compare_MOD,
+// compareModRevision tests for equality. It takes revision 0 for an absent key.
+func compareModRevision(key string, revision int64) *pb.Compare {
+	return &pb.Compare{Key: []byte(key), Result: pb.Compare_EQUAL, Target: pb.Compare_MOD,
 		TargetUnion: &pb.Compare_ModRevision{ModRevision: revision}}
 }

@@ -78,7 +78,7 @@ func newReplay(standby Side, previous Cursor, revision Revision, countKeys KeyCo
 	// After a stray revision one more replay applies, at another revision. Stopping there takes both comparisons.
 	guard := []*pb.Compare{compareValue(cursorKey, pb.Compare_EQUAL, previous)}
 	if previous.Revision != 0 {
-		guard = append(guard, compareModRevision(cursorKey, pb.Compare_EQUAL, previous.Revision))
+		guard = append(guard, compareModRevision(cursorKey, previous.Revision))
 	}
 	operations = append(nestOperations(operations), newPut(cursorKey, encodeValue(replay.Cursor), 0))
 	replay.Transaction = &pb.TxnRequest{Compare: guard, Success: operations}
