@@ -36,9 +36,12 @@ The first version turned to the nodes 400 ms after a failure, and dialed a secon
 | nodes after 1.5 s less the time of detection | 1,569 | 2.9 s | 2.7 s |
 | and 1 s for an accepted dial, and none while the process's own handshakes queue | 0 | 1.6 s, 2.0 s (two runs) | 5.3 s, 5.1 s |
 | the same without TLS | 0 | 0.8 s | 1.3 s |
+| with TLS, and an experimental handshake slot for each client | 2 | 1.5 s | 1.9 s |
+| and no handshake limit on the gateways either | 0 | 1.2 s | 1.7 s |
 
 I first suspected the router of the remaining 5 s. A trace of its actions showed one or two dials for each client, and 80 to 400 completed handshakes a second: the generator's 800 clients
-share one handshake slot, on saturated cores. Every further dial had lengthened that queue. The partition got slower because by then more clients stay on that gateway and none escapes.
+share one handshake slot, on saturated cores. Every further dial had lengthened that queue. Two later runs of the third row had 16 and 8 direct dials, and waits of 4.2 and 2.5 s after the partition.
+The last two rows confirm the cause; they are not in the product.
 
 ## An outage of the nodes
 
@@ -49,5 +52,6 @@ Gateways that asked each other could spare those handshakes; that is not built.
 
 ## Cost
 
-One step of the router, which follows each update, took 0.65 µs before. `BenchmarkStep` has the current figure.
+One step of the router, which follows each update, took 0.65 µs before this and the acknowledgements were added. It takes 0.93 µs directly and 1.13 µs
+through a gateway (`BenchmarkStep`). Under `zorvanne-short.yaml` at scale 0.03, the generator uses 0.20 and 0.22 cores, against 0.23 and 0.24 for v0.2.0.
 An idle client during a migration takes 36 KB through a gateway and 50 KB directly, both with the mock servers' share (`BenchmarkIdleClient`).
