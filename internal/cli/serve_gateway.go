@@ -123,6 +123,7 @@ func serveStandaloneGateway(command *cobra.Command, options gatewayOptions) erro
 		site.Name = policy.Credentials.GetIdentity().Site
 	}
 	listenPolicy := policy
+	listenPolicy.IsGateway = true
 	if options.inheritedIdentity != "" {
 		if policy.Credentials == nil {
 			return errors.New("--inherited-identity needs --identity, or a plan with certs")

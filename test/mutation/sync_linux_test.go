@@ -33,6 +33,7 @@ var (
 	savedFileTest   = crashTest{"consensus/disk", "TestPowerLossKeepsSavedFile"}
 	votesTest       = crashTest{"consensus", "TestPowerLossKeepsIdentityAndVotes"}
 	certsTest       = crashTest{"plan/certs", "TestPowerLossLeavesTreeThatCanBeCompleted"}
+	revocationTest  = crashTest{"plan/certs", "TestPowerLossInARevocationLeavesNoRevokedKeyToSign"}
 	backupTest      = crashTest{"backup", "TestPowerLossLeavesOneCompleteBackup"}
 	historyTest     = crashTest{"harness/history", "TestPowerLossDropsOnlyTheLastBlocks"}
 	writebackTest   = crashTest{"harness/bench", "TestPowerLossDropsNothingAfterSyncFilesystem"}
@@ -71,8 +72,9 @@ var syncSites = map[string]crashTest{
 	"consensus/disk/segments.go startSegment syncSegment":          writesTest,
 	"consensus/disk/sync_linux.go syncData Fdatasync":              writesTest,
 	"harness/history/writer.go writeBlocks Sync":                   historyTest,
-	"plan/certs/authority.go writePEM Sync":                        certsTest,
-	"plan/certs/authority.go writePEM SyncDirectory":               certsTest,
+	"plan/certs/authority.go writeFile Sync":                       certsTest,
+	"plan/certs/authority.go writeFile SyncDirectory":              certsTest,
+	"plan/certs/revoke.go Revoke SyncDirectory":                    revocationTest,
 }
 
 // syncName matches the functions that sync, and the flags that make writes do so. A function of

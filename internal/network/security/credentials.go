@@ -60,7 +60,7 @@ func readCredentials(directory string) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Credentials{directory: directory, dialLimiter: newHandshakeLimiter(), reloadedAt: time.Now()}
+	c := &Credentials{directory: directory, dialLimiter: newHandshakeLimiter(processorsPerSlot), reloadedAt: time.Now()}
 	c.keys.Store(keys)
 	c.revoked.Store(revoked)
 	c.reloadErr.Store(new(error))

@@ -10,12 +10,15 @@ import (
 )
 
 const (
+	// A process with other work gives handshakes one processor of processorsPerSlot.
 	processorsPerSlot = 4
+	// A gateway gives them more, because the clients of a failed one wait for theirs.
+	gatewayProcessorsPerSlot = 2
 	// A slot rests once it owes minRest, which a timer can measure. maxRest bounds the effect of a descheduled handshake.
 	minRest, maxRest = 2 * time.Millisecond, 10 * time.Millisecond
 )
 
-// handshakeLimiter keeps handshakes from using more than a quarter of the processors. A handshake
+// handshakeLimiter keeps handshakes from using more than their share of the processors. A handshake
 // holds a slot only while it computes, so a peer that is slow or silent delays no other.
 //
 // A free slot goes to the started handshake that has waited longest, or else to the newest
@@ -31,9 +34,9 @@ type handshakeLimiter struct {
 	started, unstarted list.List
 }
 
-func newHandshakeLimiter() *handshakeLimiter {
+func newHandshakeLimiter(processorsPerSlot int) *handshakeLimiter {
 	processorCount := runtime.GOMAXPROCS(0)
-	return &handshakeLimiter{freeCount: max(1, processorCount/processorsPerSlot), restFactor: max(0, processorsPerSlot/float64(processorCount)-1)}
+	return &handshakeLimiter{freeCount: max(1, processorCount/processorsPerSlot), restFactor: max(0, float64(processorsPerSlot)/float64(processorCount)-1)}
 }
 
 func (l *handshakeLimiter) acquire(ctx context.Context, isStarted bool) error {

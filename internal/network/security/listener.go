@@ -29,6 +29,8 @@ type Policy struct {
 	Credentials *Credentials
 	// Insecure allows plaintext beyond loopback.
 	Insecure bool
+	// IsGateway is true in a dedicated gateway, which has no Raft group to protect from handshakes.
+	IsGateway bool
 	// BindHost, unless empty, replaces the host of every address that Listen gets.
 	BindHost string
 	// Logger receives refused handshakes. Nil means slog.Default.
@@ -108,7 +110,11 @@ func (p Policy) WrapListener(raw net.Listener, protocol Protocol, accepted ...Id
 	if p.Logger == nil {
 		p.Logger = slog.Default()
 	}
-	return &listener{Listener: raw, policy: p, config: config, limiter: newHandshakeLimiter(), refusalLog: rate.Sometimes{Interval: time.Second}}
+	limiter := newHandshakeLimiter(processorsPerSlot)
+	if p.IsGateway {
+		limiter = newHandshakeLimiter(gatewayProcessorsPerSlot)
+	}
+	return &listener{Listener: raw, policy: p, config: config, limiter: limiter, refusalLog: rate.Sometimes{Interval: time.Second}}
 }
 
 type listener struct {

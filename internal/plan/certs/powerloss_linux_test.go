@@ -2,6 +2,7 @@ package certs_test
 
 import (
 	"errors"
+	"io/fs"
 	"testing"
 
 	"github.com/zorvanne/cutover/internal/network/security"
@@ -21,6 +22,30 @@ func TestPowerLossLeavesTreeThatCanBeCompleted(t *testing.T) {
 				return errors.New("the issued certificate was lost")
 			}
 			_, loadError := security.Load(certs.GetDirectory(crashed.GetPath("certs"), node), node)
+			return errors.Join(err, loadError)
+		})
+	})
+}
+
+func TestPowerLossInARevocationLeavesNoRevokedKeyToSign(t *testing.T) {
+	crashfs.RunIsolated(t, func() {
+		files := crashfs.New(t)
+		revokeNode := func(root string) error {
+			authority, err := certs.OpenAuthority(root)
+			testsupport.RequireNoError(t, err)
+			return authority.Revoke(node)
+		}
+		_, err := issueNode(files.GetPath("certs"))
+		testsupport.RequireNoError(t, err)
+		issued := files.GetPoint()
+		testsupport.RequireNoError(t, revokeNode(files.GetPath("certs")))
+		files.CheckPowerLosses(issued, func(_ crashfs.Point, crashed *crashfs.FileSystem) error {
+			root := crashed.GetPath("certs")
+			if err := revokeNode(root); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			_, err := issueNode(root)
+			_, loadError := certs.Load(root, node)
 			return errors.Join(err, loadError)
 		})
 	})
