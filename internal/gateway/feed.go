@@ -12,8 +12,8 @@ import (
 
 // Watches of the same keys share one library watch, so a node sends each event to a gateway once.
 //
-// Each watch begins with a feed of its own, which checks its start revision and catches up. The feeds of a topic deliver
-// the same events, so once two have last delivered the same revision, either can serve the other's subscribers.
+// Each watch begins with a feed of its own, which checks its start revision and catches up. The feeds of a topic
+// deliver the same events, so once two have last delivered the same revision, either can serve the other's subscribers.
 // A subscriber without room leaves its feed, and so delays no other. See journal/shared-watches.md.
 //
 // The lock order is feed.mutex, session.mutex, and then topicTable.mutex or the library's.

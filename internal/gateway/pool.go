@@ -120,7 +120,8 @@ type groupPools struct {
 // acquirePool returns the pool of group, or else that of kv.GatewayGroup. The caller must decrement its users.
 func (s *Service) acquirePool(group string) *pool {
 	pools := s.groups.Load()
-	if found := pools.byGroup[group]; found != nil && kv.HasEtcdGroup(pools.rules.Groups, group) && found.users.tryAcquire() {
+	found := pools.byGroup[group]
+	if found != nil && kv.HasEtcdGroup(pools.rules.Groups, group) && found.users.tryAcquire() {
 		return found
 	}
 	s.defaultPool.users.Add(1)

@@ -47,7 +47,8 @@ func (s *server) HashKV(ctx context.Context, request *pb.HashKVRequest) (*pb.Has
 			hash.Write(encoded)
 		}
 		if !response.Result.Range.More {
-			return &pb.HashKVResponse{Header: s.newHeader(response.Revision), Hash: hash.Sum32(), HashRevision: int64(page.Revision)}, nil
+			header := s.newHeader(response.Revision)
+			return &pb.HashKVResponse{Header: header, Hash: hash.Sum32(), HashRevision: int64(page.Revision)}, nil
 		}
 		page.Keys.Key = slices.Concat(pairs[len(pairs)-1].Key, []byte{0})
 		page.Limit = min(page.Limit+page.Limit/4+1, maxHashPageKeyCount)

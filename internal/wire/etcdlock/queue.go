@@ -1,8 +1,8 @@
 // Package etcdlock serves etcd's Lock and Election services. It calls the KV, Lease and Watch services of the same
 // grpcserver.Server and keeps no state, so any server can continue what another has begun.
 //
-// It uses the keys of clientv3's package concurrency: each contender has the key NAME/LEASE, and the one with the lowest
-// create revision is the holder. See journal/lock-service.md for why it does not use that package.
+// It uses the keys of clientv3's package concurrency: each contender has the key NAME/LEASE, and the one with the
+// lowest create revision is the holder. See journal/lock-service.md for why it does not use that package.
 package etcdlock
 
 import (

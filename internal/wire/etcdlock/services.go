@@ -112,7 +112,7 @@ func (electionServer) Leader(ctx context.Context, request *v3electionpb.LeaderRe
 	return &v3electionpb.LeaderResponse{Header: response.Header, Kv: response.Kvs[0]}, nil
 }
 
-// Observe sends the leader's key, and each later value of it. A leader that comes and goes between two reads is omitted.
+// Observe sends the leader's key, and each later value of it. It omits a leader that lasts only between two reads.
 func (electionServer) Observe(request *v3electionpb.LeaderRequest, stream v3electionpb.Election_ObserveServer) error {
 	ctx, contenders := stream.Context(), newQueue(request.Name)
 	var sentRevision int64
@@ -129,7 +129,8 @@ func (electionServer) Observe(request *v3electionpb.LeaderRequest, stream v3elec
 		if err != nil {
 			return err
 		}
-		create := &pb.WatchCreateRequest{Key: contenders.start, RangeEnd: contenders.end, StartRevision: response.Header.Revision + 1}
+		start := response.Header.Revision + 1
+		create := &pb.WatchCreateRequest{Key: contenders.start, RangeEnd: contenders.end, StartRevision: start}
 		if len(response.Kvs) > 0 {
 			create.Key, create.RangeEnd = response.Kvs[0].Key, nil
 			if err := sendLeader(response.Header, response.Kvs[0]); err != nil {

@@ -49,7 +49,8 @@ type Connection struct {
 func (s *Server) NewConnection(ctx context.Context, conn net.Conn, account *budget.Account, interceptors Interceptors,
 ) *Connection {
 	c := &Connection{
-		server: s, conn: conn, account: account, interceptors: interceptors, inFlight: semaphore.NewWeighted(maxInFlightBytes),
+		server: s, conn: conn, account: account, interceptors: interceptors,
+		inFlight: semaphore.NewWeighted(maxInFlightBytes),
 	}
 	ctx = context.WithValue(context.WithoutCancel(ctx), connectionKey{}, c)
 	c.base = peer.NewContext(ctx, &peer.Peer{Addr: conn.RemoteAddr(), LocalAddr: conn.LocalAddr()})

@@ -23,7 +23,8 @@ var (
 	responseHeader = []hpack.HeaderField{{Name: ":status", Value: "200"}, {Name: "content-type", Value: grpcContentType}}
 	successTrailer = []hpack.HeaderField{{Name: "grpc-status", Value: "0"}}
 	timeoutUnits   = map[byte]time.Duration{
-		'H': time.Hour, 'M': time.Minute, 'S': time.Second, 'm': time.Millisecond, 'u': time.Microsecond, 'n': time.Nanosecond,
+		'H': time.Hour, 'M': time.Minute, 'S': time.Second,
+		'm': time.Millisecond, 'u': time.Microsecond, 'n': time.Nanosecond,
 	}
 )
 

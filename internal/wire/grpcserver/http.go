@@ -29,7 +29,8 @@ const (
 	httpChunkBytes = 32 << 10
 )
 
-var errBodyTooLarge = status.Errorf(codes.ResourceExhausted, "cutover: the request's body exceeds %d bytes", MaxBodyBytes)
+var errBodyTooLarge = status.Errorf(codes.ResourceExhausted,
+	"cutover: the request's body exceeds %d bytes", MaxBodyBytes)
 
 type httpResponseKey struct{}
 

@@ -15,7 +15,7 @@ import (
 	"github.com/zorvanne/cutover/internal/wire/h2server"
 )
 
-// http2Request is a stream that is not gRPC. It implements h2server.Observer, http.ResponseWriter and the body's reader.
+// http2Request is a stream that is not gRPC. It implements h2server.Observer, http.ResponseWriter and io.Reader.
 type http2Request struct {
 	connection *Connection
 	stream     *h2server.Stream

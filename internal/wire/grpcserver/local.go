@@ -73,7 +73,8 @@ func (LocalClient) Invoke(ctx context.Context, name string, request, reply any, 
 	c.requests, c.replies = make(chan []byte, 1), make(chan *encodedMessage, 1)
 	c.requests <- data
 	scheduler := c.connection.server.scheduler
-	position := &ticket{task: c, lane: c.connection.selectLane(c.method), size: h2server.StreamStateBytes + int64(len(data))}
+	size := h2server.StreamStateBytes + int64(len(data))
+	position := &ticket{task: c, lane: c.connection.selectLane(c.method), size: size}
 	switch scheduler.submit(position) {
 	case resultAccepted:
 	case resultClosing:

@@ -4,7 +4,7 @@
 //	message Batch { repeated Frame frames = 1; }
 //	message Frame { uint32 type = 1; uint32 method = 2; uint64 call = 3; uint64 remaining = 4; bytes payload = 5; uint32 session = 6; }
 //
-// grpc-go serves that stream like any other. A connection that carries nothing else takes a
+// grpcserver serves that stream like any other. A connection that carries nothing else takes a
 // shorter path on both sides, directTransport, which sends the same gRPC messages.
 package wirev1
 
