@@ -30,3 +30,12 @@ A write over 16 KiB, or with an unlimited range, still goes alone.
 | Batches | 0.9 | 4.0 | 10.2 | 276 | 815 |
 
 Before the move the bridges used 0.5 cores for the mirror, so relaying fell from 1.0 to 0.4 there. The machine was overloaded in both runs, with a p99 of 84 and 101 ms before any migration, so the latencies show only a direction.
+
+At the planned 8,000 writes a second, with no other load, a group sends a node less than one write in each millisecond, and batches gain little. All processes shared four cores of a busy machine; the runs alternated, with at most 0.6% stolen.
+
+| | Cores: bridges | source | target | Write p99, ms | Longest write, ms |
+|---|---|---|---|---|---|
+| One call for each write | 0.43, 0.38, 0.44 | 1.19, 1.30, 1.35 | 1.31, 1.24, 1.19 | 97, 91, 235 | 133, 144, 396 |
+| Batches | 0.35, 0.31, 0.32 | 1.30, 1.24, 1.28 | 1.20, 1.41, 1.34 | 179, 144, 162 | 341, 263, 262 |
+
+Only the bridges' gain is outside the noise. Batches had the higher latency in two pairs of three, so a cost at this rate is not excluded: a write can wait for a round.
