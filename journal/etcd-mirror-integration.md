@@ -1,49 +1,45 @@
-# How the etcd mirror joins the product
+# How the etcd mirror joins the orchestrator
 
-`internal/cluster/etcd` runs [the protocol](etcd-mirror-protocol.md) between real clusters, but no command uses it, and the plan accepts no etcd cluster. This is the design of the rest. None of it is simulated.
+## Problem
 
-## The seam
+[The protocol](etcd-mirror-protocol.md) had a director with a decision log of its own, and no command used it. The orchestrator's `core` expects nodes that report epochs, links and lag, and execute one command for each epoch.
+An etcd member reports none of that, a handover takes several writes and can take seconds, and only a person can restore a member.
 
-The observer takes its clusters from a `ClusterOpener`, and needs only polls, `Execute` and each node's `Controller`. An etcd adapter is one more opener.
+## Options
 
-The other option was to put the adapter behind `replication.Endpoint`, so that package `bridge` drives it too. That interface carries sequences, digests and seed chunks, of which etcd has none.
-Package `bridge` constructs no cluster, so `serve bridge` can start `etcd.Bridge` in its place. `Source` and `Sink` matter only for an etcd source with a v2 target.
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Where etcd enters | an adapter behind `ClusterOpener`, and five `plan.Capabilities` that `core` reads | Behind `replication.Endpoint`: that carries sequences, digests and seed chunks, of which etcd has none. A second machine for etcd: it would repeat steps, gates, pauses, recovery and status. |
+| Steps within an epoch | the low 32 bits of `Epoch.Number`, each a compare-and-swap that is not logged | A log entry for each: `core` would have to know drains and anchors. |
+| Readiness | a mirrored flag in the epoch key | In the log: the source could not refuse a takeover by itself. |
+| A slow handover | a `Prepare` command before the decision | Inside the promote: its 1 s timeout would force a rollback, which costs a seed, whenever renewing all leases takes longer. |
+| The snapshot's revision | `cutover snapshot` reads it from the file, and publishes it once for each link | Any `etcdctl snapshot save`, with the revision taken from the restored cluster: a lease may have expired there, so both histories since the link's start would have to be compared. |
+| A broken link | closed, until the operator seeds | An automatic seed, as for v2: it holds the clients' compactions until somebody restores the standby. |
+| Stray writes | read from the standby's history, without the ends of leases | Any stray revision: each stall of the bridges would need a `--discard`, of a range that grows while leases expire. |
 
-## What `core` sees
+## Why unlogged steps are safe
 
-| `replication.Status` | From |
-|---|---|
-| node, leader, term, database size, instance | `Maintenance.Status` of that member; the cluster id |
-| configuration | the epoch key, read serializably on that member; see below |
-| phase | no epoch: empty. `ErrDiverged`: diverged. A tenure below the other cluster's, without a cursor: fenced. Otherwise ready. |
-| link state, seed id | the epoch's mode and link; broken after `ErrReplayTooLarge`, or a compaction past the cursor |
-| position | the revision, also as the sequence |
-| acknowledged, released, lag | the standby's cursor, so one adapter observes both clusters |
-| clients | the gateways' statuses |
-| restart, lineage, digest | zero; a capability of the cluster switches off the recoveries that need them |
+Each keeps the primary, and is ordered by the primary's own log. The dangerous pair is leaving sync mode while the other cluster takes over. Only the source takes over, and only from an epoch that the log has decided as sync.
+In such an epoch an unlogged step can only start or end a drain. `core`'s sync mode therefore means "ready": a promote and a reattach write their epoch only from a value with that flag.
 
-| Command | Steps |
-|---|---|
-| attach, open link | initialize, seed; then the operator restores the snapshot |
-| complete seed | follow |
-| promote; rollback | handover; handover and detach |
-| detach; reattach | detach; sync |
-| forced rollback | takeover by the source |
-| scan | a hash of the clients' range at one revision; `HashKV` differs by the cursor |
+While a promote is prepared, writes wait for the target although the log says async, and no recovery would end that. So the preparation is kept only by ticks that still want it: the last stage undoes it otherwise.
+A failed gate, a pause, a rollback and a new leader all need no case of their own.
 
-Two things do not fit, and neither needs a condition on etcd.
+The time since one cluster heard from the other is the gateways' measurement where one answers. An orchestrator that alone is cut off then starts no recovery, and gateways that all reach only one cluster do.
 
-- **One configuration takes several epochs.** Give `Epoch` a field for `core`'s epoch, and put that first in the comparison. `core`'s log already admits one configuration for each epoch, which is what excludes a detach
-  with a takeover. The steps between need only a comparison of the epoch key. Readiness then becomes a mirrored flag in that key, so the source can read it when the target is gone, and `DecisionLog` goes.
-- **Preparing takes seconds, and a promote has a timeout.** Add a command that prepares a handover, and a status field that says when it has. v1 and v2 always report true.
+## Evidence
 
-## What remains
+`go test ./test/etcdmirror` runs `core.Machine`, the monitor and the director against the model, with deposed leaders, an operator who also takes wrong steps, and recoveries that no failure calls for.
+Its 360 seeds have about 3,200 handovers, 330 forced rollbacks, 130 reattaches, 1,100 restores and 30 destroyed clusters. The longest call without a fault took 0.55 s. Each of its mutations is caught.
+The adapter's polls of single members, its scan and its inspection are not simulated. Tests with real members cover the last two.
 
-1. **Adoption and retire**, and
-2. **the gateway's API**, are [built](etcd-gateway.md).
-3. So are the [timeouts](etcd-gateway-timeouts.md).
-4. **Seed.** Take one snapshot for each link, after a linearizable read on that member, and record its revision. Bridges must reach the restored cluster within the shortest TTL. Never erase a standby with a stray
-   revision unless the operator accepts it. A 3.7 snapshot does not seed an older source.
-5. **Bridges.** Both send every replay, which doubles the standby's log. Let one wait while the cursor moves. The list of anchors is read four times a second; watch them instead. Report why a proposal
-   made no progress by repeating its first replay through the public API.
-6. **Preflight.** No key in the reserved range, no authentication, no alarm, no automatic compaction on the standby, `--max-txn-ops` two above the clients' need, a probe of `/raft`, and TLS, which is untested.
+## Failures and wrong guesses
+
+1. **A stray write in place of the seal was erased silently** (simulation, first seed). A takeover records the revision that both clusters share, as the source knows it. If the target took a direct write just before the seal's replay,
+   that revision is the stray one. A misplaced cursor now overrides the record, unless the operator has named the revision.
+2. **Two readers disagreed about stray revisions.** The orchestrator had read some as ends of leases. After a compaction `cutover snapshot` could not, and asked for a discard that the orchestrator refused. It now accepts any range that includes its own.
+3. **Members that differ were compared at the revision of one of them,** and passed if that was the one behind. They are compared at the highest.
+4. **A single `status` advised a seed for a quarantined standby,** because it printed before the history was read. It now waits for that.
+5. **Every write of the epoch makes the gateways repeat their calls in progress.** A promote had four, and now has three. The gain was not measured by itself.
+6. **Reading every member's metrics each second** from four observers was a visible load. Only a leader's are needed that often.
+7. On three shared cores, 1,000 writes/s with TLS saturated the sixteen processes. Gateways then took slow members for failed ones, writes waited 2 to 6 s, and clients gave up leases. Those runs say nothing about an idle machine.

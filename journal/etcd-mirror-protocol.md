@@ -41,7 +41,8 @@ and never revoke: a lease without an anchor has no keys, and expires without a r
 | Transition | One transaction on | Also |
 |---|---|---|
 | seed | the primary | starts a link, and puts the cursor that the snapshot carries to the standby |
-| follow | the primary | publishes the snapshot's revision, and deletes the primary's cursor |
+| snapshot | the primary | publishes the snapshot's revision, and deletes the primary's cursor |
+| follow | the primary | once every member of the standby runs at that revision |
 | sync | the primary | Once the standby has replayed it, all its leases are renewed once. If it still has no stray revision, it is **ready** until a detach. |
 | drain | the primary | follows a renewal of all the primary's leases; gateways hold revocations |
 | handover | the primary | needs a ready standby; names it, in sync mode, and puts the reverse link's cursor. Its replay closes the old cursor. |
@@ -49,7 +50,7 @@ and never revoke: a lease without an anchor has no keys, and expires without a r
 | takeover | either | needs a ready standby; deletes the cursor |
 
 A promote is sync, drain, handover. A rollback is drain, handover, detach. A forced rollback is a takeover by the source. So is the cancellation of a handover, by the sealed cluster.
-Each decision is logged first, and its transaction applies only below its epoch number.
+[The orchestrator](etcd-mirror-integration.md) logs each change of the primary or of the promised mode first. The steps between compare the epoch's value, and only the source takes over.
 
 ## Why it is safe
 
@@ -69,7 +70,9 @@ The bridges' renewals, the drain and the renewal before the seal serve liveness 
 
 ## Evidence
 
-`go test ./test/etcdmirror` runs 360 seeds of about 30 simulated seconds: three gateways, two bridges, two orchestrators that share only the log, and fifteen clients.
+These figures are from a prototype that logged every step, and took them at random. [The simulation now runs the orchestrator](etcd-mirror-integration.md#evidence).
+
+`go test ./test/etcdmirror` ran 360 seeds of about 30 simulated seconds: three gateways, two bridges, two orchestrators that share only the log, and fifteen clients.
 Faults are loss, duplication, delays of up to 8 s, restarts, pauses, cuts, elections, stray writes, automatic compaction and a destroyed cluster. Every answer is computed again from the last primary's history.
 Every eighth seed has no fault, and must pass 24 handovers on one seed with no failed call and none over 2 s. Seeds 1 to 4,000 pass, with 26,402 handovers, 8,364 takeovers and 2,574 destroyed clusters.
 The longest call without a fault took 1.13 s.

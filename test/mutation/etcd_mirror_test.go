@@ -16,7 +16,8 @@ const (
 // etcdMirrorMutations each remove one mechanism of the migration between etcd clusters.
 var etcdMirrorMutations = []mutation{
 	{"guard on the cursor's value", etcdProtocol + "replay.go",
-		"[]*pb.Compare{compareValue(cursorKey, pb.Compare_EQUAL, previous)}", "[]*pb.Compare{}", wrongHistory},
+		"[]*pb.Compare{compareValue(cursorKey, pb.Compare_EQUAL, previous)}", "[]*pb.Compare{}",
+		wrongHistory + "|no progress"},
 	{"guard on the cursor's revision", etcdProtocol + "replay.go", "if previous.Revision != 0 {", "if false {",
 		"did not stop the mirror"},
 	{"closed cursor", etcdProtocol + "replay.go", "replay.Cursor.IsClosed = epoch.Primary == standby", "",
@@ -35,7 +36,7 @@ var etcdMirrorMutations = []mutation{
 	{"release by the cursor", etcdProtocol + "release.go", "found && position >= revision", "found && position > 0",
 		wrongHistory},
 	{"tenure of a detached primary", etcdProtocol + "release.go", "state.Epoch.Tenure != epoch.Tenure", "false",
-		wrongHistory},
+		wrongHistory + "|" + twoHolders},
 	{"held compaction", etcdProtocol + "release.go", "found && revision <= position", "found && position > 0",
 		disruption},
 	{"takeover removes the cursor", etcdProtocol + "decision.go",

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/internal/network"
@@ -16,8 +17,12 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// statusPollInterval is the default time between two polls of a member or a gateway.
-const statusPollInterval = 50 * time.Millisecond
+const (
+	// statusPollInterval is the default time between two polls of a member or a gateway.
+	statusPollInterval = 50 * time.Millisecond
+	// reopenInterval separates two attempts to read the plan's TLS files.
+	reopenInterval = time.Second
+)
 
 var sides = []protocol.Side{protocol.Source, protocol.Target}
 
@@ -28,7 +33,7 @@ type Adapter struct {
 
 	site plan.Site
 	dial network.DialFunc
-	// started is closed once Run has set either openErr or the fields below it.
+	// started is closed once Run has set either openErr, which mutex guards, or the fields below it.
 	started     chan struct{}
 	openErr     error
 	ctx         context.Context
@@ -85,23 +90,32 @@ func NewAdapter(site plan.Site, dial network.DialFunc) *Adapter {
 	return a
 }
 
-// Run polls until ctx ends. If the plan's TLS files cannot be read, every view shows that error.
-func (a *Adapter) Run(ctx context.Context) {
+// openSite reports whether the plan's TLS files could be read. Otherwise every view shows the error.
+func (a *Adapter) openSite(ctx context.Context) bool {
 	connections, err := OpenSite(a.site, a.dial)
 	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	a.ctx, a.connections, a.openErr = ctx, connections, err
 	if err == nil {
 		a.director.Site = connections.Site
 		a.monitor = NewMonitor(connections.Site, [2]kv.ClusterName{a.site.Source.Name, a.site.Target.Name})
 	}
-	a.mutex.Unlock()
-	close(a.started)
-	if err != nil {
-		for address := range a.servers {
-			a.recordPoll(address, err, nil)
-		}
-		return
+	for _, server := range a.servers {
+		server.view.Err = err
 	}
+	return err == nil
+}
+
+// Run polls until ctx ends.
+func (a *Adapter) Run(ctx context.Context) {
+	isOpen := a.openSite(ctx)
+	close(a.started)
+	for ; !isOpen; isOpen = a.openSite(ctx) {
+		if !wakeup.Sleep(ctx, reopenInterval) {
+			return
+		}
+	}
+	connections := a.connections
 	defer connections.Close()
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -142,6 +156,8 @@ func (a *Adapter) getView(address string) cluster.NodeView {
 func (a *Adapter) waitForStart(ctx context.Context) error {
 	select {
 	case <-a.started:
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
 		return a.openErr
 	case <-ctx.Done():
 		return ctx.Err()

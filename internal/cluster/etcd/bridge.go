@@ -26,8 +26,9 @@ type Transport interface {
 	Send(ctx context.Context, batch []protocol.Replay) error
 }
 
-// APITransport sends one replay for each round trip through etcd's public API. It is for a cluster whose peer URLs
-// cannot be reached. journal/etcd-mirror-transports.md compares it with ProposalTransport.
+// APITransport sends one replay for each round trip through etcd's public API. It needs no peer address, but
+// follows only about 500 writes/s, so no command uses it. journal/etcd-mirror-transports.md compares it with
+// ProposalTransport.
 type APITransport struct{ Cluster Cluster }
 
 // Send stops at the first replay that the standby refuses.

@@ -60,6 +60,10 @@ func (f *siteFacts) checkStandbyIsErasable() *refusal {
 
 // checkSnapshotSeed is checkSeed for a standby that need not run yet.
 func (f *siteFacts) checkSnapshotSeed() *refusal {
+	if f.primary.isDatabaseNearlyFull() {
+		return refuseTemporarily("compact, or raise the quota, then "+commandSeed, "%s, and a seed holds every compaction",
+			f.primary.describeDatabaseSize())
+	}
 	return cmp.Or(f.checkIdentity(), f.checkPrimary(), f.checkStandbyIsErasable())
 }
 
