@@ -43,3 +43,17 @@ The adapter's polls of single members, its scan and its inspection are not simul
 5. **Every write of the epoch makes the gateways repeat their calls in progress.** A promote had four, and now has three. The gain was not measured by itself.
 6. **Reading every member's metrics each second** from four observers was a visible load. Only a leader's are needed that often.
 7. On three shared cores, 1,000 writes/s with TLS saturated the sixteen processes. Gateways then took slow members for failed ones, writes waited 2 to 6 s, and clients gave up leases. Those runs say nothing about an idle machine.
+
+## Figures
+
+`cutover bench --scenario scenarios/stock-etcd-writes.yaml --tls --source-etcd PATH --seed N`: about 1,020 writes/s into 3.7.4, with a promote, a rollback, a second promote and the retire.
+All processes share five cores, and one disk with other heavy work. The versions ran alternately.
+
+| Source | Seed | Longest write | Equal revisions | Stolen CPU | Verdict |
+|---|---|---|---|---|---|
+| 3.5 | 1 | 941 ms | 31,961 | 0.6 s | passed |
+| 3.5 | 2 | 438 ms | 30,934 | 2.1 s | passed |
+| 3.5 | 3 | 1,023 ms | 32,117 | 2.7 s | passed |
+| 3.4 | 1 | 382 ms | 31,609 | 0.4 s | passed |
+| 3.4 | 2 | 1,725 ms | 33,572 | 1.5 s | No invariant broke. During the seed a read took 2.4 s, and a watch was 3.4 s stale. |
+| 3.4 | 3 | **20 s** | not checked | not recorded | **Failed, and was stopped.** Writes took 1.2 s before the first step, with an idle generator, so the shared disk is the suspect. A stall of 3 s later forced the rollback. |

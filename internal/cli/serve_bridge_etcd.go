@@ -20,7 +20,8 @@ func serveEtcdBridge(ctx context.Context, site plan.Site, name string) error {
 	defer connections.Close()
 	exporter.SetSource(func() metrics.Snapshot {
 		return metrics.Bridge{
-			Site: site, Source: connections.GetProbedView(protocol.Source), Target: connections.GetProbedView(protocol.Target),
+			Site: site, Source: connections.GetProbedView(protocol.Source),
+			Target: connections.GetProbedView(protocol.Target),
 		}
 	})
 	rank := slices.IndexFunc(site.Bridges, func(bridge plan.Bridge) bool { return bridge.Name == name })

@@ -50,8 +50,8 @@ while the standby follows, or holds writes that a restore would erase.`,
 		}
 		site := sites[0]
 		if site.GetCapabilities().InstallsSeeds {
-			return fmt.Errorf("the bridges seed a cluster of version %s by themselves; for a backup, see cutover backup --help",
-				site.Target.Version)
+			return fmt.Errorf("the bridges seed a cluster of version %s by themselves; for a backup, see cutover "+
+				"backup --help", site.Target.Version)
 		}
 		connections, err := etcd.OpenSite(site, network.DialTCP)
 		if err != nil {
@@ -88,8 +88,8 @@ func newSnapshotReport(path string, saved etcd.SavedSnapshot, standby plan.Clust
 	for index, endpoint := range standby.Endpoints {
 		report.Members = append(report.Members, restoreMember{Endpoint: endpoint, Command: []string{
 			"etcdutl", "snapshot", "restore", path, "--name", names[index], "--data-dir", names[index] + ".etcd",
-			"--initial-advertise-peer-urls", scheme + standby.Peers[index], "--initial-cluster", strings.Join(peers, ","),
-			"--initial-cluster-token", token,
+			"--initial-advertise-peer-urls", scheme + standby.Peers[index],
+			"--initial-cluster", strings.Join(peers, ","), "--initial-cluster-token", token,
 		}})
 	}
 	return report
@@ -98,8 +98,10 @@ func newSnapshotReport(path string, saved etcd.SavedSnapshot, standby plan.Clust
 func writeSnapshotText(writer io.Writer, report snapshotReport) {
 	printLine(writer, "saved seed %d at revision %d in %s", report.Seed, report.Revision, report.File)
 	printLine(writer, "1. Keep the bridges running, and stop every member of cluster %s.", report.Cluster)
-	printLine(writer, "   If it has run before and was stopped already, keep its data: it was not checked for writes that bypassed the gateways.")
-	printLine(writer, "2. Copy the file to each member's machine, and restore it there. Names and data directories are yours to choose.")
+	printLine(writer, "   If it has run before and was stopped already, keep its data: it was not checked for "+
+		"writes that bypassed the gateways.")
+	printLine(writer, "2. Copy the file to each member's machine, and restore it there. Names and data directories "+
+		"are yours to choose.")
 	for _, member := range report.Members {
 		words := make([]string, len(member.Command))
 		for index, word := range member.Command {
@@ -108,7 +110,8 @@ func writeSnapshotText(writer io.Writer, report snapshotReport) {
 		printLine(writer, "   # for %s", member.Endpoint)
 		printLine(writer, "   %s", strings.Join(words, " "))
 	}
-	printLine(writer, "3. Start each member with that --name and --data-dir, and without automatic compaction. No client may use it.")
+	printLine(writer,
+		"3. Start each member with that --name and --data-dir, and without automatic compaction. No client may use it.")
 	printLine(writer, "The seed continues by itself once all %d run; next: cutover status --watch", len(report.Members))
 }
 

@@ -98,7 +98,8 @@ func loadAuthorities(paths []string) (*x509.CertPool, error) {
 
 // resolveTLSFiles makes each path absolute, because the orchestrator gets the plan without its directory.
 func (s *Site) resolveTLSFiles(planDirectory string) (err error) {
-	for _, files := range []*TLSFiles{&s.Source.TLS, &s.Source.PeerTLS, &s.Target.TLS, &s.Target.PeerTLS, &s.GatewayTLS} {
+	for _, files := range []*TLSFiles{&s.Source.TLS, &s.Source.PeerTLS, &s.Target.TLS, &s.Target.PeerTLS,
+		&s.GatewayTLS} {
 		for _, path := range []*string{&files.CA, &files.Cert, &files.Key} {
 			if *path != "" && !filepath.IsAbs(*path) && err == nil {
 				*path, err = filepath.Abs(filepath.Join(planDirectory, *path))

@@ -35,7 +35,8 @@ func TestEtcdPlanResolvesTLSFilesAndHasNoGroups(t *testing.T) {
 	site := loaded.Sites[0]
 	expected := TLSFiles{CA: filepath.Join(directory, "pki/ca.crt"), Cert: "/pki/client.crt", Key: "/pki/client.key"}
 	if !site.IsEtcd() || site.Source.TLS != expected || len(site.ListGroups()) != 0 {
-		t.Errorf("got %+v with groups %q, expected an etcd site with %+v and no group", site, site.ListGroups(), expected)
+		t.Errorf("got %+v with groups %q, expected an etcd site with %+v and no group", site, site.ListGroups(),
+			expected)
 	}
 }
 

@@ -57,7 +57,8 @@ func TestInspectionRefusesWhatCannotBeCarried(t *testing.T) {
 	alarm := &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: 1, Alarm: pb.AlarmType_NOSPACE}
 	_, err = pb.NewMaintenanceClient(source.direct.ActiveConnection()).Alarm(t.Context(), alarm)
 	testsupport.RequireNoError(t, err)
-	target.start("--quota-backend-bytes", "2000000", "--max-request-bytes", "1000000", "--auto-compaction-retention", "1h")
+	target.start("--quota-backend-bytes", "2000000", "--max-request-bytes", "1000000", "--auto-compaction-retention",
+		"1h")
 	testsupport.WaitUntil(t, waitTimeout, "the adapter reaches the target",
 		func() bool { return adapter.GetView(protocol.Target).Nodes[0].IsFresh() })
 	requireFailures(t, adapter, "alarms", "automatic compaction", "quota", "request limit", "reserved keys",
@@ -98,7 +99,8 @@ func TestScanFindsADifferentKey(t *testing.T) {
 	for chunk := range 10 {
 		request := newTxn()
 		for index := range 100 {
-			request.Success = append(request.Success, newPut(string(rune('a'+chunk))+strings.Repeat("k", index), "value", 0))
+			request.Success = append(request.Success,
+				newPut(string(rune('a'+chunk))+strings.Repeat("k", index), "value", 0))
 		}
 		_, err := s.gateway.Txn(t.Context(), request)
 		testsupport.RequireNoError(t, err)

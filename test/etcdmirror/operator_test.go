@@ -26,7 +26,8 @@ var (
 func (s *simulation) runStep(step core.Step, timeout time.Duration) bool {
 	s.submissionCount++
 	id := core.OperationID(fmt.Sprint(s.submissionCount))
-	s.appendEntry(core.Entry{Submission: &core.Submission{ID: id, Plan: simulatedPlan, Sites: []string{siteName}, Step: step}})
+	s.appendEntry(core.Entry{Submission: &core.Submission{ID: id, Plan: simulatedPlan, Sites: []string{siteName},
+		Step: step}})
 	for deadline := s.now + timeout; s.now < deadline && s.ctx.Err() == nil; s.sleep(tickInterval) {
 		if progress, _ := s.log.Sites[siteName].FindProgress(id); progress.Outcome != core.OutcomeRunning {
 			s.logf("%v: %s %s: %s", s.now, step, progress.Outcome, progress.Message)
@@ -37,7 +38,8 @@ func (s *simulation) runStep(step core.Step, timeout time.Duration) bool {
 }
 
 func (s *simulation) getSiteStatus() core.SiteStatus {
-	view := core.OrchestratorView{HasLeader: true, Orchestration: s.log.Sites[siteName].DescribeOrchestration(core.Progress{})}
+	view := core.OrchestratorView{HasLeader: true,
+		Orchestration: s.log.Sites[siteName].DescribeOrchestration(core.Progress{})}
 	return core.DescribeSite(simulatedPlan.Sites[0], simulatedPlan.Settings, s.leader.getObservation(), view)
 }
 
@@ -51,14 +53,15 @@ func (s *simulation) followInstruction() {
 	}
 	operator, start := &process{simulation: s}, s.now
 	var snapshot *model
-	saved, err := (&etcd.Director{Site: operator.getSite()}).PublishSnapshot(s.ctx, func(primary protocol.Side) (int64, error) {
-		if operator.contactTimes[primary.GetOther()] > start {
-			s.checkErasure(primary.GetOther(), start)
-		}
-		s.sleep(s.drawDuration(100 * time.Millisecond))
-		snapshot = s.clusters[primary].takeSnapshot()
-		return snapshot.getRevision(), nil
-	})
+	saved, err := (&etcd.Director{Site: operator.getSite()}).PublishSnapshot(s.ctx,
+		func(primary protocol.Side) (int64, error) {
+			if operator.contactTimes[primary.GetOther()] > start {
+				s.checkErasure(primary.GetOther(), start)
+			}
+			s.sleep(s.drawDuration(100 * time.Millisecond))
+			snapshot = s.clusters[primary].takeSnapshot()
+			return snapshot.getRevision(), nil
+		})
 	if refusal, isStray := errors.AsType[*etcd.StrayError](err); isStray && !isRandom {
 		s.discardStrays(refusal.Standby, refusal.StrayWrites)
 	}
@@ -115,7 +118,8 @@ func (s *simulation) checkErasure(standby protocol.Side, start time.Duration) {
 func (s *simulation) discardStrays(standby protocol.Side, strays replication.StrayWrites) {
 	cluster := &s.clusters[standby]
 	cluster.discardedRevision = max(cluster.discardedRevision, int64(strays.Last))
-	s.runStep(core.Step{Action: core.ActionRecover, Discard: core.RevisionRange{First: strays.First, Last: strays.Last}},
+	s.runStep(core.Step{Action: core.ActionRecover,
+		Discard: core.RevisionRange{First: strays.First, Last: strays.Last}},
 		2*time.Second)
 }
 

@@ -117,7 +117,8 @@ func (c *realCluster) killLeader() {
 func (c *realCluster) restoreSnapshots(paths ...string) {
 	for index, host := range c.hosts {
 		arguments := append([]string{"snapshot", "restore", paths[index%len(paths)]}, c.listMemberFlags(host)...)
-		if output, err := exec.CommandContext(c.tb.Context(), *etcdutlBinary, arguments...).CombinedOutput(); err != nil {
+		if output, err := exec.CommandContext(c.tb.Context(), *etcdutlBinary,
+			arguments...).CombinedOutput(); err != nil {
 			c.tb.Fatalf("etcdutl %q: %v\n%s", arguments, err, output)
 		}
 	}
@@ -148,7 +149,8 @@ func (s *realSite) runTransition(kind replication.TransitionKind, primary protoc
 		executor = primary
 	}
 	s.configuration = replication.Configuration{Epoch: from + 1, Primary: clusterNames[primary], Mode: mode}
-	s.runCommand(executor, replication.Command{Transition: &replication.Transition{Kind: kind, From: from, To: s.configuration}})
+	s.runCommand(executor,
+		replication.Command{Transition: &replication.Transition{Kind: kind, From: from, To: s.configuration}})
 	testsupport.WaitUntil(s.tb, waitTimeout, "the primary applies the "+kind.String(),
 		func() bool { return s.readState(primary).IsPrimary() })
 	s.runCommand(primary, replication.Command{Prepare: &replication.PrepareCommand{Epoch: s.configuration.Epoch}})

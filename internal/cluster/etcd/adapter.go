@@ -164,8 +164,8 @@ func (a *Adapter) waitForStart(ctx context.Context) error {
 	}
 }
 
-// Execute runs command on side, and returns the status after it. A command that outlasts ctx continues until Run ends or
-// another command replaces it, and a repeated call waits for it again.
+// Execute runs command on side, and returns the status after it. A command that outlasts ctx continues until Run ends
+// or another command replaces it, and a repeated call waits for it again.
 func (a *Adapter) Execute(ctx context.Context, side protocol.Side, command *replication.Command,
 ) (*replication.Status, error) {
 	if err := a.waitForStart(ctx); err != nil {

@@ -102,7 +102,7 @@ func (i *inspection) inspectCluster(ctx context.Context, side protocol.Side) {
 	} {
 		findingCount := len(i.findings)
 		err := check.run(ctx, side)
-		for attemptCount := 1; err != nil && attemptCount < checkAttemptCount && wakeup.Sleep(ctx, stallTimeout); attemptCount++ {
+		for count := 1; err != nil && count < checkAttemptCount && wakeup.Sleep(ctx, stallTimeout); count++ {
 			i.findings = i.findings[:findingCount]
 			err = check.run(ctx, side)
 		}
@@ -134,7 +134,8 @@ func getMinorVersion(version string) string {
 func (i *inspection) checkMembership(ctx context.Context, side protocol.Side) error {
 	planned, first := i.planned[side], i.members[side][0]
 	var list pb.MemberListResponse
-	if err := i.Clients[side].invoke(ctx, pb.Cluster_MemberList_FullMethodName, &pb.MemberListRequest{}, &list); err != nil {
+	err := i.Clients[side].invoke(ctx, pb.Cluster_MemberList_FullMethodName, &pb.MemberListRequest{}, &list)
+	if err != nil {
 		return err
 	}
 	if len(list.Members) != len(planned.Endpoints) || slices.ContainsFunc(list.Members, (*pb.Member).GetIsLearner) {
@@ -148,7 +149,8 @@ func (i *inspection) checkMembership(ctx context.Context, side protocol.Side) er
 			i.fail("version", "run a supported release", "%s runs etcd %q, expected one of %s", inspected.address,
 				inspected.status.Version, strings.Join(supportedVersions, ", "))
 		case version != getMinorVersion(first.status.Version):
-			i.fail("members", "finish that upgrade", "the members of cluster %s differ: %s runs etcd %q, and %s runs %q",
+			i.fail("members", "finish that upgrade",
+				"the members of cluster %s differ: %s runs etcd %q, and %s runs %q",
 				planned.Name, first.address, first.status.Version, inspected.address, inspected.status.Version)
 		}
 	}
@@ -184,8 +186,8 @@ func (i *inspection) compareHashes(ctx context.Context, side protocol.Side) erro
 			return nil
 		}
 	}
-	i.pass("members", "%d members of cluster %s run etcd %s, and have the same hash at revision %d", len(i.members[side]),
-		i.planned[side].Name, getMinorVersion(i.members[side][0].status.Version), revision)
+	i.pass("members", "%d members of cluster %s run etcd %s, and have the same hash at revision %d",
+		len(i.members[side]), i.planned[side].Name, getMinorVersion(i.members[side][0].status.Version), revision)
 	return nil
 }
 
@@ -210,7 +212,8 @@ func (i *inspection) checkReservedKeys(ctx context.Context, side protocol.Side) 
 	}
 	key := protocol.FindForeignKey(response)
 	if key != nil {
-		i.fail("reserved keys", "rename or delete it", "cluster %s holds the key %.100q, and every key from %q on is reserved",
+		i.fail("reserved keys", "rename or delete it",
+			"cluster %s holds the key %.100q, and every key from %q on is reserved",
 			i.planned[side].Name, key, protocol.ReservedStart)
 		return nil
 	}

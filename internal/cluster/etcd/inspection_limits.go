@@ -134,7 +134,8 @@ func (i *inspection) checkQuotas() {
 				"the source's database of %d bytes exceeds %d%% of the --quota-backend-bytes of %s, which is %d", size,
 				maxQuotaPercent, address, quota)
 		default:
-			i.pass("quota", "the source's database of %d bytes fits the --quota-backend-bytes of cluster %s, which is %d",
+			i.pass("quota",
+				"the source's database of %d bytes fits the --quota-backend-bytes of cluster %s, which is %d",
 				size, i.planned[side].Name, quota)
 		}
 	}
@@ -147,7 +148,8 @@ func (i *inspection) compareLimit(name, flag string, minimum int64, getLimit fun
 		switch {
 		case limit == 0:
 		case limit < minimum:
-			i.fail(name, "restart it with a higher value", "%s has %s %d, expected at least %d", address, flag, limit, minimum)
+			i.fail(name, "restart it with a higher value", "%s has %s %d, expected at least %d", address, flag, limit,
+				minimum)
 		default:
 			i.pass(name, "cluster %s has %s %d or more", i.planned[side].Name, flag, limit)
 		}
@@ -182,6 +184,7 @@ func (i *inspection) checkCompaction(ctx context.Context, side protocol.Side) {
 		return
 	}
 	if len(i.members[side]) > 0 {
-		i.pass(name, "no member of cluster %s has --auto-compaction-retention on its command line", i.planned[side].Name)
+		i.pass(name, "no member of cluster %s has --auto-compaction-retention on its command line",
+			i.planned[side].Name)
 	}
 }

@@ -35,7 +35,8 @@ func (c *Connections) NewProposalTransport(side protocol.Side) (*ProposalTranspo
 	if err != nil {
 		return nil, fmt.Errorf("peer_tls of cluster %s: %w", planned.Name, err)
 	}
-	return &ProposalTransport{members: c.Clients[side], peers: planned.Peers, client: newHTTPClient(config, c.dial)}, nil
+	client := newHTTPClient(config, c.dial)
+	return &ProposalTransport{members: c.Clients[side], peers: planned.Peers, client: client}, nil
 }
 
 // Send returns once the member's Raft node has taken the proposal. A follower forwards it to its leader.

@@ -46,8 +46,8 @@ func (a *Adapter) Scan(ctx context.Context, side protocol.Side, memberIndex int,
 			if !protocol.IsMirrored(pair.Key) {
 				continue
 			}
-			fields := fmt.Appendf(nil, "%d %d %d %d %d ", pair.CreateRevision, pair.ModRevision, pair.Version, pair.Lease,
-				xxh3.Hash(pair.Value))
+			fields := fmt.Appendf(nil, "%d %d %d %d %d ", pair.CreateRevision, pair.ModRevision, pair.Version,
+				pair.Lease, xxh3.Hash(pair.Value))
 			hash := xxh3.Hash(append(fields, pair.Key...))
 			bucket := uint32(xxh3.Hash(pair.Key) % replication.ScanBucketCount)
 			result.BucketHashes[bucket] += hash

@@ -121,7 +121,8 @@ func (v *siteView) describeCluster(side protocol.Side, now time.Duration) replic
 	status.Control = v.describeControl(side)
 	scan := v.getStrayScan(side)
 	status.Adapter.Strays = scan.strays
-	status.Adapter.Strays.IsIncomplete, status.Adapter.Strays.Shared = scan.through < state.Revision, kv.Revision(scan.shared)
+	status.Adapter.Strays.IsIncomplete = scan.through < state.Revision
+	status.Adapter.Strays.Shared = kv.Revision(scan.shared)
 	if state.IsPrimary() {
 		status.Adapter.Preparation = state.Epoch.GetPreparation()
 		status.Adapter.SnapshotRevision = kv.Revision(state.Epoch.Base)

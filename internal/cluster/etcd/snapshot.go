@@ -35,8 +35,8 @@ func (e *StrayError) Error() string {
 }
 
 // PublishSnapshot makes the snapshot that save takes the only one of a link. save must first make a linearizable read
-// on the member that it copies, and returns the snapshot's revision. If the open link has a snapshot already, a new link
-// replaces it, unless the standby still follows or holds a stray write.
+// on the member that it copies, and returns the snapshot's revision. If the open link has a snapshot already, a new
+// link replaces it, unless the standby still follows or holds a stray write.
 func (d *Director) PublishSnapshot(ctx context.Context, save func(primary protocol.Side) (int64, error),
 ) (SavedSnapshot, error) {
 	primary, err := d.findSeedablePrimary(ctx)

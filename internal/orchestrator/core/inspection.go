@@ -31,9 +31,11 @@ func (t *tick) inspectClusters(pending *inspection) (checks []Check, failed *ref
 	case pending.result == nil && t.now.Sub(pending.sent) <= ScanTimeout:
 		return nil, nil, false
 	case pending.result == nil:
-		return nil, refusePermanently("cutover preflight", "the clusters' inspection did not finish in %s", ScanTimeout), true
+		return nil,
+			refusePermanently("cutover preflight", "the clusters' inspection did not finish in %s", ScanTimeout), true
 	case pending.result.Err != nil:
-		return nil, refusePermanently("cutover preflight", "the clusters could not be inspected: %v", pending.result.Err), true
+		return nil,
+			refusePermanently("cutover preflight", "the clusters could not be inspected: %v", pending.result.Err), true
 	}
 	checks, failed = convertFindings(pending.result.Findings)
 	return checks, failed, true
@@ -46,8 +48,10 @@ func convertFindings(findings []replication.Finding) (checks []Check, firstFailu
 			check.Severity = SeverityWarning
 		}
 		if finding.Remedy != "" {
-			check.Severity, check.Message = SeverityFailed, refusePermanently(finding.Remedy, "%s", finding.Message).String()
-			firstFailure = cmp.Or(firstFailure, refusePermanently(finding.Remedy, "%s: %s", finding.Name, finding.Message))
+			check.Severity, check.Message = SeverityFailed,
+				refusePermanently(finding.Remedy, "%s", finding.Message).String()
+			firstFailure = cmp.Or(firstFailure,
+				refusePermanently(finding.Remedy, "%s: %s", finding.Name, finding.Message))
 		}
 		checks = append(checks, check)
 	}

@@ -12,7 +12,8 @@ const preparationTimeout = 2 * time.Minute
 
 // checkGatewayReach passes if the gateways, where all clients use them, could serve in sync mode.
 func (f *siteFacts) checkGatewayReach() *refusal {
-	if problem := cmp.Or(f.primary.latest.Adapter.GatewayProblem, f.standby.latest.Adapter.GatewayProblem); problem != "" {
+	problem := cmp.Or(f.primary.latest.Adapter.GatewayProblem, f.standby.latest.Adapter.GatewayProblem)
+	if problem != "" {
 		return refuseTemporarily("check the gateways' logs, then "+commandStatus, "%s", problem)
 	}
 	return nil
@@ -21,7 +22,8 @@ func (f *siteFacts) checkGatewayReach() *refusal {
 // checkPreparation fails if writes wait for a standby that no recovery would give up, because sync mode is not decided.
 func (f *siteFacts) checkPreparation() *refusal {
 	if lag := f.getLag(); f.primary.latest.Adapter.Preparation != replication.PreparationNone && lag > StallTimeout {
-		return refuseTemporarily(commandStatus, "cluster %s has confirmed nothing for %s", f.standby.Name, roundDuration(lag))
+		return refuseTemporarily(commandStatus, "cluster %s has confirmed nothing for %s", f.standby.Name,
+			roundDuration(lag))
 	}
 	return f.checkGatewayReach()
 }
@@ -33,7 +35,8 @@ func (t *tick) prepareHandover() bool {
 		return true
 	}
 	t.sendPreparation(replication.PreparationHandover)
-	t.reportActivity("preparing the handover: renewing the leases of both clusters%s", t.preparationSender.describeError())
+	t.reportActivity("preparing the handover: renewing the leases of both clusters%s",
+		t.preparationSender.describeError())
 	if t.measureDuration(t.getTaskTimer(timerPreparation)) >= preparationTimeout {
 		t.blockTask(refusePermanently(commandStatus, "cluster %s has not prepared the handover in %s%s", t.primary.Name,
 			preparationTimeout, t.preparationSender.describeError()))
@@ -47,9 +50,11 @@ func (t *tick) sendPreparation(level replication.Preparation) {
 	t.executeCommand(&t.preparationSender, subject, repeatInterval, t.primary, replication.Command{Prepare: &command})
 }
 
-// undoPreparation returns the primary to its decided mode, unless this tick needs the preparation. It is the last stage.
+// undoPreparation returns the primary to its decided mode, unless this tick needs the preparation. It is the last
+// stage.
 func (t *tick) undoPreparation() {
-	if !t.isSettled() && !t.needsPreparation && !t.needsAdoption() && !t.isTransitionPending() && t.checkPrimary() == nil {
+	if !t.isSettled() && !t.needsPreparation && !t.needsAdoption() && !t.isTransitionPending() &&
+		t.checkPrimary() == nil {
 		t.sendPreparation(replication.PreparationNone)
 	}
 }

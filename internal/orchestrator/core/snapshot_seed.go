@@ -29,17 +29,18 @@ func (f *siteFacts) findInstruction() *Instruction {
 		f.checkPrimary() != nil || f.checkStandbyIsErasable() != nil && f.checkStandbyIsErasable().permanent {
 		return nil
 	}
-	instruction := &Instruction{Cluster: f.standby.Name, Seed: link.SeedID, Revision: f.primary.latest.Adapter.SnapshotRevision}
+	instruction := &Instruction{Cluster: f.standby.Name, Seed: link.SeedID,
+		Revision: f.primary.latest.Adapter.SnapshotRevision}
 	if instruction.Revision == 0 {
 		instruction.Kind = InstructionSaveSnapshot
-		instruction.Message = fmt.Sprintf("run %s, which saves the snapshot of seed %d and says how to restore cluster %s",
-			commandSnapshot, link.SeedID, f.standby.Name)
+		instruction.Message = fmt.Sprintf("run %s, which saves the snapshot of seed %d and says how to restore "+
+			"cluster %s", commandSnapshot, link.SeedID, f.standby.Name)
 		return instruction
 	}
 	instruction.Kind = InstructionRestoreSnapshot
-	instruction.Message = fmt.Sprintf("with the bridges running, restore the snapshot of seed %d (revision %d) into an empty "+
-		"data directory for every node of cluster %s, and start them; %d of %d run from it", link.SeedID,
-		instruction.Revision, f.standby.Name, f.countRestoredNodes(), len(f.standby.Endpoints))
+	instruction.Message = fmt.Sprintf("with the bridges running, restore the snapshot of seed %d (revision %d) "+
+		"into an empty data directory for every node of cluster %s, and start them; %d of %d run from it",
+		link.SeedID, instruction.Revision, f.standby.Name, f.countRestoredNodes(), len(f.standby.Endpoints))
 	return instruction
 }
 
@@ -52,7 +53,8 @@ func (f *siteFacts) countRestoredNodes() int {
 // checkStandbyIsErasable passes if the standby holds nothing of its own, or does not answer.
 func (f *siteFacts) checkStandbyIsErasable() *refusal {
 	if f.standby == f.source && f.isForeign(f.source, f.source.latest) {
-		return refusePermanently("check that the plan names the right source; only if its data is disposable, stop its nodes",
+		return refusePermanently("check that the plan names the right source; only if its data is disposable, stop "+
+			"its nodes",
 			"cluster %s holds a keyspace of its own (%d keys)", f.source.Name, f.source.latest.KeyCount)
 	}
 	return cmp.Or(f.checkOwnership(), f.checkQuarantine())
@@ -61,7 +63,8 @@ func (f *siteFacts) checkStandbyIsErasable() *refusal {
 // checkSnapshotSeed is checkSeed for a standby that need not run yet.
 func (f *siteFacts) checkSnapshotSeed() *refusal {
 	if f.primary.isDatabaseNearlyFull() {
-		return refuseTemporarily("compact, or raise the quota, then "+commandSeed, "%s, and a seed holds every compaction",
+		return refuseTemporarily("compact, or raise the quota, then "+commandSeed,
+			"%s, and a seed holds every compaction",
 			f.primary.describeDatabaseSize())
 	}
 	return cmp.Or(f.checkIdentity(), f.checkPrimary(), f.checkStandbyIsErasable())
@@ -73,7 +76,8 @@ func (f *siteFacts) checkLinkIsIntact() *refusal {
 		return nil
 	}
 	next := cmp.Or(f.checkStandbyIsErasable(), &refusal{next: commandSeed}).next
-	return refusePermanently(next, "cluster %s no longer follows, and must be restored from a new snapshot", f.standby.Name)
+	return refusePermanently(next, "cluster %s no longer follows, and must be restored from a new snapshot",
+		f.standby.Name)
 }
 
 func (t *tick) runSnapshotSeed() {
@@ -86,8 +90,8 @@ func (t *tick) runSnapshotSeed() {
 	case reason != "":
 		if operation.TaskStarted && link.State == replication.LinkBroken && link.SeedID == t.record.Seed &&
 			t.record.SeedEpoch == t.configuration.Epoch {
-			t.next.LastRecovery = fmt.Sprintf("seed %d was given up, because cluster %s could not follow it", link.SeedID,
-				t.standby.Name)
+			t.next.LastRecovery = fmt.Sprintf("seed %d was given up, because cluster %s could not follow it",
+				link.SeedID, t.standby.Name)
 		}
 		t.openSeed(reason)
 	case t.checkMirror() == nil:
@@ -111,8 +115,9 @@ func (t *tick) runSnapshotSeed() {
 func (t *tick) waitForCatchUp() {
 	failed, position := t.checkMirror(), t.standby.latest.Position.Revision
 	if t.measureDuration(timerKey{kind: timerSeedProgress, value: uint64(position)}) >= seedStallTimeout {
-		t.endOperation(OutcomeInterrupted, fmt.Sprintf("cluster %s has stayed at revision %d for %s: %s; check the bridges' logs; next: %s",
-			t.standby.Name, position, seedStallTimeout, failed.reason, commandSeed))
+		t.endOperation(OutcomeInterrupted,
+			fmt.Sprintf("cluster %s has stayed at revision %d for %s: %s; check the bridges' logs; next: %s",
+				t.standby.Name, position, seedStallTimeout, failed.reason, commandSeed))
 		return
 	}
 	t.reportActivity("seeding: cluster %s is %d revisions behind: %s", t.standby.Name, t.countUnacknowledgedRevisions(),
@@ -132,13 +137,15 @@ func (t *tick) maintainSnapshotLink() {
 	switch {
 	case t.configuration.Mode == replication.ModeSync:
 		if isBroken {
-			t.detachSource(fmt.Sprintf("cluster %s has a revision that cluster %s did not assign", t.source.Name, t.target.Name))
+			t.detachSource(fmt.Sprintf("cluster %s has a revision that cluster %s did not assign", t.source.Name,
+				t.target.Name))
 		}
 	case t.isSeedPending() || !t.primary.latest.Adapter.HoldsCompactions:
 	case isBroken || isFilling:
 		t.executeCommand(&t.linkSender, 0, repeatInterval, t.primary, replication.Command{CloseLink: link.SeedID})
 	case link.State == replication.LinkSeeding && t.countRestoredNodes() == len(t.standby.Endpoints):
-		command := replication.Command{CompleteSeed: &replication.SeedCommand{Configuration: t.configuration, Link: link}}
+		command := replication.Command{CompleteSeed: &replication.SeedCommand{Configuration: t.configuration,
+			Link: link}}
 		t.executeCommand(&t.linkSender, 0, repeatInterval, t.primary, command)
 	}
 }
@@ -149,13 +156,14 @@ func (f *siteFacts) checkStrayWrites() *refusal {
 	switch revisions := (RevisionRange{strays.First, strays.Last}); {
 	case f.isForeign(f.standby, f.standby.latest):
 	case strays.First != 0:
-		return refusePermanently(fmt.Sprintf("move any client of cluster %s to the gateways, copy what is needed from it, and run "+
-			"cutover recover --discard %s", f.standby.Name, revisions),
-			"cluster %s is quarantined: revisions %s hold writes that the primary %s may lack, which bypassed the gateways "+
-				"or were never acknowledged (keys: %s)", f.standby.Name, revisions, f.primary.Name,
+		return refusePermanently(fmt.Sprintf("move any client of cluster %s to the gateways, copy what is needed "+
+			"from it, and run cutover recover --discard %s", f.standby.Name, revisions),
+			"cluster %s is quarantined: revisions %s hold writes that the primary %s may lack, which bypassed the "+
+				"gateways or were never acknowledged (keys: %s)", f.standby.Name, revisions, f.primary.Name,
 			cmp.Or(formatList(strays.Keys), "compacted"))
 	case strays.IsIncomplete:
-		return refuseTemporarily(commandStatus, "the last revisions of cluster %s have not been read yet", f.standby.Name)
+		return refuseTemporarily(commandStatus, "the last revisions of cluster %s have not been read yet",
+			f.standby.Name)
 	}
 	return nil
 }
@@ -176,7 +184,8 @@ func (t *tick) runStrayDiscard(revisions RevisionRange) {
 	case revisions.First <= strays.Shared || revisions.Last > t.standby.latest.Position.Revision:
 		t.blockTask(cmp.Or(t.checkQuarantine(), refusePermanently("cutover status",
 			"cluster %s does not hold revisions %s alone", t.standby.Name, revisions)))
-	case strays.First == 0 && strays.IsIncomplete, strays.First != 0 && (revisions.First > strays.First || revisions.Last < strays.Last):
+	case strays.First == 0 && strays.IsIncomplete,
+		strays.First != 0 && (revisions.First > strays.First || revisions.Last < strays.Last):
 		t.blockTask(t.checkStandbyIsErasable())
 	default:
 		t.startTask()

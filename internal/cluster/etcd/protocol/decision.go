@@ -157,7 +157,8 @@ func (s State) PlanTransition(transition replication.Transition) (*Step, error) 
 		}
 		step := newDecidedStep(s, WorkAwaitDrain, ModeSync, to)
 		next := &step.Next
-		next.Primary, next.Tenure, next.Link, next.Base, next.Fork = s.Side.GetOther(), next.Number, next.Number, 0, Fork{}
+		next.Primary, next.Tenure = s.Side.GetOther(), next.Number
+		next.Link, next.Base, next.Fork = next.Number, 0, Fork{}
 		return step.startCursor(), nil
 	case kind == replication.Reattach && !epoch.IsStandbyReady:
 		return s.planPreparation(replication.PreparationSync)

@@ -58,7 +58,8 @@ func (s State) PlanFollow(seed replication.SeedID) (*Step, error) {
 	return newStep(s, WorkNone, ModeAsync), s.requireAsyncPrimary("the end of a seed")
 }
 
-// PlanLinkEnd returns the step that gives up the standby of seed, or nil if it is done. Compactions then no longer wait.
+// PlanLinkEnd returns the step that gives up the standby of seed, or nil if it is done. Compactions then no longer
+// wait.
 func (s State) PlanLinkEnd(seed replication.SeedID) (*Step, error) {
 	if s.Epoch.Seed != seed || !s.Epoch.HasLink() {
 		return nil, nil

@@ -59,7 +59,8 @@ func (s State) PlanDiscard(standby State, revision int64) (*Step, error) {
 // ListStrayEvents returns the clients' events of a revision that only a standby holds. It omits the end of a lease and
 // a misplaced replay, because the primary lacks no write of theirs.
 func (r Revision) ListStrayEvents() []*mvccpb.Event {
-	isReplay := slices.ContainsFunc(r.Events, func(event *mvccpb.Event) bool { return string(event.Kv.Key) == cursorKey })
+	isReplay := slices.ContainsFunc(r.Events,
+		func(event *mvccpb.Event) bool { return string(event.Kv.Key) == cursorKey })
 	isLeaseEnd := slices.ContainsFunc(r.Events, func(event *mvccpb.Event) bool { return isAnchor(event.Kv.Key) }) &&
 		!slices.ContainsFunc(r.Events, func(event *mvccpb.Event) bool { return event.Type == mvccpb.PUT })
 	if isReplay || isLeaseEnd {
