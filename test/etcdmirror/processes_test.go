@@ -179,6 +179,8 @@ func startRealSite(tb testing.TB, memberCount int) *realSite {
 	s.clusters[protocol.Source].start()
 	s.director, s.gateway = &etcd.Director{Site: s.connect().Site}, &etcd.Gateway{Site: s.connect().Site}
 	s.runTransition(replication.Attach, protocol.Source, replication.ModeAsync)
+	// A seed anchors the leases.
+	s.runCommand(protocol.Source, replication.Command{CloseLink: s.openSeed().Link.SeedID})
 	s.startTasks(len(sides), func(ctx context.Context, index int) { s.gateway.PollEpoch(ctx, sides[index]) })
 	return s
 }
@@ -257,7 +259,8 @@ func (s *realSite) runStep(name string, step func(context.Context) error) {
 }
 
 func (s *realSite) openSeed() *replication.SeedCommand {
-	seed := &replication.SeedCommand{Configuration: s.configuration, Link: replication.Link{SeedID: 1, Keyspace: 1}}
+	link := replication.Link{SeedID: s.readState(protocol.Source).Epoch.Seed + 1, Keyspace: 1}
+	seed := &replication.SeedCommand{Configuration: s.configuration, Link: link}
 	s.runCommand(protocol.Source, replication.Command{OpenLink: seed})
 	return seed
 }

@@ -21,6 +21,8 @@ import (
 const (
 	// callTimeout exceeds an election with etcd's default settings.
 	callTimeout = 3 * time.Second
+	// snapshotSilenceTimeout bounds the wait for each part of a snapshot.
+	snapshotSilenceTimeout = time.Minute
 	// windowBytes is static, because a dynamic window costs a ping and its answer for each message.
 	windowBytes = 4 << 20
 )
@@ -147,11 +149,15 @@ func (c *Client) InspectLease(ctx context.Context, leaseID int64, withKeys bool)
 
 // WriteSnapshot copies to output a snapshot that holds every write from before the call.
 func (c *Client) WriteSnapshot(ctx context.Context, output io.Writer) error {
-	ctx, selected, endCall, err := c.beginCall(ctx)
+	_, selected, endCall, err := c.beginCall(ctx)
 	if err != nil {
 		return err
 	}
-	defer endCall()
+	endCall() // A long copy must outlast an election or a stall, which cancel the member's other calls.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.AfterFunc(snapshotSilenceTimeout, cancel)
+	defer timer.Stop()
 	if _, err := selected.readHeader(ctx); err != nil {
 		return err
 	}
@@ -160,6 +166,7 @@ func (c *Client) WriteSnapshot(ctx context.Context, output io.Writer) error {
 		var response *pb.SnapshotResponse
 		if response, err = stream.Recv(); err == nil {
 			_, err = output.Write(response.Blob)
+			timer.Reset(snapshotSilenceTimeout)
 		} else if errors.Is(err, io.EOF) {
 			return nil
 		}

@@ -111,9 +111,7 @@ func (c *Connections) SaveSnapshot(ctx context.Context, path string) (SavedSnaps
 		if err := c.Clients[primary].WriteSnapshot(ctx, file); err != nil {
 			return 0, fmt.Errorf("copy a snapshot of the %s: %w", primary, err)
 		}
-		if err := file.Sync(); err != nil {
-			return 0, err
-		}
+		// The file is not synced: a restore checks its hash, and another snapshot can replace it.
 		return readSnapshotRevision(file)
 	})
 	if err != nil {

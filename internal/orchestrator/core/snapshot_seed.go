@@ -12,6 +12,8 @@ import (
 
 const (
 	commandSnapshot = "cutover snapshot FILE"
+	// brokenLinkDelay covers several polls, because the statuses of the two clusters are not taken at one instant.
+	brokenLinkDelay = 300 * time.Millisecond
 	// maxHeldCompactionLag is the lag from which a nearly full primary gives up its standby.
 	maxHeldCompactionLag = 30 * time.Second
 )
@@ -131,7 +133,7 @@ func (t *tick) maintainSnapshotLink() {
 	}
 	link := *t.primary.getLink()
 	isBroken := t.hasLasted(timerKey{kind: timerBrokenLink, value: uint64(link.SeedID)},
-		link.State == replication.LinkBroken && t.standby.isHealthy(), confirmationPeriod)
+		link.State == replication.LinkBroken && t.standby.isHealthy(), brokenLinkDelay)
 	// The primary compacts nothing that the standby lacks, so it would soon refuse writes.
 	isFilling := t.primary.isDatabaseNearlyFull() && t.getLag() >= maxHeldCompactionLag
 	switch {
