@@ -25,6 +25,12 @@ One run each of 15 s without a migration, on five cores of a shared machine, wit
 | `heavy.yaml` at 0.5, with a tenth of the keys and 16-byte values: before | 4 | 1.37 | 2,296 MiB | 15 ms |
 | after | 2 | 1.03 | 1,354 MiB | 10 ms |
 
+Larger processes have a price. With 8 generators in place of 10, [the planned load](planned-load-through-gateways.md) had a p99 lateness of 9 to 11 ms against 4 to 8, and on two cores
+one generator for 4,800 clients ran 10 s late. So the first 12 processes keep the old size of 4,000 clients, and the first row's gain applies only beyond 48,000.
+
+All clients of a process also shared one `Credentials`, and with it one limit on concurrent handshakes. A gateway's failure on three cores then made requests wait 2.5 to 5.3 s, against 1.9 s
+with a limit for each client. A generator now loads 64 copies.
+
 ## The checker
 
 It checked 10.3 million records of `heavy.yaml` in 7.1 s, with 22 s of CPU time and 0.8 GB. Decoding three times is 36% of that, map lookups 17%, and the serial replay 2.5 s.

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log"
 	"os"
@@ -77,13 +78,13 @@ func newDevUpCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			site := migration.Sites[0]
-			fmt.Fprintf(command.OutOrStdout(), "started %d processes\nsource  %s\ntarget  %s\ngroups  %s\nplan    %s\nlogs    %s\n",
-				startedCount, strings.Join(site.Source.Endpoints, ","), strings.Join(site.Target.Endpoints, ","), strings.Join(site.Groups, ","),
-				filepath.Join(config.Directory, testbed.PlanFile), filepath.Join(config.Directory, testbed.LogDirectory))
-			if len(site.Gateways) > 0 {
-				fmt.Fprintf(command.OutOrStdout(), "gateway %s\n", strings.Join(site.ListDedicatedGateways(), ","))
+			output := command.OutOrStdout()
+			fmt.Fprintf(output, "started %d processes\n", startedCount)
+			for _, site := range migration.Sites {
+				writeSiteAddresses(output, site, len(migration.Sites) > 1)
 			}
+			fmt.Fprintf(output, "plan    %s\nlogs    %s\n",
+				filepath.Join(config.Directory, testbed.PlanFile), filepath.Join(config.Directory, testbed.LogDirectory))
 			scheme := "http"
 			if migration.Certs != "" {
 				scheme = "https"
@@ -102,6 +103,21 @@ func newDevUpCommand() *cobra.Command {
 	addEtcdProgramFlags(command, &programs)
 	command.MarkFlagsMutuallyExclusive("etcd", "groups")
 	return command
+}
+
+func writeSiteAddresses(output io.Writer, site plan.Site, includesName bool) {
+	writeList := func(label string, values ...string) {
+		if len(values) > 0 {
+			fmt.Fprintf(output, "%-7s %s\n", label, strings.Join(values, ","))
+		}
+	}
+	if includesName {
+		writeList("site", site.Name)
+	}
+	writeList("source", site.Source.Endpoints...)
+	writeList("target", site.Target.Endpoints...)
+	writeList("gateway", site.ListDedicatedGateways()...)
+	writeList("groups", site.Groups...)
 }
 
 // checkExistingPlan refuses to overwrite a plan that dev up did not write, and flags that its topology contradicts.

@@ -22,6 +22,8 @@ import (
 
 const (
 	generatorHeapBytes = 1 << 30
+	// Each copy of the credentials limits its own concurrent handshakes, and real clients do not share one.
+	credentialCopyCount = 64
 	// generatorConnectTimeout lets a generator be started before the harness listens.
 	generatorConnectTimeout = 5 * time.Minute
 )
@@ -39,17 +41,21 @@ func newGeneratorCommand() *cobra.Command {
 			if (directory == "") == (address == "") {
 				return errors.New("exactly one of --dir and --connect is required")
 			}
-			config, err := addCredentials(client.Config{}, getIdentityDirectory(command, "", security.Identity{}))
-			if err != nil {
-				return err
+			credentials := make([]*client.Credentials, credentialCopyCount)
+			for index := range credentials {
+				config, err := addCredentials(client.Config{}, getIdentityDirectory(command, "", security.Identity{}))
+				if err != nil {
+					return err
+				}
+				credentials[index] = config.Credentials
 			}
 			runtime.GOMAXPROCS(min(threadCount, runtime.GOMAXPROCS(0)))
 			gcpace.UseHugePages(generatorHeapBytes)
 			tasks := []func(context.Context) error{func(ctx context.Context) error {
 				if address != "" {
-					return serveRemoteGenerator(ctx, command, address, config.Credentials)
+					return serveRemoteGenerator(ctx, command, address, credentials)
 				}
-				return workload.Serve(ctx, command.InOrStdin(), command.OutOrStdout(), directory, config.Credentials)
+				return workload.Serve(ctx, command.InOrStdin(), command.OutOrStdout(), directory, credentials)
 			}}
 			if debugAddress != "" {
 				tasks = append(tasks, func(ctx context.Context) error { return serveDebug(ctx, command, debugAddress) })
@@ -66,7 +72,9 @@ func newGeneratorCommand() *cobra.Command {
 	return command
 }
 
-func serveRemoteGenerator(ctx context.Context, command *cobra.Command, address string, credentials *client.Credentials) error {
+func serveRemoteGenerator(ctx context.Context, command *cobra.Command, address string,
+	credentials []*client.Credentials,
+) error {
 	if _, _, err := net.SplitHostPort(address); err != nil {
 		return fmt.Errorf("--connect: %w", err)
 	}

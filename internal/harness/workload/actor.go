@@ -31,6 +31,8 @@ type actor struct {
 	// connected is closed once driver is set.
 	connected chan struct{}
 	driver    driver
+	// credentials is nil for plaintext.
+	credentials *client.Credentials
 	// faults belongs to the slot and outlives the actor.
 	faults *faultState
 	// requestTimeout is 0 for no deadline.
@@ -47,6 +49,9 @@ type actor struct {
 func (r *siteRecorder) newActor(ctx context.Context, historyGroup string, faults *faultState) *actor {
 	a := &actor{siteRecorder: r, id: r.writer.StartClient(r.siteIndex, historyGroup), connected: make(chan struct{}), faults: faults}
 	a.ctx, a.cancel = context.WithCancel(ctx)
+	if count := len(r.credentialCopies); count > 0 {
+		a.credentials = r.credentialCopies[int(a.id)%count]
+	}
 	return a
 }
 

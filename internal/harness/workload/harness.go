@@ -32,7 +32,8 @@ type Harness struct {
 // ConnectHarness connects as a member of the scenario's last group, so that the
 // migration moves it like any client. ctx bounds the client's lifetime.
 func ConnectHarness(ctx context.Context, load *scenario.Scenario, site plan.Site, siteIndex int, writer *history.Writer, credentials *client.Credentials) (*Harness, error) {
-	a := newSiteRecorder(load, site, siteIndex, writer, credentials).newActor(ctx, "", &faultState{})
+	a := newSiteRecorder(load, site, siteIndex, writer, []*client.Credentials{credentials}).
+		newActor(ctx, "", &faultState{})
 	ctx, cancel := context.WithTimeout(ctx, harnessConnectTimeout)
 	defer cancel()
 	connect := a.connect

@@ -64,8 +64,11 @@ type reply struct {
 }
 
 // Serve runs one shard on the commands of a Controller, with its history file in
-// historyDirectory. It returns when commands or ctx ends.
-func Serve(ctx context.Context, commands io.Reader, replies io.Writer, historyDirectory string, credentials *client.Credentials) error {
+// historyDirectory. The clients take turns with credentials, which is empty for plaintext.
+// It returns when commands or ctx ends.
+func Serve(ctx context.Context, commands io.Reader, replies io.Writer, historyDirectory string,
+	credentials []*client.Credentials,
+) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	// Commands are read ahead, so that the end of the input cancels the one that is running.
@@ -106,7 +109,7 @@ func Serve(ctx context.Context, commands io.Reader, replies io.Writer, historyDi
 
 type server struct {
 	historyDirectory string
-	credentials      *client.Credentials
+	credentials      []*client.Credentials
 	shard            *Shard
 }
 

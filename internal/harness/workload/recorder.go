@@ -25,13 +25,14 @@ const (
 
 // siteRecorder holds what all clients of one site in one process share.
 type siteRecorder struct {
-	writer      *history.Writer
-	load        *scenario.Scenario
-	site        plan.Site
-	siteIndex   int
-	clusters    []client.Cluster
-	credentials *client.Credentials
-	shapes      history.Keyspaces
+	writer    *history.Writer
+	load      *scenario.Scenario
+	site      plan.Site
+	siteIndex int
+	clusters  []client.Cluster
+	// credentialCopies is empty for plaintext.
+	credentialCopies []*client.Credentials
+	shapes           history.Keyspaces
 	// keyspaces is parallel to shapes.
 	keyspaces []*keyspace
 	counters  counters
@@ -40,9 +41,11 @@ type siteRecorder struct {
 	bypassingDials dialCounter
 }
 
-func newSiteRecorder(load *scenario.Scenario, site plan.Site, siteIndex int, writer *history.Writer, credentials *client.Credentials) *siteRecorder {
+func newSiteRecorder(load *scenario.Scenario, site plan.Site, siteIndex int, writer *history.Writer,
+	credentials []*client.Credentials,
+) *siteRecorder {
 	r := &siteRecorder{
-		writer: writer, load: load, site: site, siteIndex: siteIndex, credentials: credentials,
+		writer: writer, load: load, site: site, siteIndex: siteIndex, credentialCopies: credentials,
 		shapes: ListKeyspaces(load),
 	}
 	for _, cluster := range []plan.Cluster{SourceIndex: site.Source, TargetIndex: site.Target} {

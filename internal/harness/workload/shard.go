@@ -35,8 +35,8 @@ type ShardConfig struct {
 	HistoryShard int
 	Share        Share
 	Seed         uint64
-	// credentials are the generator's own, or nil for plaintext.
-	credentials *client.Credentials
+	// credentials are the generator's own, and empty for plaintext.
+	credentials []*client.Credentials
 }
 
 // group is one shard's share of a client group.

@@ -21,6 +21,9 @@ const (
 	// A stock client holds one for each endpoint.
 	directClientSockets, gatewayClientSockets, directEtcdClientSockets = 4, 2, 8
 
+	// Smaller processes are late less often, but each costs about 1 GB. So only the first few are kept that small.
+	clientsPerSmallShard, maxSmallShardCount = 4000, 12
+
 	clientsPerThread = 1250
 	watchesPerShard  = 200_000
 	ratePerThread    = 2000
@@ -95,7 +98,8 @@ func countClientSockets(group *scenario.Group, gatewayCount scenario.Count) scen
 
 // getRequiredShards returns the fractional number of shards that the pool needs outside an overload.
 func (p *pool) getRequiredShards() float64 {
-	return max(p.socketCount/socketsPerShard, p.watchCount/watchesPerShard, p.rate/ratePerShard)
+	smallShardCount := min(p.clientCount/clientsPerSmallShard, maxSmallShardCount)
+	return max(smallShardCount, p.socketCount/socketsPerShard, p.watchCount/watchesPerShard, p.rate/ratePerShard)
 }
 
 // countShards returns how many generator processes the pool needs. If coreCount
