@@ -83,3 +83,9 @@ The node now sends a pong whenever it has been reading frames.
 **A gateway that is cut off** could stop its heartbeats or close its connections. But it cannot tell its own isolation from the cluster's outage, and after an outage every client
 would need a TLS handshake just as the cluster recovers. So it keeps them, and says that it is cut off. In `gateway-faults.yaml` at scale 0.02 (one run, 1% stolen) the longest write was
 541 ms with a gateway cut off from the nodes, 368 ms with one killed, and 1,082 ms with one cut off from its clients.
+
+## Not solved: a machine with no spare core
+
+A gateway adds a hop, so it helps only if it brings its own cores. The planned load without a migration, at scale 0.2 in plaintext, saturated two cores for the servers and one for the generators.
+Two runs with two gateways had longest writes of 14.6 and 15.4 s, and one direct run 5.1 s. None broke an invariant. In the run that we sampled, the queues of the gateway and the node were empty,
+and the generators were 3 s late with thousands of unread sockets. We did not find why they fall further behind than with direct sessions: unsaturated, they use the same CPU.
