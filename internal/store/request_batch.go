@@ -49,7 +49,8 @@ func (n *Node) readTogether(ctx context.Context, requests []*kv.Request, respons
 	if group == "" && requests[0].GroupEpoch != 0 {
 		group = kv.DefaultGroup
 	}
-	permit, err := n.admission.Acquire(ctx, cmp.Or(group, kv.GatewayGroup), admission.Read, admission.GetBatchSize(len(requests), 0))
+	permit, err := n.admission.Acquire(ctx, cmp.Or(group, kv.GatewayGroup), admission.Read,
+		admission.GetBatchSize(len(requests), 0))
 	if err != nil {
 		return
 	}

@@ -11,7 +11,8 @@ import (
 )
 
 // errNoRoom has the code after which the library tries again.
-var errNoRoom = kv.NewError(kv.CodeUnavailable, "the connection's requests in progress exceed its share of the gateway's memory budget")
+var errNoRoom = kv.NewError(kv.CodeUnavailable,
+	"the connection's requests in progress exceed its share of the gateway's memory budget")
 
 // maxTicketCount is the credit that a node gives every session for each class, however many there are. The backlog bounds the
 // sum of those. The node's credit bounds a session's further calls, so one that does not read holds few of its group's slots.

@@ -151,9 +151,13 @@ func TestDrainIsPacedAndCarriesSessionsMeanwhile(t *testing.T) {
 	if _, err := wire.DialGateway(newContext(t), gateway.address, nil, func() {}); err == nil {
 		t.Error("a draining gateway accepted a client")
 	}
-	for index, connection := range connections {
-		requireEcho(t, sessions[index], []byte("value"))
+	for index, connection := range connections[1:] {
+		requireEcho(t, sessions[1+index], []byte("value"))
 		connection.Close()
 	}
 	tasks.Wait()
+	requireEnd(t, sessions[0], kv.CodeUnavailable, gateway.address)
+	if elapsed := time.Since(startedAt); elapsed < 5*time.Second {
+		t.Errorf("the client that stayed was closed after %v; expected 5 s", elapsed)
+	}
 }

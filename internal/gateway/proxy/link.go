@@ -83,7 +83,8 @@ func (l *link) sweepBacklog(now time.Time) time.Duration {
 	for _, ticket := range shed {
 		l.waitingCount--
 		l.proxy.counters.shedCount.Add(1)
-		refusal := kv.NewError(kv.CodeOverloaded, "the node is overloaded: a request waited %v in the gateway", admission.MaxQueueDelay)
+		refusal := kv.NewError(kv.CodeOverloaded,
+			"the node is overloaded: a request waited %v in the gateway", admission.MaxQueueDelay)
 		refusal.RetryAfter = admission.RetryDelay
 		ticket.Value.refuse(refusal)
 	}

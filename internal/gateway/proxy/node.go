@@ -68,7 +68,8 @@ func (n *node) maintainLink(ctx context.Context) {
 			err = n.serveLink(ctx, connection)
 		}
 		cause := kv.ConvertError(err)
-		n.current.Store(&dialResult{err: kv.NewError(cause.Code, "the gateway carries no sessions to %s: %v", n.target.Address, cause)})
+		refusal := kv.NewError(cause.Code, "the gateway carries no sessions to %s: %v", n.target.Address, cause)
+		n.current.Store(&dialResult{err: refusal})
 		n.wasTried.Store(true)
 	}
 }
@@ -117,7 +118,8 @@ func (n *node) probeNode(ctx context.Context, connected *link) {
 			connected.connection.SetSilenceTimeout(min(silenceTimeout+2*update.Flow.Delay, maxSilenceTimeout))
 		}
 		n.wasTried.Store(true)
-		if wakeup.WaitForSignal(ctx, session.Done(), probeInterval) != nil || session.Send(&kv.SessionMessage{RequestProgress: true}) != nil {
+		if wakeup.WaitForSignal(ctx, session.Done(), probeInterval) != nil ||
+			session.Send(&kv.SessionMessage{RequestProgress: true}) != nil {
 			return
 		}
 	}

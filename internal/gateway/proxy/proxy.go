@@ -80,7 +80,8 @@ func (p *Proxy) SetTopology(topology kv.Topology) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	state := *p.state.Load()
-	isUnchanged := state.Topology != nil && state.Topology.Version == topology.Version && state.Topology.HasSameServers(&topology)
+	isUnchanged := state.Topology != nil && state.Topology.Version == topology.Version &&
+		state.Topology.HasSameServers(&topology)
 	if isUnchanged || p.ctx.Err() != nil {
 		return
 	}

@@ -3,6 +3,7 @@ package proxy_test
 import (
 	"bytes"
 	"context"
+	"log/slog"
 	"net"
 	"strings"
 	"sync"
@@ -188,6 +189,7 @@ func startGateway(t testing.TB, nodes ...*mockNode) testGateway {
 
 func startGatewayOn(t testing.TB, listener net.Listener, limits budget.Limits, config proxy.Config) testGateway {
 	budgets := budget.NewSet(limits)
+	config.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 	g := testGateway{Proxy: proxy.Start(config), address: listener.Addr().String(), budget: budgets.Clients}
 	t.Cleanup(g.Close)
 	g.stop = startServer(t, codec.V1, listener, wireserver.Backend{Proxy: g.Proxy, Budgets: budgets})

@@ -46,7 +46,9 @@ func OpenMultiplexer(ctx context.Context, format codec.Format, transport Transpo
 	return m, nil
 }
 
-func (m *Multiplexer) open(ctx context.Context, format codec.Format, transport Transport, address string, maxSessionCount int) error {
+func (m *Multiplexer) open(
+	ctx context.Context, format codec.Format, transport Transport, address string, maxSessionCount int,
+) error {
 	m.sessions, m.maxSessionCount = map[SessionID]SessionHandler{}, maxSessionCount
 	c := &m.connection
 	c.format, c.transport, c.address, c.multiplexer = format, transport, address, m

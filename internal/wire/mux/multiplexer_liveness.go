@@ -70,7 +70,8 @@ func (m *Multiplexer) runPings() {
 		now := time.Now()
 		readUntil := now.Add(-socket.GetInputLag())
 		if silence := m.detector.checkServer(now, readUntil, c.root.GetLastArrival(), c.root.GetLastPong()); silence > 0 {
-			c.root.fail(kv.NewError(kv.CodeUnavailable, "connection to %s has been silent for %s", c.address, silence.Round(time.Millisecond)))
+			c.root.fail(kv.NewError(kv.CodeUnavailable,
+				"connection to %s has been silent for %s", c.address, silence.Round(time.Millisecond)))
 		}
 		c.SendPing()
 	}

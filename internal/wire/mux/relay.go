@@ -36,8 +36,11 @@ func ParseOffer(body Payload) (size int, _ error) {
 
 // OpenRelayedSession is OpenSession for a caller that relays the session's messages, in GetOutbox and from handler.
 // It only queues the FrameOpen. The caller must answer each FrameOffer, and ends the session with a FrameClose.
-func (m *Multiplexer) OpenRelayedSession(hello *kv.Hello, clientVersion version.Number, handler SessionHandler) (id SessionID, _ error) {
-	err := m.openSession(&Opening{Hello: hello, Version: clientVersion, IsRelayed: true}, handler, func(assigned SessionID) { id = assigned })
+func (m *Multiplexer) OpenRelayedSession(
+	hello *kv.Hello, clientVersion version.Number, handler SessionHandler,
+) (id SessionID, _ error) {
+	opening := &Opening{Hello: hello, Version: clientVersion, IsRelayed: true}
+	err := m.openSession(opening, handler, func(assigned SessionID) { id = assigned })
 	return id, err
 }
 

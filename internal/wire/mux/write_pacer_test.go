@@ -1,6 +1,7 @@
 package mux
 
 import (
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -34,6 +35,7 @@ func TestPacerBoundsWritesOnlyWithManySessions(t *testing.T) {
 			pacer.Outbox.Flush()
 		}
 		for queuedAt := time.Now(); time.Since(queuedAt) < writeInterval/50; {
+			runtime.Gosched()
 		}
 	}
 	testsupport.WaitUntil(t, time.Minute, "all messages are written", func() bool { return transport.frameCount.Load() == messageCount })

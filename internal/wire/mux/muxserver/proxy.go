@@ -42,7 +42,8 @@ func (c *connection) openProxyClient() (*mux.GatewayState, error) {
 	}
 	// A node takes only a client's identity from a gateway.
 	if role := peer.Identity.Role; role != "" && role != security.RoleClient {
-		return nil, kv.NewError(kv.CodePermissionDenied, "%s is not permitted to open sessions through a gateway; only a client is", peer.Identity)
+		return nil, kv.NewError(kv.CodePermissionDenied,
+			"%s is not permitted to open sessions through a gateway; only a client is", peer.Identity)
 	}
 	if err := server.AdmitClient(peer); err != nil {
 		return nil, err
