@@ -78,7 +78,9 @@ Periodic progress waits in the gateway for the client's next packet. We did not 
 | Follower cut off; leader cut off | 559; 502 | 693; 609 |
 
 A missing pong alone also ends the connection, for a path that works in one direction. Under the race detector that ended a healthy one, whose pings waited 1.8 s behind requests.
-The node now sends a pong whenever it has been reading frames.
+The node now sends a pong whenever it has been reading frames. Four such test processes on four cores also lost healthy connections after 0.6 to 1.2 s, in three of twelve runs.
+The mock nodes were as starved as the gateway, so we could not tell which was late. The gateway now also looks for unread bytes in the socket before it gives up, and those tests use a longer timeout.
+A node that really sends nothing for 0.5 s, before it has announced a delay, loses its sessions: sooner than it would lose direct clients.
 
 **A gateway that is cut off** could stop its heartbeats or close its connections. But it cannot tell its own isolation from the cluster's outage, and after an outage every client
 would need a TLS handshake just as the cluster recovers. So it keeps them, and says that it is cut off. In `gateway-faults.yaml` at scale 0.02 (one run, 1% stolen) the longest write was

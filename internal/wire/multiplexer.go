@@ -2,6 +2,7 @@ package wire
 
 import (
 	"context"
+	"net"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/base/version"
@@ -15,11 +16,18 @@ type Multiplexer struct{ *mux.Multiplexer }
 
 // DialMultiplexer is DialSession for a multiplexed connection. A node of release v0.2.0 gives kv.CodeIncompatible.
 func DialMultiplexer(ctx context.Context, format codec.Format, address string, dial socket.DialFunc) (Multiplexer, error) {
-	transport, err := dialTransport(ctx, format, address, false, dial)
+	if dial == nil {
+		dial = socket.DialTCP
+	}
+	var conn net.Conn
+	transport, err := dialTransport(ctx, format, address, false, func(ctx context.Context, address string) (_ net.Conn, err error) {
+		conn, err = dial(ctx, address)
+		return conn, err
+	})
 	if err != nil {
 		return Multiplexer{}, err
 	}
-	opened, err := mux.OpenMultiplexer(ctx, format, transport, address)
+	opened, err := mux.OpenMultiplexer(ctx, format, transport, conn, address)
 	return Multiplexer{opened}, err
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/flow/budget"
-	"github.com/zorvanne/cutover/internal/gateway/proxy"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 	"github.com/zorvanne/cutover/internal/wire/wirev1"
@@ -117,7 +116,7 @@ func TestClientThatNeverReadsHoldsOnlyItsShare(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			node := startNode(t, codec.V2)
-			gateway := startGatewayOn(t, listenOnLoopback(t), budget.Limits{poolBytes, poolBytes, poolBytes}, proxy.Config{Topology: newTopology(1, node)})
+			gateway := startGatewayOn(t, listenOnLoopback(t), budget.Limits{poolBytes, poolBytes, poolBytes}, newConfig(node))
 			other, _ := openSession(t, dialGateway(t, gateway.address, nil), node, kv.Hello{})
 			stalled := dialRawClient(t, gateway, node)
 			for id := range test.callCount {
@@ -146,7 +145,7 @@ func TestClientThatNeverReadsBlocksNoReadOfItsGroup(t *testing.T) {
 	t.Parallel()
 	const poolBytes, readCount = 24 << 20, 2000
 	node := startNode(t, codec.V2)
-	gateway := startGatewayOn(t, listenOnLoopback(t), budget.Limits{poolBytes, poolBytes, poolBytes}, proxy.Config{Topology: newTopology(1, node)})
+	gateway := startGatewayOn(t, listenOnLoopback(t), budget.Limits{poolBytes, poolBytes, poolBytes}, newConfig(node))
 	other, _ := openSession(t, dialGateway(t, gateway.address, nil), node, kv.Hello{})
 	stalled := dialRawClient(t, gateway, node)
 	for id := range readCount {

@@ -18,7 +18,7 @@ import (
 
 func TestSilentNodeEndsOnlyItsSessions(t *testing.T) {
 	silent, other := startNode(t, codec.V1), startNode(t, codec.V2)
-	gateway := startGateway(t, silent, other)
+	gateway := startDetectingGateway(t, silent, other)
 	connection := dialGateway(t, gateway.address, nil)
 	session, _ := openSession(t, connection, silent, kv.Hello{})
 	otherSession, _ := openSession(t, connection, other, kv.Hello{})
@@ -53,7 +53,7 @@ func TestGatewayWithoutAServingNodeTellsItsClients(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			node := startNode(t, codec.V2)
-			gateway := startGateway(t, node)
+			gateway := startDetectingGateway(t, node)
 			connection := dialGateway(t, gateway.address, nil)
 			waitUntil(t, "the gateway serves", func() bool { return !connection.GetState().IsCutOff })
 			setFault(node, true)

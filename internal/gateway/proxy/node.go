@@ -16,8 +16,8 @@ const (
 	dialInterval = 100 * time.Millisecond
 	// The timeout of a dial doubles each time that it passes, so that a link with a long round trip still connects.
 	minDialTimeout, maxDialTimeout = time.Second, 4 * time.Second
-	// A node may be silent after a ping for silenceTimeout plus twice the delay that it announces, up to maxSilenceTimeout.
-	silenceTimeout, maxSilenceTimeout = 350 * time.Millisecond, 2 * time.Second
+	// Twice the delay that a node announces adds to Config.SilenceTimeout, up to maxSilenceMargin.
+	defaultSilenceTimeout, maxSilenceMargin = 350 * time.Millisecond, 1600 * time.Millisecond
 	// probeInterval separates a node's answer from the next question whether it is serving.
 	probeInterval = 250 * time.Millisecond
 )
@@ -77,7 +77,7 @@ func (n *node) maintainLink(ctx context.Context) {
 // serveLink returns why connection has ended.
 func (n *node) serveLink(ctx context.Context, connection wire.Multiplexer) error {
 	defer context.AfterFunc(ctx, connection.Close)()
-	connection.SetSilenceTimeout(silenceTimeout)
+	connection.SetSilenceTimeout(n.proxy.config.SilenceTimeout)
 	connected := newLink(n.proxy, connection, n.target.Format)
 	n.current.Store(&dialResult{link: connected})
 	for {
@@ -115,7 +115,7 @@ func (n *node) probeNode(ctx context.Context, connected *link) {
 			connected.servedAt.Store(new(time.Now()))
 		}
 		if update.Flow != nil {
-			connected.connection.SetSilenceTimeout(min(silenceTimeout+2*update.Flow.Delay, maxSilenceTimeout))
+			connected.connection.SetSilenceTimeout(n.proxy.config.SilenceTimeout + min(2*update.Flow.Delay, maxSilenceMargin))
 		}
 		n.wasTried.Store(true)
 		if wakeup.WaitForSignal(ctx, session.Done(), probeInterval) != nil ||

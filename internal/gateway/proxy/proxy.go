@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/network"
@@ -29,6 +30,8 @@ type Config struct {
 	Topology kv.Topology
 	// Dial connects to the nodes. It is network.DialTCP if nil.
 	Dial network.DialFunc
+	// SilenceTimeout is how long a node that announces no delay may send nothing after a ping. 0 means 350 ms.
+	SilenceTimeout time.Duration
 	// Logger, which may be nil, gets each loss of a node.
 	Logger *slog.Logger
 }
@@ -54,6 +57,7 @@ type Proxy struct {
 
 // Start returns a Proxy once it has tried each node, or after 1 s. The caller must call Close.
 func Start(config Config) *Proxy {
+	config.SilenceTimeout = cmp.Or(config.SilenceTimeout, defaultSilenceTimeout)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	p := &Proxy{config: config, clients: map[*client]struct{}{}}
 	p.ctx, p.cancel = context.WithCancel(context.Background())

@@ -11,7 +11,6 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/flow/budget"
-	"github.com/zorvanne/cutover/internal/gateway/proxy"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/wire"
@@ -140,8 +139,9 @@ func TestNodeGetsTheClientsIdentity(t *testing.T) {
 	}
 	node := startNodeOn(t, codec.V2, listenAs("node/east/new", security.Identity{Role: security.RoleGateway}))
 	listener := listenAs("gateway/east/g1", security.Identity{Role: security.RoleClient}, security.Identity{Role: security.RoleMonitor})
-	gateway := startGatewayOn(t, listener, budget.DefaultLimits,
-		proxy.Config{Topology: newTopology(1, node), Dial: newDialer("gateway/east/g2", security.RoleNode)})
+	config := newConfig(node)
+	config.Dial = newDialer("gateway/east/g2", security.RoleNode)
+	gateway := startGatewayOn(t, listener, budget.DefaultLimits, config)
 
 	connection := dialGateway(t, gateway.address, newDialer("client/east/app", security.RoleGateway))
 	session, backend := openSession(t, connection, node, kv.Hello{})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -183,7 +184,17 @@ type testGateway struct {
 	stop    func()
 }
 
+// newConfig has a long SilenceTimeout, because the nodes share the CPU with the other tests.
+func newConfig(nodes ...*mockNode) proxy.Config {
+	return proxy.Config{Topology: newTopology(1, nodes...), SilenceTimeout: testTimeout}
+}
+
 func startGateway(t testing.TB, nodes ...*mockNode) testGateway {
+	return startGatewayOn(t, listenOnLoopback(t), budget.DefaultLimits, newConfig(nodes...))
+}
+
+// startDetectingGateway has the default SilenceTimeout.
+func startDetectingGateway(t testing.TB, nodes ...*mockNode) testGateway {
 	return startGatewayOn(t, listenOnLoopback(t), budget.DefaultLimits, proxy.Config{Topology: newTopology(1, nodes...)})
 }
 
@@ -193,6 +204,11 @@ func startGatewayOn(t testing.TB, listener net.Listener, limits budget.Limits, c
 	g := testGateway{Proxy: proxy.Start(config), address: listener.Addr().String(), budget: budgets.Clients}
 	t.Cleanup(g.Close)
 	g.stop = startServer(t, codec.V1, listener, wireserver.Backend{Proxy: g.Proxy, Budgets: budgets})
+	waitUntil(t, "each node has answered a handshake", func() bool {
+		return !slices.ContainsFunc(g.GetStatus().Nodes, func(n proxy.NodeStatus) bool {
+			return n.Problem != "" && !strings.Contains(n.Problem, "feature version")
+		})
+	})
 	return g
 }
 

@@ -3,6 +3,7 @@ package mux
 import (
 	"context"
 	"maps"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -36,13 +37,16 @@ type Multiplexer struct {
 }
 
 // OpenMultiplexer is Open for a multiplexed connection. A server that has none gives kv.CodeIncompatible.
-func OpenMultiplexer(ctx context.Context, format codec.Format, transport Transport, address string) (*Multiplexer, error) {
+// conn is the connection under transport.
+func OpenMultiplexer(
+	ctx context.Context, format codec.Format, transport Transport, conn net.Conn, address string,
+) (*Multiplexer, error) {
 	m, startedAt := new(Multiplexer), time.Now()
 	if err := m.open(ctx, format, transport, address, MaxSessionCount); err != nil {
 		return nil, err
 	}
 	m.detector.initialize(time.Now(), time.Since(startedAt))
-	go m.runPings()
+	go m.runPings(conn)
 	return m, nil
 }
 

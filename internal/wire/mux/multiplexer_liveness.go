@@ -1,6 +1,7 @@
 package mux
 
 import (
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -57,7 +58,7 @@ func (m *Multiplexer) SetSilenceTimeout(timeout time.Duration) {
 }
 
 // runPings returns when the connection has ended.
-func (m *Multiplexer) runPings() {
+func (m *Multiplexer) runPings(conn net.Conn) {
 	c := &m.connection
 	ticker := time.NewTicker(multiplexerPingInterval)
 	defer ticker.Stop()
@@ -69,7 +70,9 @@ func (m *Multiplexer) runPings() {
 		}
 		now := time.Now()
 		readUntil := now.Add(-socket.GetInputLag())
-		if silence := m.detector.checkServer(now, readUntil, c.root.GetLastArrival(), c.root.GetLastPong()); silence > 0 {
+		silence := m.detector.checkServer(now, readUntil, c.root.GetLastArrival(), c.root.GetLastPong())
+		// The input lag misses a read loop that waits for a lock, whose holder is in the run queue.
+		if silence > 0 && !socket.HasUnreadData(conn) {
 			c.root.fail(kv.NewError(kv.CodeUnavailable,
 				"connection to %s has been silent for %s", c.address, silence.Round(time.Millisecond)))
 		}
