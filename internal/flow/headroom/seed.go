@@ -8,8 +8,11 @@ import (
 
 // See journal/seed-pace.md.
 const (
-	// SeedPageInterval is the time that a page of 1 MiB gets at the full rate of a seed, about what one node can stage.
-	SeedPageInterval = 3 * time.Millisecond
+	// At its full rate a copy takes plannedCopyDuration, with each page of 1 MiB getting from minSeedInterval to maxSeedInterval.
+	// The first is about what one node can stage. Less than the second does not shorten a seed on a shared disk.
+	plannedCopyDuration              = 30 * time.Second
+	minSeedInterval, maxSeedInterval = 3 * time.Millisecond, 7 * time.Millisecond
+	pageBytes                        = 1 << 20
 	// minSeedLatencyLimit is the mean write latency that a seed may cause on any site. Twice the baseline of a fast
 	// site is below what the seed's own disk writes add at any rate.
 	minSeedLatencyLimit = 20 * time.Millisecond
@@ -38,13 +41,13 @@ func (r Reading) WithSeedLimit() Reading {
 
 // GetSeedInterval returns the time that the next page of seed gets.
 func (r Reading) GetSeedInterval(seed Seed) time.Duration {
-	seconds := min(SeedPageInterval.Seconds()/float64(r.WithSeedLimit().getUnboundedCopyShare()), getMinCopyShare(seed.DataBytes).StretchInterval(PageInterval).Seconds())
+	fullInterval := min(max(plannedCopyDuration/time.Duration(max(1, seed.DataBytes/pageBytes)), minSeedInterval), maxSeedInterval)
+	seconds := min(fullInterval.Seconds()/float64(r.WithSeedLimit().getUnboundedCopyShare()), getMinCopyShare(seed.DataBytes).StretchInterval(PageInterval).Seconds())
 	if seed.ChangeBytesPerSecond > 0 && seed.MaxRetainedBytes > 0 {
-		const pageBytes = 1 << 20
 		remainingSeconds := (usableRetentionShare*float64(seed.MaxRetainedBytes) - float64(seed.RetainedBytes)) / float64(seed.ChangeBytesPerSecond)
 		remainingPageCount := max(1, float64(seed.DataBytes-seed.CopiedBytes)/pageBytes)
 		r.Limit = max(r.Limit, retentionLatencyLimit)
-		seconds = min(seconds, max(remainingSeconds/remainingPageCount, SeedPageInterval.Seconds())/float64(r.getUnboundedCopyShare()))
+		seconds = min(seconds, max(remainingSeconds/remainingPageCount, minSeedInterval.Seconds())/float64(r.getUnboundedCopyShare()))
 	}
 	return time.Duration(math.Round(seconds * float64(time.Second)))
 }

@@ -13,14 +13,22 @@ func TestSeedFollowsAnAbsoluteLatencyLimit(t *testing.T) {
 		reading  Reading
 		expected time.Duration
 	}{
-		"no writes":                     {Reading{}, SeedPageInterval},
-		"five times a fast baseline":    {Reading{Latency: 12 * ms, Limit: 6 * ms}, SeedPageInterval},
-		"twice the absolute limit":      {Reading{Latency: 40 * ms, Limit: 6 * ms}, 16 * SeedPageInterval},
-		"the baseline of a slow site":   {Reading{Latency: 40 * ms, Limit: 81 * ms}, SeedPageInterval},
+		"no writes":                     {Reading{}, maxSeedInterval},
+		"five times a fast baseline":    {Reading{Latency: 12 * ms, Limit: 6 * ms}, maxSeedInterval},
+		"1.5 times the absolute limit":  {Reading{Latency: 30 * ms, Limit: 6 * ms}, maxSeedInterval * 81 / 16},
+		"the baseline of a slow site":   {Reading{Latency: 40 * ms, Limit: 81 * ms}, maxSeedInterval},
 		"a stall, at the minimum share": {Reading{Latency: time.Minute, Limit: 6 * ms}, 5 * PageInterval},
 	} {
 		if actual := test.reading.GetSeedInterval(Seed{DataBytes: plannedDataBytes}); (actual - test.expected).Abs() > time.Microsecond {
 			t.Errorf("%s: the interval is %v, expected %v", name, actual, test.expected)
+		}
+	}
+}
+
+func TestFullRateOfASeedGrowsWithItsSize(t *testing.T) {
+	for pageCount, expected := range map[int64]time.Duration{0: maxSeedInterval, 6000: 5 * time.Millisecond, 30_000: minSeedInterval} {
+		if actual := (Reading{}).GetSeedInterval(Seed{DataBytes: pageCount * pageBytes}); actual != expected {
+			t.Errorf("the interval for %d pages is %v, expected %v", pageCount, actual, expected)
 		}
 	}
 }
@@ -55,8 +63,8 @@ func TestRetentionDoesNotHurryASeedOnAnOverloadedSite(t *testing.T) {
 func TestSeedReachesItsFullRateGraduallyAndSlowsAtOnce(t *testing.T) {
 	var ramp Ramp
 	var elapsed time.Duration
-	for ramp.GetInterval() > SeedPageInterval {
-		elapsed += 2 * ramp.LimitInterval(SeedPageInterval, 2)
+	for ramp.GetInterval() > minSeedInterval {
+		elapsed += 2 * ramp.LimitInterval(minSeedInterval, 2)
 	}
 	if elapsed < 2*time.Second || elapsed > 3*time.Second {
 		t.Errorf("the full rate was reached after %v, expected 2 to 3 s", elapsed)
