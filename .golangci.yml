@@ -109,7 +109,10 @@ linters:
           files: ["**/internal/**", "**/cmd/**", "!$test", "!**/clienttest/**"]
           deny: [{pkg: github.com/zorvanne/cutover/test/, desc: only tests import test/}]
         product:
+          list-mode: lax
           files: ["!$test"]
+          # The generated stubs of these two APIs are published in no other module.
+          allow: [go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb, go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb]
           deny:
             - {pkg: go.etcd.io/etcd/server, desc: both servers are our own}
 issues:
