@@ -19,3 +19,16 @@ The checker requires a cause for every revision. Between etcd clusters, a grant,
   Now only a replayed revision that differs is one. A fork without a fault fails a limit.
 - The first `stock-etcd.yaml` drew writes and watches from one Zipf distribution with exponent 0.9. The hot keys then had the most watches too, which gave 8,000 events a second for 1,000 writes.
   On five busy cores that collapsed in the promote, and writes waited 135 s. The scenario now has its most skewed keys in a keyspace with few watches. The collapse itself is the product's, and that does not cure it.
+
+## First results
+
+`cutover matrix --etcd --scale 0.03 --parallel 3` ran once, from 3.5.36 to 3.7.4 without TLS, on five cores of a busy machine. All 17 cases kept the invariants and lost no lease. They have no latency limit in a fault window.
+
+| Fault of 4 s | Longest write | Longest read |
+|---|---|---|
+| A bridge or the orchestrator's leader, any fault | medians of 0.1 to 0.6 s, at most 2.2 s | 3.8 s |
+| An etcd leader, any fault; a gateway killed, partitioned or cut off from etcd | some writes failed, with an unknown outcome | 4.4 s |
+| A gateway paused | 4.2 s: clientv3 keeps sending to it | 4.3 s |
+
+An earlier run of `stock-etcd-faults.yaml` at scale 0.05 shared those cores with two other cases and a linter. A watch was 10.5 s stale after a gateway's kill, and two watches ended as compacted, which broke that limit.
+The cause was not found. Another case of that attempt timed out in its preload, which now repeats a write of unknown outcome.
