@@ -291,6 +291,9 @@ func (c *Client) callReplica(ctx context.Context, address, path string, request,
 	}
 	var failure errorBody
 	if err := decoder.Decode(&failure); err != nil {
+		if suffix := describeOlderReplica(address, httpResponse); suffix != "" {
+			return &rejectedError{message: fmt.Sprintf("%s answered %s%s", path, httpResponse.Status, suffix)}
+		}
 		return fmt.Errorf("%s answered %s", address, httpResponse.Status)
 	}
 	if failure.HasNoEffect {

@@ -14,6 +14,7 @@ import (
 	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/orchestrator"
+	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
 )
 
@@ -39,5 +40,24 @@ func TestFollowerShowsALeaderThatIsUnreachable(t *testing.T) {
 		}
 		client.Close()
 		follower.Close()
+	}
+}
+
+func TestPreviewNamesALeaderThatIsTooOldForIt(t *testing.T) {
+	leader := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Cutover-Version", fmt.Sprint(version.Oldest))
+		if request.URL.Path != "/v1/replica" {
+			http.NotFound(writer, request)
+			return
+		}
+		_ = json.NewEncoder(writer).Encode(orchestrator.Replica{Name: "o1", IsLeader: true})
+	}))
+	defer leader.Close()
+	migration := &plan.Plan{Orchestrators: []string{leader.Listener.Addr().String()}}
+	client := orchestrator.NewClient(migration, network.DialTCP)
+	defer client.Close()
+	_, err := client.PreviewSequence(t.Context(), nil, core.Step{Action: core.ActionSeed})
+	if err == nil || errors.Is(err, orchestrator.ErrNoAnswer) || !strings.Contains(err.Error(), "upgrade its replicas") {
+		t.Errorf("PreviewSequence returned %v, expected a refusal that names the upgrade", err)
 	}
 }

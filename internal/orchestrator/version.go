@@ -26,10 +26,11 @@ func checkReplicaVersion(address string, response *http.Response) error {
 	return nil
 }
 
-// describeOlderReplica returns the suffix for a refusal by a replica that may not know a field of the request, or "".
+// describeOlderReplica returns the suffix for a refusal by a replica that may not know the path or a field, or "".
 func describeOlderReplica(address string, response *http.Response) string {
 	supported := getReplicaVersion(response)
-	if response.StatusCode != http.StatusBadRequest || supported >= version.Current {
+	isUnknownPath := response.StatusCode == http.StatusNotFound && supported > 0
+	if response.StatusCode != http.StatusBadRequest && !isUnknownPath || supported >= version.Current {
 		return ""
 	}
 	return fmt.Sprintf("; the orchestrator at %s supports only feature version %d; next: upgrade its replicas", address, supported)

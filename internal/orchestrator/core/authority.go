@@ -75,7 +75,7 @@ func (t *tick) runReturnAuthority() {
 	case t.target.isHealthy():
 		// Once the target has sealed, nothing proves that a source which has lost its disks acknowledged no write.
 		if source := t.probeCluster(t.source, t.record.Ballot); source == nil || !t.isUsable(t.source, source) {
-			t.blockTask(refuseTemporarily(commandStatus, "cluster %s has not confirmed that it is ready", t.source.Name))
+			t.waitForConfirmation("cluster %s has not confirmed that it is ready", t.source.Name)
 			return
 		}
 		if t.prepareHandover() {

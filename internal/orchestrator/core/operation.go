@@ -399,6 +399,14 @@ func (t *tick) blockTask(failed *refusal) {
 	}
 }
 
+// waitForConfirmation blocks the task until a healthy cluster answers a command.
+// A preview sends no command, so a missing answer is no failed gate there.
+func (t *tick) waitForConfirmation(format string, arguments ...any) {
+	if !t.isPreview {
+		t.blockTask(refuseTemporarily(commandStatus, format, arguments...))
+	}
+}
+
 // endOperation reports a refusal as an interruption if the submission has changed something.
 func (t *tick) endOperation(outcome Outcome, message string) {
 	if running := t.record.Operation; outcome == OutcomeRefused && running.Changes != "" {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/internal/replication"
 )
 
 func TestCanaryWhoseClientsVanishIsMovedBack(t *testing.T) {
@@ -109,11 +110,25 @@ func TestHookIsAskedAboutEachTaskAndAgainAfterAPause(t *testing.T) {
 	s.expectOutcome(id, OutcomeRefused, "status 503")
 }
 
+func TestPreviewAcceptsAnOverrideThatFencesTheOtherCluster(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.runSteps("run --retire")
+	s.target.control.Phase, s.target.control.LaterEpoch = replication.PhaseFenced, 0
+	s.runFor(10 * time.Second)
+	const step = "recover --primary new"
+	reports, err := s.state.PreviewSubmission(s.now, s.newSubmission(step), map[string]Observation{s.Name: s.views})
+	if err != nil || reports[0].HasFailed() {
+		t.Errorf("the preview of %s returned %+v and %v, expected no failure", step, reports, err)
+	}
+	s.runSteps(step)
+}
+
 func TestPreviewAgreesWithEachStepAndChangesNothing(t *testing.T) {
 	s := newSimulation(t, 1)
 	s.runFor(time.Second)
 	for _, text := range []string{
 		"promote", "rollback all", "retire", "seed", "move nobody", "move billing", "retire", "pause", "promote", "resume",
+		"promote", "rollback all", "promote", "cancel", "seed",
 		"promote", "recover --primary old", "rollback routing", "move all", "retire", "rollback all", "cancel",
 	} {
 		submission := s.newSubmission(text)
