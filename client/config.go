@@ -56,6 +56,9 @@ type Config struct {
 	IsForwarder bool
 	// IsPool is set only by a gateway or a node, for a client that carries its stock etcd clients.
 	IsPool bool
+	// GetTopology is set only by a gateway, which may know of clusters that no session of its pool has named.
+	// It returns nil if there is no topology, and must not block.
+	GetTopology func() *kv.Topology
 }
 
 func (c *Config) validate() error {

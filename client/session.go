@@ -85,6 +85,7 @@ func (c *Client) stepRouter(now time.Time) {
 	c.router.HandleInputLag(inputLag)
 	c.reportArrivals(now, inputLag)
 	c.reportGatewayArrivals(now)
+	c.reportTopology(now)
 	c.reportCaughtUp()
 	for {
 		actions, stepAt := c.router.Step(now)
@@ -105,6 +106,16 @@ func (c *Client) stepRouter(now time.Time) {
 		}
 		c.stepAt = stepAt
 		return
+	}
+}
+
+// reportTopology gives the router the result of Config.GetTopology.
+func (c *Client) reportTopology(now time.Time) {
+	if c.config.GetTopology == nil {
+		return
+	}
+	if topology := c.config.GetTopology(); topology != nil {
+		c.router.HandleTopology(now, topology)
 	}
 }
 

@@ -28,6 +28,8 @@ type Service struct {
 	defaultPool *pool
 	groups      atomic.Pointer[groupPools]
 	counts      sessionCounts
+	// topology is the site's record, or nil. Through it a pool finds the site once every cluster that it knew has gone.
+	topology atomic.Pointer[kv.Topology]
 	// name and getSite are those of SetSite.
 	name    kv.ClusterName
 	getSite func() *replication.Control
@@ -43,11 +45,17 @@ func Connect(ctx context.Context, clusters []client.Cluster, keyspace kv.Keyspac
 }
 
 func connectService(ctx context.Context, newConfig func() client.Config) (*Service, error) {
-	defaultPool, err := connectPool(ctx, kv.GatewayGroup, newConfig)
+	s := &Service{getSite: func() *replication.Control { return nil }}
+	s.newConfig = func() client.Config {
+		config := newConfig()
+		config.GetTopology = s.topology.Load
+		return config
+	}
+	var err error
+	s.defaultPool, err = connectPool(ctx, kv.GatewayGroup, s.newConfig)
 	if err != nil {
 		return nil, err
 	}
-	s := &Service{newConfig: newConfig, defaultPool: defaultPool, getSite: func() *replication.Control { return nil }}
 	s.groups.Store(&groupPools{})
 	return s, nil
 }

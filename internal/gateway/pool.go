@@ -166,9 +166,10 @@ func (s *Service) UpdateGroups(ctx context.Context, rules []kv.EtcdGroup) error 
 	return nil
 }
 
-// followGroups applies the groups of the site's topology, or planned while there is none.
-func (s *Service) followGroups(ctx context.Context, planned []kv.EtcdGroup, logger *slog.Logger) {
+// followTopology gives the pools the site's topology and applies its groups, or planned while there is none.
+func (s *Service) followTopology(ctx context.Context, planned []kv.EtcdGroup, logger *slog.Logger) {
 	if site := s.getSite(); site != nil && site.Topology.Version != 0 {
+		s.topology.Store(&site.Topology)
 		planned = site.Topology.EtcdGroups
 	}
 	if err := s.UpdateGroups(ctx, planned); err != nil && ctx.Err() == nil {

@@ -78,8 +78,8 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	tracker := newSiteTracker(config, service.GetKeyspace())
 	defer tracker.Close()
 	service.SetSite(kv.GatewayGroup, tracker.state.Load)
-	updateGroups := func() { service.followGroups(ctx, site.EtcdGroups, config.Logger) }
-	updateGroups()
+	updatePools := func() { service.followTopology(ctx, site.EtcdGroups, config.Logger) }
+	updatePools()
 	admitted := NewAdmittedService(service, queue)
 	var sourceURLs []string
 	// Only v1 nodes serve etcd's API.
@@ -138,7 +138,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	}
 	tasks.Go(func() { queue.Run(serveContext) })
 	tasks.Go(func() { wakeup.RunEvery(serveContext, siteStateInterval, tracker.updateState) })
-	tasks.Go(func() { wakeup.RunEvery(serveContext, siteStateInterval, updateGroups) })
+	tasks.Go(func() { wakeup.RunEvery(serveContext, siteStateInterval, updatePools) })
 	health := etcdconn.Health{Service: service, IsServing: service.IsServing, GetRules: service.GetRules}
 	tasks.Go(func() { etcdClients.Run(serveContext, health) })
 	return wireserver.Serve(serveContext, codec.V1, clientListener, wireserver.Backend{

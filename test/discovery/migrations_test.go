@@ -17,12 +17,14 @@ import (
 	"github.com/zorvanne/cutover/client"
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/cli"
+	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/harness/testbed"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/orchestrator"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/plan/certs"
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -90,6 +92,30 @@ func TestApplicationsFollowTwoMigrationsWithoutARestart(t *testing.T) {
 	s.startApplication("last", client.Config{Gateways: planned.ListDedicatedGateways()[1:]})
 	s.Select(0, testbed.RoleGateway)[:1].Kill()
 	s.requireApplications("third")
+
+	s.Plan.Sites[0].EtcdGroups = []plan.EtcdGroup{{Group: "tools", Networks: []string{"127.2.0.0/24"}}}
+	s.runStep(core.ActionResume)
+	s.requireGatewayPool(planned.ListDedicatedGateways()[1], "tools")
+}
+
+// requireGatewayPool waits until the gateway at address has connected its pool for the stock clients of group.
+func (s *site) requireGatewayPool(address, group string) {
+	s.t.Helper()
+	credentials, err := certs.Load(s.getCertsRoot(), certs.DefaultOperator)
+	testsupport.RequireNoError(s.t, err)
+	gateway := cluster.New(cluster.Address{Format: codec.V1, Endpoints: []string{address}},
+		certs.NewDialer(credentials, network.DialTCP, s.Plan))
+	var poller sync.WaitGroup
+	s.t.Cleanup(poller.Wait)
+	poller.Go(func() { gateway.Run(s.t.Context()) })
+	s.waitUntil(func(context.Context) error {
+		for _, status := range gateway.GetView().GetFresh() {
+			if slices.ContainsFunc(status.Groups, func(pool replication.GroupClients) bool { return pool.Group == group }) {
+				return nil
+			}
+		}
+		return fmt.Errorf("gateway %s has no pool for group %q", address, group)
+	})
 }
 
 func dialAlias(ctx context.Context, address string) (net.Conn, error) {
