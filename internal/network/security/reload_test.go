@@ -105,6 +105,35 @@ func TestReloadKeepsTheLastValidFiles(t *testing.T) {
 	testsupport.RequireNoError(t, echoText(conn))
 }
 
+func TestTruncatedRevocationFileKeepsItsKeysRevoked(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	securitytest.Issue(t, root, nodeIdentity)
+	leakedDirectory := filepath.Join(t.TempDir(), "leaked")
+	identity := securitytest.Issue(t, root, clientIdentity).GetIdentity()
+	testsupport.RequireNoError(t, os.CopyFS(leakedDirectory, os.DirFS(filepath.Join(root, clientIdentity))))
+	testsupport.RequireNoError(t, os.Chmod(filepath.Join(leakedDirectory, security.KeyFile), 0o600))
+	leaked, err := security.Load(leakedDirectory, identity)
+	testsupport.RequireNoError(t, err)
+	authority, err := certs.OpenAuthority(root)
+	testsupport.RequireNoError(t, err)
+	testsupport.RequireNoError(t, authority.Revoke(identity))
+	server, directory := securitytest.Issue(t, root, nodeIdentity), filepath.Join(root, nodeIdentity)
+	go server.FollowFiles(t.Context(), slog.New(slog.DiscardHandler))
+	address := startEchoServer(t, server)
+	dialWithLeakedKey := func() error {
+		return exchangeText(leaked.WrapDialer(network.DialTCP, eastNodes)(t.Context(), address))
+	}
+
+	writeFile(t, directory, security.RevocationFile)
+	testsupport.WaitUntil(t, reloadTimeout, "the reload fails", func() bool { return server.GetReloadError() != nil })
+	requireError(t, dialWithLeakedKey(), "refused the certificate")
+
+	testsupport.RequireNoError(t, os.Remove(filepath.Join(directory, security.RevocationFile)))
+	testsupport.WaitUntil(t, reloadTimeout, "the reload succeeds", func() bool { return server.GetReloadError() == nil })
+	testsupport.RequireNoError(t, dialWithLeakedKey())
+}
+
 // signedPair is a certificate of an outside authority.
 type signedPair struct {
 	certificate *x509.Certificate

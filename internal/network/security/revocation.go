@@ -27,6 +27,10 @@ func readRevocationList(directory string, previous *revocationList) (*revocation
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	// A copy truncates the file before it writes, and leaves it empty on a full disk.
+	if err == nil && len(contents) == 0 && previous != nil && len(previous.contents) > 0 {
+		return nil, fmt.Errorf("%s has become empty; copy it again, or delete it to revoke nothing", RevocationFile)
+	}
 	if previous != nil && bytes.Equal(contents, previous.contents) {
 		return previous, nil
 	}
