@@ -25,6 +25,8 @@ func newMemberCommand() *cobra.Command {
 		Use:     "member",
 		Short:   "Manage the members of a cluster or of the orchestrator",
 		Example: "  cutover member declare-destroyed n5 --cluster old",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(newDeclareDestroyedCommand())
 	return command

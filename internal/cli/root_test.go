@@ -14,6 +14,7 @@ func TestMistypedCommandLinesFail(t *testing.T) {
 	}
 	for expected, arguments := range map[string][]string{
 		`unknown command "nod" for "cutover serve"`:              {"serve", "nod"},
+		`unknown command "declare" for "cutover member"`:         {"member", "declare"},
 		`got the arguments ["plan.yaml"]; usage: cutover status`: {"status", "plan.yaml"},
 		"usage: cutover rollback GROUP|all":                      {"rollback"},
 		"usage: cutover kv put KEY [VALUE]":                      {"kv", "put"},
