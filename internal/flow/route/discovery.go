@@ -39,7 +39,7 @@ type listing struct {
 	// isExcluded stops all dials, and isDormant those for an idle session.
 	isExcluded, isDormant bool
 	hasAnswered           bool
-	// unansweredAt is the time of the first dial since the list last had a live session, or zero.
+	// unansweredAt is the time of the first dial since the list last had a live session, or zero. See recordAnswer.
 	unansweredAt time.Time
 }
 
@@ -107,13 +107,25 @@ func (r *Router) followTopology() {
 	}
 	for _, s := range r.sessions {
 		if s.open && !s.silent {
-			r.clusters[s.Cluster].hasAnswered, r.clusters[s.Cluster].unansweredAt = true, time.Time{}
+			r.recordAnswer(s)
 		}
 	}
 	for index := range r.clusters {
 		c := &r.clusters[index]
 		c.isExcluded = r.shouldExclude(c)
 		c.isDormant = c.isExcluded || !c.isListed && !r.mayBeLinked(c)
+	}
+}
+
+// recordAnswer ends the timeout of the list of s, unless s names the assigned cluster and does not serve.
+// That list may be no alias, but an earlier target with the same name whose nodes still run.
+func (r *Router) recordAnswer(s *Session) {
+	c := &r.clusters[s.Cluster]
+	c.hasAnswered = true
+	if s.Notice.Serving || s.Notice.Cluster != r.assignment.Cluster {
+		c.unansweredAt = time.Time{}
+	} else if c.unansweredAt.IsZero() {
+		c.unansweredAt = r.now
 	}
 }
 

@@ -136,3 +136,22 @@ func TestLaggingNodeLeadsANewClientToNoRestoredCluster(t *testing.T) {
 		m.runUntil(time.Second, "the primary serves", func() bool { return m.isServedBy(target) })
 	}
 }
+
+func TestClientLeavesAConfiguredClusterThatOnlyHasTheNameOfItsTarget(t *testing.T) {
+	for seed := range uint64(modelSeedCount) {
+		m := newSiteModel(t, seed, 0)
+		source, target, replaced := m.clusters[0], newModelCluster("b", "v2"), newModelCluster("replaced", "v2")
+		replaced.name, replaced.isLeaderless = target.name, true
+		replaced.staleNotice, replaced.staleTopology = &kv.Notice{}, &kv.Topology{}
+		m.clusters = append(m.clusters, replaced)
+		m.startClient(nil, source.describe(""), replaced.describe(""))
+		m.settle()
+		m.beginMigration(source, target)
+		m.runFor(20 * time.Second)
+		m.assignCluster(target)
+		m.runUntil(2*aliasTimeout, "the target serves", func() bool { return m.isServedBy(target) })
+		m.retireCluster(source, target)
+		m.runFor(time.Minute)
+		m.requireTrue(m.isServedBy(target) && m.maxLatency <= tickInterval, "the counts are %+v", m.modelCounts)
+	}
+}
