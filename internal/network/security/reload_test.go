@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/asn1"
 	"encoding/pem"
 	"io"
 	"log/slog"
@@ -210,6 +211,25 @@ func TestOutsideAuthorityWithAnIntermediateAndACRL(t *testing.T) {
 		_, err := security.Load(serverDirectory, eastNodes)
 		requireError(t, err, expected)
 	}
+}
+
+// "openssl ca -gencrl" writes version 1, which has no version field, unless its configuration has a crlnumber.
+func TestRevocationListOfVersion1IsAccepted(t *testing.T) {
+	root := t.TempDir()
+	identity, directory := securitytest.Issue(t, root, nodeIdentity).GetIdentity(), filepath.Join(root, nodeIdentity)
+	encoded, err := os.ReadFile(filepath.Join(directory, security.CertificateFile))
+	testsupport.RequireNoError(t, err)
+	block, _ := pem.Decode(encoded)
+	certificate, err := x509.ParseCertificate(block.Bytes)
+	testsupport.RequireNoError(t, err)
+	algorithm := pkix.AlgorithmIdentifier{Algorithm: asn1.ObjectIdentifier{1, 2, 840, 10045, 4, 3, 2}}
+	entries := []any{[]any{certificate.SerialNumber, time.Now()}}
+	signed := []any{algorithm, asn1.RawValue{FullBytes: certificate.RawIssuer}, time.Now(), time.Now(), entries}
+	list, err := asn1.Marshal([]any{signed, algorithm, asn1.BitString{}})
+	testsupport.RequireNoError(t, err)
+	writeFile(t, directory, security.RevocationFile, pem.EncodeToMemory(&pem.Block{Type: "X509 CRL", Bytes: list}))
+	_, err = security.Load(directory, identity)
+	requireError(t, err, "is revoked")
 }
 
 func TestBindHostReplacesTheAdvertisedHost(t *testing.T) {

@@ -3,12 +3,16 @@ package security
 import (
 	"bytes"
 	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
 	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/big"
 	"os"
 	"path/filepath"
+	"time"
 )
 
 // revocationList is one version of a RevocationFile. It has no signature to check: whoever can write it can write AuthorityFile.
@@ -20,6 +24,19 @@ type revocationList struct {
 }
 
 type issuedSerial struct{ issuer, serial string }
+
+// certificateList has the leading fields of a CRL (RFC 5280, section 5.1). x509.ParseRevocationList refuses
+// version 1, which "openssl ca -gencrl" writes unless its configuration has a crlnumber.
+type certificateList struct {
+	Signed struct {
+		Version    int `asn1:"optional"`
+		Algorithm  pkix.AlgorithmIdentifier
+		Issuer     asn1.RawValue
+		ThisUpdate time.Time
+		NextUpdate time.Time                         `asn1:"optional"`
+		Entries    []struct{ SerialNumber *big.Int } `asn1:"optional"`
+	}
+}
 
 // readRevocationList returns previous, which may be nil, if the file has not changed. A missing file revokes nothing.
 func readRevocationList(directory string, previous *revocationList) (*revocationList, error) {
@@ -62,12 +79,12 @@ func (l *revocationList) addBlock(block *pem.Block) error {
 		}
 		l.keys[string(certificate.RawSubjectPublicKeyInfo)] = true
 	case "X509 CRL":
-		parsed, err := x509.ParseRevocationList(block.Bytes)
-		if err != nil {
+		var parsed certificateList
+		if _, err := asn1.Unmarshal(block.Bytes, &parsed); err != nil {
 			return err
 		}
-		for _, entry := range parsed.RevokedCertificateEntries {
-			l.serials[issuedSerial{string(parsed.RawIssuer), entry.SerialNumber.String()}] = true
+		for _, entry := range parsed.Signed.Entries {
+			l.serials[issuedSerial{string(parsed.Signed.Issuer.FullBytes), entry.SerialNumber.String()}] = true
 		}
 	default:
 		return fmt.Errorf("the type is %.50q; expected CERTIFICATE or X509 CRL", block.Type)
