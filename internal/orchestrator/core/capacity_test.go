@@ -9,6 +9,7 @@ import (
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
 )
 
 // newCapacityFacts returns a site with three servers of each role, each with that role's capacity.
@@ -51,6 +52,24 @@ func TestCapacityMustSurviveOneFailure(t *testing.T) {
 			test.expected != "" && (len(shortages) != 1 || !strings.HasPrefix(shortages[0], test.expected)) {
 			t.Errorf("shortages = %q, expected %q", shortages, test.expected)
 		}
+	}
+}
+
+func TestGatewayOfAnotherKeyspaceIsNamed(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.runSteps("seed")
+	facts := newSiteFacts(s.Site, plan.Settings{}.ApplyDefaults(), Record{}, s.views)
+	keyspace := facts.getKeyspace()
+	for index, servedKeyspace := range []kv.KeyspaceID{keyspace, keyspace + 1} {
+		name := fmt.Sprint("gateway-", index)
+		facts.site.Gateways = append(facts.site.Gateways, plan.Gateway{Name: name, Address: name})
+		facts.gateways = append(facts.gateways, NodeView{Address: name, Status: &replication.Status{
+			Node: name, Serving: true, Site: &replication.Control{Link: replication.Link{Keyspace: servedKeyspace}},
+		}})
+	}
+	expected := fmt.Sprintf("1 of 2 gateways serve no client: gateway-1 serves keyspace %d, not %d", keyspace+1, keyspace)
+	if failed := facts.checkGateways(); failed == nil || failed.reason != expected {
+		t.Errorf("refusal = %v, expected %q", failed, expected)
 	}
 }
 

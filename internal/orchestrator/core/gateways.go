@@ -36,11 +36,7 @@ func (f *siteFacts) describeGateways() (gateways []GatewayStatus) {
 			if view.Status.Capacity != (replication.Capacity{}) {
 				gateway.Capacity = &view.Status.Capacity
 			}
-			if view.Status.Node != planned.Name {
-				gateway.Problem = fmt.Sprintf("answers as %q", view.Status.Node)
-			} else if !view.Status.Serving {
-				gateway.Problem = "reaches no serving node"
-			}
+			gateway.Problem = f.findGatewayProblem(planned.Name, view.Status)
 		case view.Err != nil:
 			gateway.Problem = fmt.Sprintf("does not answer: %v", view.Err)
 		default:
@@ -49,6 +45,19 @@ func (f *siteFacts) describeGateways() (gateways []GatewayStatus) {
 		gateways = append(gateways, gateway)
 	}
 	return gateways
+}
+
+// findGatewayProblem says why the gateway called name, which has answered with status, does not serve the site, or returns "".
+func (f *siteFacts) findGatewayProblem(name string, status *replication.Status) string {
+	switch keyspace := f.getKeyspace(); {
+	case status.Node != name:
+		return fmt.Sprintf("answers as %q", status.Node)
+	case keyspace != 0 && status.Site != nil && status.Site.Link.Keyspace != keyspace:
+		return fmt.Sprintf("serves keyspace %d, not %d", status.Site.Link.Keyspace, keyspace)
+	case !status.Serving:
+		return "reaches no serving node"
+	}
+	return ""
 }
 
 // checkGateways fails if a dedicated gateway serves no client.
