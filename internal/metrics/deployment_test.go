@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -80,6 +81,13 @@ func TestProcessesExportWhatTheRulesAndTheManualName(t *testing.T) {
 		exported += waitForText(t, addresses[replica.Name], metrics.MetricsPath,
 			`cutover_site_is_verified{site="site-1"} 1`, `cutover_site_writes_blocked{site="site-1"} 0`, `cutover_site_rollback_available{site="site-1"} 1`)
 	}
+	// This site has no gateway in front of etcd.
+	var exporter metrics.Exporter
+	exporter.SetSource(func() metrics.Snapshot { return metrics.EtcdGateway{Site: bed.Plan.Sites[0]} })
+	routes, recorder := http.NewServeMux(), httptest.NewRecorder()
+	exporter.AddRoutes(routes)
+	routes.ServeHTTP(recorder, httptest.NewRequestWithContext(t.Context(), http.MethodGet, metrics.MetricsPath, nil))
+	exported += recorder.Body.String()
 	metricName, manual := regexp.MustCompile(`\b(cutover|process)_\w+`), readFile(t, "../../docs/monitoring.md")
 	for source, text := range map[string]string{"the alert rules": readFile(t, "../../deploy/alerts.yaml"), "the manual": manual} {
 		names := metricName.FindAllString(text, -1)

@@ -128,5 +128,5 @@ func TestEverySlotLoadIsGuarded(t *testing.T) {
 		lockFreeReads = append(lockFreeReads, chain[0])
 	}
 	slices.Sort(lockFreeReads)
-	requireEqual(t, "methods that depend on beginRead", lockFreeReads, []string{"InferOperation", "ListVersions", "Read", "ReadWithin", "ScanChanges", "ScanEvents", "ScanHistory", "ScanKeys"})
+	requireEqual(t, "methods that depend on beginRead", lockFreeReads, []string{"InferOperation", "ListVersions", "Prefetch", "Read", "ReadWithin", "ScanChanges", "ScanEvents", "ScanHistory", "ScanKeys"})
 }
