@@ -98,7 +98,7 @@ func TestBusySessionKeepsItsCreditAmongQuietOnes(t *testing.T) {
 	for _, roundTrip := range []time.Duration{time.Millisecond, 120 * time.Millisecond} {
 		for _, busyCount := range []int{1, 200} {
 			c := creditSimulation{quietCount: 200_000, turnsPerStep: 1000, roundDuration: 20 * time.Millisecond, roundTrip: roundTrip}
-			busy := c.addSessions(busyCount, 100, 200)
+			busy := c.addSessions(busyCount, 200, 500)
 			c.runFor(4 * time.Second)
 			requireWaits(t, busy, WriteKind, time.Second)
 			requireWaits(t, busy, ReadKind, time.Second)
