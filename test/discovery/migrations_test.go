@@ -108,9 +108,10 @@ func (s *site) requireGatewayPool(address, group string) {
 	var poller sync.WaitGroup
 	s.t.Cleanup(poller.Wait)
 	poller.Go(func() { gateway.Run(s.t.Context()) })
+	hasGroup := func(pool replication.GroupClients) bool { return pool.Group == group }
 	s.waitUntil(func(context.Context) error {
 		for _, status := range gateway.GetView().GetFresh() {
-			if slices.ContainsFunc(status.Groups, func(pool replication.GroupClients) bool { return pool.Group == group }) {
+			if slices.ContainsFunc(status.Groups, hasGroup) {
 				return nil
 			}
 		}

@@ -47,7 +47,7 @@ func (f *siteFacts) describeGateways() (gateways []GatewayStatus) {
 	return gateways
 }
 
-// findGatewayProblem says why the gateway called name, which has answered with status, does not serve the site, or returns "".
+// findGatewayProblem says why status is not that of a serving gateway called name of this site, or returns "".
 func (f *siteFacts) findGatewayProblem(name string, status *replication.Status) string {
 	switch keyspace := f.getKeyspace(); {
 	case status.Node != name:

@@ -161,6 +161,7 @@ func (t *tick) fenceBeforeOverride(other *clusterFacts) bool {
 		t.executeCommand(&t.fenceSenders[other.role], 0, repeatInterval, other,
 			replication.Command{Fence: fence, Ballot: ballot})
 	}
-	t.waitForConfirmation("cluster %s has not confirmed its fence%s", other.Name, t.fenceSenders[other.role].describeError())
+	t.waitForConfirmation("cluster %s has not confirmed its fence%s", other.Name,
+		t.fenceSenders[other.role].describeError())
 	return false
 }
