@@ -74,9 +74,12 @@ func (s Site) EndUnanchoredLeases(ctx context.Context, epoch protocol.Epoch) err
 func (s Site) endUnanchoredLease(ctx context.Context, epoch protocol.Epoch, leaseID int64) error {
 	primary := s.Clusters[epoch.Primary]
 	for {
-		lease, err := primary.InspectLease(ctx, leaseID, false)
+		lease, err := primary.InspectLease(ctx, leaseID, true)
 		if err != nil || lease.GrantedTTL == 0 {
 			return err
+		}
+		if slices.ContainsFunc(lease.Keys, func(key []byte) bool { return !protocol.IsReserved(key) }) {
+			return nil // An ended lease has no client key, so this one belongs to a client that bypasses the gateways.
 		}
 		isRevocable := lease.GrantedTTL > maxAwaitedSeconds
 		if isRevocable {

@@ -1,0 +1,52 @@
+//go:build external
+
+package etcdmirror
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/test/testsupport"
+)
+
+// A retire revokes an unanchored lease with a TTL over 60 s, and waits for the expiry of any other. Neither may apply
+// to a lease with keys, which belongs to a client that bypasses the gateways.
+func TestRetireKeepsKeysOfUnanchoredLeases(t *testing.T) {
+	for _, ttl := range []int64{60, 3600} {
+		t.Run(fmt.Sprint("TTL ", ttl), func(t *testing.T) {
+			s := startRealSite(t, 1)
+			direct := s.clusters[protocol.Source].direct
+			lease, err := direct.Grant(t.Context(), ttl)
+			testsupport.RequireNoError(t, err)
+			_, err = direct.Put(t.Context(), "key", "value", clientv3.WithLease(lease.ID))
+			testsupport.RequireNoError(t, err)
+			// An interrupted retire has left a tombstone on this lease, which has no client key.
+			endedLease, err := direct.Grant(t.Context(), 3600)
+			testsupport.RequireNoError(t, err)
+			s.runStep("put a tombstone", func(ctx context.Context) error {
+				tombstone := protocol.Lease{ID: int64(endedLease.ID)}
+				request := protocol.NewAnchorRequest(s.readState(protocol.Source).Epoch, tombstone)
+				_, err := s.director.Clusters[protocol.Source].Txn(ctx, request)
+				return err
+			})
+
+			s.runTransition(replication.Retire, protocol.Source, replication.ModeStandalone)
+
+			response, err := direct.Get(t.Context(), "key")
+			testsupport.RequireNoError(t, err)
+			if response.Count != 1 {
+				t.Errorf("the retire deleted the key of lease %x", lease.ID)
+			}
+			leases, err := direct.Leases(t.Context())
+			testsupport.RequireNoError(t, err)
+			if len(leases.Leases) != 1 || leases.Leases[0].ID != lease.ID {
+				t.Errorf("the leases after the retire are %x, expected only %x", leases.Leases, lease.ID)
+			}
+		})
+	}
+}
