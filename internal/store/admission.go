@@ -23,7 +23,9 @@ func (n *Node) dispatch(ctx context.Context, request *kv.Request, senderEpoch re
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, request.Timeout)
 		defer cancel()
-		// The log must not hold it. A forwarded copy is cancelled with ctx.
+	}
+	if request.Timeout != 0 {
+		// Neither the log nor a batch may hold it. A forwarded copy is cancelled with ctx.
 		request = new(*request)
 		request.Timeout = 0
 	}

@@ -107,6 +107,11 @@ func groupIntoCalls(ctx context.Context, writes []*relayedWrite) (calls []*relay
 		}
 		if call.holderCount.Add(1); !write.call.CompareAndSwap(nil, call) {
 			call.holderCount.Add(-1)
+			if len(call.writes) == 0 {
+				// Nothing else releases the context of a call that is never sent.
+				call.cancel()
+				delete(open, key)
+			}
 			continue
 		}
 		if call.writes = append(call.writes, write); len(call.writes) == 1 {

@@ -96,3 +96,27 @@ func TestRelayedWritesShareCallsAndEachGetsItsOwnResult(t *testing.T) {
 	heldWriters.Wait()
 	testsupport.WaitUntil(t, testTimeout, "the calls without a caller have ended", func() bool { return relay.heldCount.Load() == 0 })
 }
+
+func TestNegativeTimeoutFailsNoRelayedWrite(t *testing.T) {
+	const writeCount = 200
+	s := startSite(t)
+	s.seedAndReplaceRelay(s.source.nodes[0])
+	ctx := s.target.newContext()
+	var writers sync.WaitGroup
+	var failedCount atomic.Int64
+	for index := range writeCount {
+		request := newPut(fmt.Sprint("key", index), "value")
+		if index%50 == 0 {
+			request.Timeout = -1
+		}
+		writers.Go(func() {
+			if _, err := s.target.nodes[0].Do(ctx, request); err != nil {
+				failedCount.Add(1)
+			}
+		})
+	}
+	writers.Wait()
+	if count := failedCount.Load(); count > 0 {
+		t.Errorf("%d of %d writes failed, expected none", count, writeCount)
+	}
+}
