@@ -72,6 +72,12 @@ func checkMethod[Request, Response any](
 	client := newEndpointClient(t, format, server.address, nil)
 	response, err := callWithRetries(t, func(ctx context.Context, request *Request) (*Response, error) { return call(client, ctx, request) }, request)
 	testsupport.RequireNoError(t, err)
+	if status, isStatus := any(response).(*replication.Status); isStatus && name == "GetStatus" {
+		if status.Capacity.MaxConnectionCount == 0 {
+			t.Error("the server did not add its capacity")
+		}
+		status.Capacity = replication.Capacity{}
+	}
 	if difference := gocmp.Diff(expected, response); difference != "" {
 		t.Errorf("%s: %s", name, difference)
 	}

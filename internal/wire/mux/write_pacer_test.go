@@ -22,6 +22,12 @@ func (t *concurrentTransport) TryWrite(batch []byte) int {
 	return len(batch)
 }
 
+// Write gets the messages that were queued during a TryWrite.
+func (t *concurrentTransport) Write(batch []byte) error {
+	t.TryWrite(batch)
+	return nil
+}
+
 func TestPacerBoundsWritesOnlyWithManySessions(t *testing.T) {
 	transport, pacer := new(concurrentTransport), WritePacer{Outbox: new(Outbox)}
 	pacer.Outbox.Initialize(transport)

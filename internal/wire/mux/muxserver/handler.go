@@ -105,8 +105,10 @@ func getStatus(source statusSource, call *serverCall, request *replication.Statu
 	if call.channel.peer.Identity.Role == security.RoleNode {
 		return &replication.Status{Site: status.Site}, err
 	}
-	status.Capacity = call.channel.connection.server.getCapacity()
-	return status, err
+	// The backend may share its status.
+	completed := *status
+	completed.Capacity = call.channel.connection.server.getCapacity()
+	return &completed, err
 }
 
 func forwardRequest(relay replication.Relay, call *serverCall, request *replication.ForwardRequest) (*kv.Response, error) {
