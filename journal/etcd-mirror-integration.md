@@ -57,3 +57,15 @@ All processes share five cores, and one disk with other heavy work. The versions
 | 3.4 | 1 | 382 ms | 31,609 | 0.4 s | passed |
 | 3.4 | 2 | 1,725 ms | 33,572 | 1.5 s | No invariant broke. During the seed a read took 2.4 s, and a watch was 3.4 s stale. |
 | 3.4 | 3 | **20 s** | not checked | not recorded | **Failed, and was stopped.** Writes took 1.2 s before the first step, with an idle generator, so the shared disk is the suspect. A stall of 3 s later forced the rollback. |
+
+## On eleven cores
+
+`stock-etcd-writes.yaml --tls` at `01329c2a`, to etcd 3.7.4, with seeds 1 to 3 and the sources alternating. The cores were its own; the disk was shared with other tests. Every run kept the invariants, and lost no lease.
+
+| Source | Longest write, ms | Stolen CPU |
+|---|---|---|
+| 3.5 | 146, 146, 139 | 1.0, 0.3, 0.1% |
+| 3.4 | 596, 331, **4,916** | 0.5, 0.6, 2.8% |
+
+The failure was in the seed. The source's members logged reads of one key that took 1.1 s, so etcd itself stalled. In the other two runs 3.4 was also slowest from the start until just after the seed,
+and then as fast as 3.5. We do not know whether the snapshot, the hash or the shared disk causes that.

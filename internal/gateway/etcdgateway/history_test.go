@@ -75,7 +75,8 @@ func startHistory(t *testing.T, head int64, canWatchRanges bool) (*history, *fak
 
 // receiveThrough watches the key of revision start, and checks each event and Progress until last.
 func receiveThrough(ctx context.Context, h *history, start, last int64) error {
-	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	// This only detects a hang. The race detector turns a second of work into 10 to 30.
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
 	s := newSession(h.hub)
 	defer s.Close()
