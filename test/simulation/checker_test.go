@@ -124,7 +124,7 @@ func (c *checker) checkCommit(command *state.Command, before, after *state.View)
 		}
 		c.declareLoss()
 	}
-	madeChange := after.Position != before.Position && (command.Request != nil || command.Tick != nil)
+	madeChange := after.Position != before.Position && (command.Request != nil || command.Writes != nil || command.Tick != nil)
 	if madeChange && configuration.Primary != after.Name {
 		failf("two primaries: cluster %s made change %d in %+v", after.Name, after.Position.Sequence, configuration)
 	}
@@ -132,6 +132,9 @@ func (c *checker) checkCommit(command *state.Command, before, after *state.View)
 		if route := before.Control.Routes.Get(request.Group); request.GroupEpoch < route.Epoch {
 			failf("write %+v of group epoch %d passed the fence of %+v", request.ID, request.GroupEpoch, route)
 		}
+	}
+	if command.Writes != nil {
+		checkBatchFence(command.Writes, before, after)
 	}
 	c.newestEpoch = max(c.newestEpoch, configuration.Epoch)
 	if after.IsAuthoritative() && configuration.Epoch == c.newestEpoch && !c.mayRewind && !c.mayHaveTwoPrimaries && after.Position.Revision >= c.rewoundAt &&

@@ -48,6 +48,8 @@ type nodeMemory struct {
 	roleSince  time.Duration
 	proposals  map[*state.Command]func(state.Result)
 	waiters    []waiter
+	// openBatches has the batch that each group's next relayed write joins.
+	openBatches map[string]*relayedBatch
 	// watchCursor is the last revision that the checker's watch on this node has received.
 	watchCursor kv.Revision
 
@@ -93,6 +95,7 @@ func (n *node) restart() {
 	n.down = false
 	n.nodeMemory = nodeMemory{
 		machine: n.newMachine(), recovering: true, proposals: map[*state.Command]func(state.Result){},
+		openBatches: map[string]*relayedBatch{},
 	}
 	if n.checkpoint != nil {
 		n.machine, n.appliedCount = n.checkpoint.load(n.cluster), n.checkpoint.logIndex

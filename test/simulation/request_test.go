@@ -18,6 +18,9 @@ type call struct {
 	reply    func(*kv.Response, *kv.Error)
 	// roleSerial is the node's when the attempt began.
 	roleSerial int
+	// writes is set for a forwarded batch, whose first write is Request. writeResults answers it.
+	writes       []*kv.Request
+	writeResults *replication.WriteResults
 }
 
 func (n *node) startCall(request *kv.Request, senderEpoch replication.Epoch, reply func(*kv.Response, *kv.Error)) {
@@ -77,6 +80,10 @@ func (n *node) takeStep(c *call, step serving.Step) {
 	case serving.AwaitRelease:
 		waitForRoleOr(func() bool { return n.view.GetReleased().Sequence >= step.Sequence }, endStep)
 	case serving.Propose:
+		if c.writes != nil {
+			n.proposeBatch(c, reply)
+			return
+		}
 		n.commitCommand(c.deadline, &state.Command{Request: c.Request}, func(result state.Result) { n.replyWhenReleased(c, result, reply) })
 	case serving.Forward:
 		n.forward(c.Request, reply)
@@ -101,6 +108,9 @@ func (n *node) callPeer(serve func(peer *node, respond func(func()))) {
 }
 
 func (n *node) forward(request *kv.Request, handle func(*kv.Response, *kv.Error)) {
+	if n.relayInBatch(request, handle) {
+		return
+	}
 	forwarded := serving.NewForward(n.view, request)
 	n.callPeer(func(peer *node, respond func(func())) {
 		reply := func(response *kv.Response, err *kv.Error) { respond(func() { handle(response, err) }) }

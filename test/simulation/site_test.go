@@ -44,6 +44,8 @@ type site struct {
 	longestWrite time.Duration
 	// coverage counts decisions, faults and client outcomes by name.
 	coverage map[string]int
+	// relaysBatches makes a standby relay its writes in batches from feature version 4 on.
+	relaysBatches bool
 }
 
 func newPlan(s *scheduler) *plan.Plan {
