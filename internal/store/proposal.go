@@ -109,11 +109,22 @@ func (t *proposalTable) deliver(commands []state.Command, results []state.Result
 	}
 }
 
+func isTooLargeToRepeat(command *state.Command) bool {
+	size := 0
+	if command.Request != nil {
+		size = command.Request.GetSize()
+	}
+	for _, write := range command.Writes {
+		size += write.GetSize()
+	}
+	return size > maxRepeatedBytes
+}
+
 // commit proposes command, which must be idempotent, until this node applies it and is not recovering.
 // It returns errRoleChanged if abort is closed first.
 func (n *Node) commit(ctx context.Context, command state.Command, abort <-chan struct{}) (state.Result, error) {
 	waiter := newProposal()
-	waiter.isLarge = command.Request != nil && command.Request.GetSize() > maxRepeatedBytes
+	waiter.isLarge = isTooLargeToRepeat(&command)
 	defer n.proposals.remove(waiter)
 	timer := time.NewTimer(serving.ReproposeDelay)
 	defer timer.Stop()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/state"
 	"github.com/zorvanne/cutover/internal/store/serving"
+	"github.com/zorvanne/cutover/kv"
 )
 
 func TestOnlyLostProposalsAreRepeated(t *testing.T) {
@@ -76,5 +77,12 @@ func TestProposalThatIsOvertakenDuringItsEncodingIsNotRepeated(t *testing.T) {
 	table.deliver([]state.Command{{Token: token}}, []state.Result{{}})
 	if _, isDue, _ := table.beginAttempt(slow, now, false); isDue {
 		t.Error("a proposal was repeated because of one that preceded it in the queue")
+	}
+}
+
+func TestBatchOfSmallWritesIsTooLargeToRepeat(t *testing.T) {
+	write := &kv.Request{Op: kv.Op{Put: &kv.PutRequest{Key: []byte("key"), Value: make([]byte, maxRepeatedBytes/2)}}}
+	if isTooLargeToRepeat(&state.Command{Request: write}) || !isTooLargeToRepeat(&state.Command{Writes: []*kv.Request{write, write}}) {
+		t.Errorf("with a limit of %d bytes, expected one write of half that to be repeated, and not two", maxRepeatedBytes)
 	}
 }
