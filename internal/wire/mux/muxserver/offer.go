@@ -11,6 +11,10 @@ func (h *channel) needsOffer(next mux.Message) bool {
 
 // offerMessage holds next, a reply or an update, until its FrameGrant. Later updates must wait for hasOfferedUpdate.
 func (h *channel) offerMessage(next mux.Message) {
+	// This also applies if h is ending and drops next, because a later update would hide that gap from the client.
+	if next.Type == mux.FrameSession {
+		h.hasOfferedUpdate.Store(true)
+	}
 	h.mutex.Lock()
 	if h.isEnding {
 		h.mutex.Unlock()
@@ -20,9 +24,6 @@ func (h *channel) offerMessage(next mux.Message) {
 		h.offers = map[mux.CallID]mux.Message{}
 	}
 	h.offers[next.ID] = next
-	if next.Type == mux.FrameSession {
-		h.hasOfferedUpdate.Store(true)
-	}
 	h.mutex.Unlock()
 	h.connection.outbox.SendMessage(mux.NewOffer(next))
 }
