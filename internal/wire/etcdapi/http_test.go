@@ -155,3 +155,9 @@ func TestHTTPClientThatNeverReadsIsChargedAndEvicted(t *testing.T) {
 	requireEqual(t, "evicted count", f.budget.GetUsage().EvictedCount, 1)
 	f.waitUntilUnused()
 }
+
+func TestGetRequestIsNoGRPCCall(t *testing.T) {
+	runForHTTPVersions(t, newNodeService, func(_ *testing.T, c httpClient) {
+		c.requireAnswer("/etcdserverpb.KV/Put", "", http.StatusNotFound, "not found", "Content-Type", "application/grpc")
+	})
+}

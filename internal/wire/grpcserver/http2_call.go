@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"net/http"
 	"strings"
 	"sync"
 	"time"
@@ -45,7 +46,8 @@ type http2Call struct {
 }
 
 func (c *Connection) newObserver(stream *h2server.Stream) h2server.Observer {
-	if !strings.HasPrefix(stream.GetField("content-type"), grpcContentType) {
+	isPost := stream.GetField(":method") == http.MethodPost
+	if !isPost || !strings.HasPrefix(stream.GetField("content-type"), grpcContentType) {
 		return newHTTP2Request(c, stream)
 	}
 	return &http2Call{call: call{connection: c}, stream: stream}

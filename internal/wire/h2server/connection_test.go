@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 
 	"github.com/zorvanne/cutover/internal/flow/budget"
 	"github.com/zorvanne/cutover/test/testsupport"
@@ -88,11 +87,8 @@ func (p *peer) readFrames(framer *http2.Framer) {
 	}
 }
 
-// openStream ignores write errors, as the tests do: they check what the server has sent.
 func (p *peer) openStream(id uint32) *Stream {
-	var block bytes.Buffer
-	_ = hpack.NewEncoder(&block).WriteField(hpack.HeaderField{Name: ":path", Value: "/"})
-	_ = p.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block.Bytes(), EndHeaders: true})
+	p.writeFields(id, false, validFields...)
 	stream := <-p.streams
 	synctest.Wait()
 	return stream
@@ -165,6 +161,7 @@ func TestGracefulCloseServesStreamsInTransitAndThenEnds(t *testing.T) {
 		inTransit := p.openStream(1)
 		_ = p.WritePing(true, goAwayPing)
 		p.openStream(3)
+		_ = p.WriteData(3, true, nil)
 		time.Sleep(time.Minute)
 		testsupport.RequireNoError(t, inTransit.Write(Part{Data: make([]byte, 10), IsLast: true}))
 		p.requireData(1, 10)
@@ -196,9 +193,16 @@ func TestProtocolViolationEndsTheConnectionWithItsCode(t *testing.T) {
 		violate  func(*peer)
 		expected http2.ErrCode
 	}{
-		"even stream":     {func(p *peer) { p.openStream(2) }, http2.ErrCodeProtocol},
-		"large frame":     {func(p *peer) { _ = p.WriteData(1, false, make([]byte, maxFrameBytes+1)) }, http2.ErrCodeFrameSize},
-		"window overflow": {func(p *peer) { _ = p.WriteWindowUpdate(0, maxWindowBytes) }, http2.ErrCodeFlowControl},
+		"even stream":              {func(p *peer) { p.openStream(2) }, http2.ErrCodeProtocol},
+		"large frame":              {func(p *peer) { _ = p.WriteData(1, false, make([]byte, maxFrameBytes+1)) }, http2.ErrCodeFrameSize},
+		"window overflow":          {func(p *peer) { _ = p.WriteWindowUpdate(0, maxWindowBytes) }, http2.ErrCodeFlowControl},
+		"data on an idle stream":   {func(p *peer) { _ = p.WriteData(1, true, nil) }, http2.ErrCodeProtocol},
+		"reset of an idle stream":  {func(p *peer) { _ = p.WriteRSTStream(1, http2.ErrCodeCancel) }, http2.ErrCodeProtocol},
+		"window of an idle stream": {func(p *peer) { _ = p.WriteWindowUpdate(1, 1) }, http2.ErrCodeProtocol},
+		"decreasing stream ID": {func(p *peer) {
+			p.openStream(5)
+			p.writeFields(3, true, validFields...)
+		}, http2.ErrCodeProtocol},
 		"invalid HPACK": {func(p *peer) {
 			_ = p.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte{0xff, 0x7f}, EndHeaders: true})
 		}, http2.ErrCodeCompression},

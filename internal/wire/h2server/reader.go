@@ -1,6 +1,7 @@
 package h2server
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -117,6 +118,7 @@ func (r *reader) handleFrame(frame http2.Frame) error {
 		if stream := r.streams[frame.StreamID]; stream != nil {
 			stream.close()
 		}
+		return r.checkNotIdle(frame.StreamID)
 	case *http2.WindowUpdateFrame:
 		return r.handleWindowUpdate(frame)
 	case *http2.SettingsFrame:
@@ -153,8 +155,7 @@ func (r *reader) handleHeaderFragment(id uint32, fragment []byte, isLast bool) e
 	r.fieldBytes, r.fragmentBytes = 0, 0
 	// Only this goroutine writes lastStreamID.
 	if id <= r.lastStreamID {
-		// The fields are a trailer, which no service reads.
-		return r.handleData(id, nil, 0, r.endsStream)
+		return r.handleTrailer(id, stream.Fields)
 	}
 	stream.isInputEnded, stream.observer = r.endsStream, r.newObserver(stream)
 	isOpen, err := r.openStream(stream)
@@ -162,6 +163,25 @@ func (r *reader) handleHeaderFragment(id uint32, fragment []byte, isLast bool) e
 		stream.observer.HandleInput(nil, r.endsStream)
 	}
 	return err
+}
+
+// handleTrailer applies a header block for a stream that is not new. No service reads its fields.
+func (r *reader) handleTrailer(id uint32, fields []hpack.HeaderField) error {
+	if r.endsStream && !slices.ContainsFunc(fields, isMalformedField) {
+		return r.handleData(id, nil, 0, true)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch stream := r.streams[id]; {
+	case stream != nil && stream.isInputEnded:
+		stream.reset(http2.ErrCodeStreamClosed)
+	case stream != nil:
+		stream.reset(http2.ErrCodeProtocol)
+	case len(fields) > 0 && fields[0].IsPseudo():
+		// The client has begun a request with an ID that is not above the last one.
+		return http2.ConnectionError(http2.ErrCodeProtocol)
+	}
+	return r.checkControlSize()
 }
 
 func (r *reader) chargeHeaderBlock(size int64) {
@@ -175,6 +195,8 @@ func (r *reader) chargeHeaderBlock(size int64) {
 }
 
 func (r *reader) openStream(stream *Stream) (isOpen bool, err error) {
+	bodyLength, isValid := parseHeader(stream.Fields)
+	stream.remainingBodyBytes = bodyLength
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	switch {
@@ -184,6 +206,10 @@ func (r *reader) openStream(stream *Stream) (isOpen bool, err error) {
 		return false, nil
 	}
 	r.lastStreamID = stream.id
+	if !isValid || stream.isInputEnded && bodyLength > 0 {
+		_ = r.queueControl().WriteRSTStream(stream.id, http2.ErrCodeProtocol)
+		return false, r.checkControlSize()
+	}
 	if len(r.streams) >= MaxStreamCount {
 		_ = r.queueControl().WriteRSTStream(stream.id, http2.ErrCodeRefusedStream)
 		return false, r.checkControlSize()
@@ -203,7 +229,7 @@ func (r *reader) handleData(id uint32, data []byte, frameBytes uint32, isEnd boo
 	}
 	stream := r.streams[id]
 	isAccepted := stream != nil && stream.addInput(data, int(frameBytes), isEnd)
-	err := r.checkControlSize()
+	err := cmp.Or(r.checkNotIdle(id), r.checkControlSize())
 	r.mutex.Unlock()
 	if isAccepted {
 		stream.observer.HandleInput(data, isEnd)
@@ -212,6 +238,14 @@ func (r *reader) handleData(id uint32, data []byte, frameBytes uint32, isEnd boo
 }
 
 // The remaining methods need r.mutex.
+
+// checkNotIdle fails if the client has never opened stream id. A draining connection does not record the new ones.
+func (r *reader) checkNotIdle(id uint32) error {
+	if id > r.lastStreamID && r.state != stateDraining {
+		return http2.ConnectionError(http2.ErrCodeProtocol)
+	}
+	return nil
+}
 
 func (r *reader) checkControlSize() error {
 	if r.control.Len() > maxControlBytes {
@@ -232,7 +266,7 @@ func (r *reader) handleWindowUpdate(frame *http2.WindowUpdateFrame) error {
 	} else if stream := r.streams[frame.StreamID]; stream != nil {
 		stream.growSendWindow(int64(frame.Increment))
 	}
-	return nil
+	return r.checkNotIdle(frame.StreamID)
 }
 
 func (r *reader) handleSettings(frame *http2.SettingsFrame) error {

@@ -49,6 +49,8 @@ type Stream struct {
 	changed sync.Cond
 	// input is charged to the account. Its array is only appended to, so the results of Peek stay valid.
 	input []byte
+	// remainingBodyBytes is what content-length still requires, or unknownLength.
+	remainingBodyBytes int64
 	// receiveWindow is what the client may still send, and sendWindow what the server may.
 	receiveWindow int
 	sendWindow    int64
@@ -186,11 +188,17 @@ func (s *Stream) grantWindow(size int) {
 
 // addInput reports whether the protocol allows the frame.
 func (s *Stream) addInput(data []byte, frameBytes int, isEnd bool) bool {
+	hasLength := s.remainingBodyBytes != unknownLength
+	if hasLength {
+		s.remainingBodyBytes -= int64(len(data))
+	}
 	switch {
 	case s.isInputEnded:
 		s.reset(http2.ErrCodeStreamClosed)
 	case frameBytes > s.receiveWindow:
 		s.reset(http2.ErrCodeFlowControl)
+	case hasLength && (s.remainingBodyBytes < 0 || isEnd && s.remainingBodyBytes > 0):
+		s.reset(http2.ErrCodeProtocol)
 	default:
 		s.input, s.receiveWindow, s.isInputEnded = append(s.input, data...), s.receiveWindow-frameBytes, isEnd
 		s.connection.account.Charge(budget.Requests, int64(len(data)))
