@@ -28,8 +28,10 @@ func writeNextRelease(t *testing.T) map[string]string {
 		},
 		"state/machine.go": {
 			"type Command struct {", "$0\nValueSuffix string `field:\"63\"`",
-			"func (m *Machine) Apply(command *Command) Result {", fmt.Sprintf(`$0
-				if m.control.GetFeatureVersion() >= %d && command.Request != nil && command.Request.Op.Put != nil {
+		},
+		"state/request.go": {
+			"func (m *Machine) applyRequest(command *Command) (*kv.Response, *kv.Error) {", fmt.Sprintf(`$0
+				if m.control.GetFeatureVersion() >= %d && command.Request.Op.Put != nil {
 					command.Request.Op.Put.Value = append(command.Request.Op.Put.Value, command.ValueSuffix...)
 				}`, nextVersion),
 		},
