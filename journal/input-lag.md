@@ -32,3 +32,17 @@ A second run of the third build, under the profiler, completed about 500/s for m
 That call is now made only when the silence exceeds the lag, and a late client's timers fire less often. Neither change has been measured.
 
 Two runs at once exceeded a memory limit of 11 GB and gave nothing, because each process may first collect 400 to 700 MiB of garbage. A last round at scale 0.06 was cut off before or just after its load began.
+
+## Three runs on two cores each
+
+The planned load at scale 0.07, from seed to promote, with every process on two cores. The three builds ran at the same time on separate pairs of cores, and changed pairs after each round.
+Other work used the rest of the machine. At most 0.08 s was stolen from a pair. A run was cut off after 70 s, so most histories were not checked.
+
+| Build | Completed a second in the first 25 s, of 3,450 | Longest write so far, s |
+|---|---|---|
+| `f45320d` | 3,436; 3,033; 3,265 | 1.8; 13.7; 13.9 |
+| v0.2.0 | 1,214; 1,438; 2,059 | 43.7; 43.8; 44.7 |
+| `25396215` | 3,416; 3,452; 2,770 | 5.3; 5.1; 12.1 |
+
+So the collapse is gone, and throughput is about that of `f45320d`. No build keeps 2 s here. The last has every change since v0.2.0, so the gain is not that of the input lag alone.
+These rates count every progress line. The script behind the single runs above skipped lines whose longest write had fewer than four digits, so those cover only the slow seconds.
