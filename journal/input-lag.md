@@ -45,4 +45,3 @@ Other work used the rest of the machine. At most 0.08 s was stolen from a pair. 
 | `25396215` | 3,416; 3,452; 2,770 | 5.3; 5.1; 12.1 |
 
 So the collapse is gone, and throughput is about that of `f45320d`. No build keeps 2 s here. The last has every change since v0.2.0, so the gain is not that of the input lag alone.
-These rates count every progress line. The script behind the single runs above skipped lines whose longest write had fewer than four digits, so those cover only the slow seconds.
