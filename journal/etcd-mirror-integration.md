@@ -31,6 +31,13 @@ The time since one cluster heard from the other is the gateways' measurement whe
 
 `go test ./test/etcdmirror` runs `core.Machine`, the monitor and the director against the model, with deposed leaders, an operator who also takes wrong steps, and recoveries that no failure calls for.
 Its 360 seeds have about 3,200 handovers, 330 forced rollbacks, 130 reattaches, 1,100 restores and 30 destroyed clusters. The longest call without a fault took 0.55 s. Each of its mutations is caught.
+
+That version had lengthened the limit of the gap between faults from 0.4-2.4 s to 1-4 s, and the deadline for progress
+from 60 s to 90 s. Neither was needed: 360 seeds pass with the earlier values. But dense faults alone let fewer
+recoveries finish (241 forced rollbacks against 337), and with aimed destructions they missed the mutation "closed
+cursor". So both rates now run, on 360 seeds each, with the deadline of 60 s, and half of the aimed recoveries destroy
+the abandoned cluster. The 720 seeds have 637 forced rollbacks and 276 destroyed clusters, and take 57 s on two cores
+(26 s before).
 The adapter's polls of single members, its scan and its inspection are not simulated. Tests with real members cover the last two.
 
 ## Failures and wrong guesses

@@ -169,8 +169,17 @@ func (s *simulation) aimFault(transition replication.Transition) {
 	case choice < 5 && transition.Kind == replication.ForcedRollback:
 		s.processes[s.random.IntN(len(s.gateways))].cutUntil[primary] = s.now + s.drawDuration(3*time.Second)
 	case choice < 8 && transition.To.Mode == replication.ModeSync:
-		kind := []replication.TransitionKind{replication.Detach, replication.ForcedRollback}[choice%2]
-		s.schedule(s.drawDuration(time.Second), func() { s.decideRecovery(kind) })
+		s.schedule(s.drawDuration(time.Second), func() { s.abandonCluster(sides[choice%2], s.drawChance(0.5)) })
+	}
+}
+
+// abandonCluster decides to continue without side. A cluster may be destroyed only while the other holds everything.
+// The orchestrator then decides nothing else.
+func (s *simulation) abandonCluster(side protocol.Side, shouldDestroy bool) {
+	kind := []replication.TransitionKind{replication.Detach, replication.ForcedRollback}[side]
+	if s.decideRecovery(kind) && shouldDestroy {
+		s.clusters[side].isDestroyed = true
+		s.stepCounts["destruction"]++
 	}
 }
 
@@ -198,11 +207,7 @@ func (s *simulation) injectFault() {
 	case 12:
 		_ = cluster.compactHistory(cluster.getRevision()) // etcd's automatic compaction ignores the mirror.
 	case 13, 14:
-		// A cluster may be destroyed only while the other holds everything. The orchestrator then decides nothing else.
-		if s.decideRecovery([]replication.TransitionKind{replication.Detach, replication.ForcedRollback}[side]) {
-			cluster.isDestroyed = true
-			s.stepCounts["destruction"]++
-		}
+		s.abandonCluster(side, true)
 	case 15:
 		s.processes[len(s.processes)-1].restart()
 	}
@@ -216,7 +221,11 @@ func (s *simulation) runFaults() {
 		s.takeRandomStep()
 		s.sleep(s.drawDuration(500 * time.Millisecond))
 	})
-	for gapLimit := time.Second + s.drawDuration(3*time.Second); faultContext.Err() == nil; {
+	minGapLimit, gapLimitSpread := 400*time.Millisecond, 2*time.Second
+	if s.hasSparseFaults {
+		minGapLimit, gapLimitSpread = time.Second, 3*time.Second
+	}
+	for gapLimit := minGapLimit + s.drawDuration(gapLimitSpread); faultContext.Err() == nil; {
 		s.injectFault()
 		s.sleep(s.drawDuration(gapLimit))
 	}
@@ -229,7 +238,7 @@ func (s *simulation) runFaults() {
 // finishMigration checks liveness. From any state it must reach a promote, a rollback, a promote and a retire. Messages
 // from before the faults ended may still cost seeds. Without faults the first seed must last through many handovers.
 func (s *simulation) finishMigration() {
-	expectedCount, deadline := 2, s.now+90*time.Second
+	expectedCount, deadline := 2, s.now+time.Minute
 	if !s.hasFaults {
 		expectedCount = 24
 	}

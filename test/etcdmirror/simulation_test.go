@@ -17,11 +17,15 @@ import (
 
 var (
 	onlySeed  = flag.Uint64("seed", 0, "run only this seed, and print its steps")
-	seedCount = flag.Uint64("seeds", 360, "number of seeds")
+	seedCount = flag.Uint64("seeds", 2*seedBlockSize, "number of seeds")
 )
 
 // faultDuration is the virtual time with faults and random steps. Every eighth seed has no fault.
 const faultDuration = 20 * time.Second
+
+// seedBlockSize is the number of successive seeds with the same rate of faults. Every second block has sparse faults,
+// which let more handovers and recoveries finish between them.
+const seedBlockSize = 360
 
 type simulatedCluster struct {
 	*model
@@ -53,6 +57,8 @@ type simulation struct {
 	hasFaults bool
 	lossRate  float64
 	latency   time.Duration
+
+	hasSparseFaults bool
 
 	valueCount, submissionCount int
 	// stepCounts counts the decided transitions, the restores and the destroyed clusters.
@@ -135,6 +141,7 @@ func (s *simulation) startClients() {
 // runSeed returns the finished simulation.
 func runSeed(seed uint64, logf func(string, ...any)) *simulation {
 	s := &simulation{logf: logf, hasFaults: seed%8 != 0, stepCounts: map[string]int{}}
+	s.hasSparseFaults = (seed-1)/seedBlockSize%2 == 1
 	s.random = rand.New(rand.NewPCG(seed, 0))
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.latency = 4*time.Millisecond + s.drawDuration(16*time.Millisecond)

@@ -291,6 +291,7 @@ func TestLateClientLeavesAFailedNodeOnceItHasReadItsInput(t *testing.T) {
 	s.getActiveNode().paused = true
 	elapsed := s.runUntil(inputLag+SilenceTimeout+5*tickInterval, "the client dials", func() bool { return s.dialCount > 0 })
 	s.requireTrue(elapsed >= inputLag, "the client dialed after %v, expected at least %v", elapsed, inputLag)
+	s.runUntil(10*tickInterval, "the watches have moved", func() bool { return s.attachCount > 0 })
 }
 
 func TestNewClientDoesNotWaitForAClusterThatIsNotServing(t *testing.T) {

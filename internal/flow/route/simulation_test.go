@@ -344,15 +344,20 @@ func (s *simulation) stepRouter() {
 
 func TestRandomFaultsKeepInvariantsAndConverge(t *testing.T) {
 	for _, notServing := range []simulatedNode{{notServing: true}, {notServing: true, disconnected: true}} {
-		runRandomFaults(t, notServing)
+		faults := []simulatedNode{
+			{}, {}, {dead: true}, {paused: true}, notServing, {unseeded: true}, {maxDelay: 2 * time.Second},
+			{isStuck: true}, {flow: leavingFlow},
+		}
+		// A longer list changes the schedule of every seed, so both lists run.
+		runRandomFaults(t, faults)
+		runRandomFaults(t, slices.Insert(faults, len(faults)-1, simulatedNode{isOneWay: true}))
 	}
 }
 
-func runRandomFaults(t *testing.T, notServing simulatedNode) {
+func runRandomFaults(t *testing.T, faults []simulatedNode) {
 	for seed := range uint64(300) {
 		s := newSimulation(t, seed)
 		for range 25 {
-			faults := []simulatedNode{{}, {}, {dead: true}, {paused: true}, notServing, {unseeded: true}, {maxDelay: 2 * time.Second}, {isStuck: true}, {isOneWay: true}, {flow: leavingFlow}}
 			fault := faults[s.random.IntN(len(faults))]
 			switch s.random.IntN(6) {
 			case 0:

@@ -270,9 +270,12 @@ func TestLoadRefusesExposedKeyAndOtherRole(t *testing.T) {
 	directory := filepath.Join(root, clientIdentity)
 	_, err := security.Load(directory, eastNodes)
 	requireError(t, err, "the certificate is for client/east/app; expected one of [node/east/old]")
-	testsupport.RequireNoError(t, os.Chmod(filepath.Join(directory, security.KeyFile), 0o644))
-	_, err = security.Load(directory, eastClients)
-	requireError(t, err, "chmod 600")
+	// The only permitted bit beyond the owner's is the group's read bit.
+	for _, mode := range []os.FileMode{0o620, 0o610, 0o604, 0o602, 0o601} {
+		testsupport.RequireNoError(t, os.Chmod(filepath.Join(directory, security.KeyFile), mode))
+		_, err = security.Load(directory, eastClients)
+		requireError(t, err, "chmod 600")
+	}
 }
 
 // CheckAddress opens no socket.
