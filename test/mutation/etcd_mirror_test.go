@@ -16,8 +16,7 @@ const (
 // etcdMirrorMutations each remove one mechanism of the migration between etcd clusters.
 var etcdMirrorMutations = []mutation{
 	{"guard on the cursor's value", etcdProtocol + "replay.go",
-		"[]*pb.Compare{compareValue(cursorKey, pb.Compare_EQUAL, previous)}", "[]*pb.Compare{}",
-		wrongHistory + "|no progress"},
+		"[]*pb.Compare{compareValue(cursorKey, pb.Compare_EQUAL, previous)}", "[]*pb.Compare{}", wrongHistory},
 	{"guard on the cursor's revision", etcdProtocol + "replay.go", "if previous.Revision != 0 {", "if false {",
 		"did not stop the mirror"},
 	{"closed cursor", etcdProtocol + "replay.go", "replay.Cursor.IsClosed = epoch.Primary == standby", "",
