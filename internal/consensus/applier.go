@@ -197,7 +197,7 @@ func (a *applier) executeCommands(entry *raftpb.Entry) error {
 
 // fetchRequired asks the peers in turn until one supplies a checkpoint at or past index.
 func (a *applier) fetchRequired(ctx context.Context, index uint64) (*checkpoint, error) {
-	if a.node.members.getSize() == 1 {
+	if a.node.getMembers().getSize() == 1 {
 		return nil, fmt.Errorf("apply the entry at index %d in a cluster without peers: %w", index, ErrCheckpointRequired)
 	}
 	a.isFetching.Store(true)

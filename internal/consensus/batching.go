@@ -100,7 +100,7 @@ func (l *loop) advanceFollower(now time.Time, isTick bool) (held *link) {
 	lastIndex, _ := l.node.storage.LastIndex() // MemoryStorage never fails here
 	_, durable := l.node.storage.getPosition()
 	if _, hasFullEntry := l.node.proposals.getFill(); !isTick && !hasFullEntry && !l.answer.isDue(durable.Index < lastIndex) {
-		return l.node.transport.links[linkKey{l.leader, purposeData}]
+		return l.node.transport.getLink(l.leader, purposeData)
 	}
 	hasRead, hasCommands := l.requestReadIndex(now), l.advanceProposals(now)
 	l.answer = followerAnswer{isAwaitingLeader: hasRead || hasCommands}

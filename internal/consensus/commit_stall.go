@@ -102,7 +102,7 @@ func (l *loop) canLead() bool {
 
 // stepDownIfStalled ends the term of a leader that commits too late, or receives no commands, for no fault of its followers. A transfer would need its entries to arrive.
 func (l *loop) stepDownIfStalled(lastIndex, commitIndex uint64) {
-	quorumSize := l.node.members.getQuorumSize()
+	quorumSize := l.node.getMembers().getQuorumSize()
 	l.commitStall.tick(lastIndex, commitIndex, quorumSize)
 	switch {
 	case l.delays.tenureTickCount < minTenureTicks:

@@ -94,16 +94,16 @@ func (n *Node) DeclareDestroyed(ctx context.Context, request Declaration) error 
 	result := make(chan error, 1)
 	declared := declaration{number: request.UnixMicroseconds, result: result}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(request.Members))) {
-		member, found := n.members.findID(name)
+		member, found := n.getMembers().findID(name)
 		if !found {
-			return fmt.Errorf("%q is not among the members %q", name, n.members.getNames())
+			return fmt.Errorf("%q is not among the members %q", name, n.getMembers().getNames())
 		}
 		if n.transport.isConnected(member) {
 			return fmt.Errorf("%w: %s", errMemberAnswers, name)
 		}
 		declared.members = append(declared.members, member)
 	}
-	if size := n.members.getSize(); size-len(declared.members) < n.members.getQuorumSize() {
+	if size := n.getMembers().getSize(); size-len(declared.members) < n.getMembers().getQuorumSize() {
 		return fmt.Errorf("no quorum remains without %d of %d members; use %s", len(declared.members), size, RestoreCommand)
 	}
 	for requests := n.declarations; ; requests = nil {
@@ -130,7 +130,7 @@ func (l *loop) checkDeclarations(received *envelope) error {
 		return nil
 	}
 	reporter := l.node.reporter
-	if received.Declarations.isMissedBy(l.node.members.self, reporter.getDeclarations()) {
+	if received.Declarations.isMissedBy(l.replica.self, reporter.getDeclarations()) {
 		return errDeclaredDestroyed
 	}
 	reporter.addDeclarations(received.Declarations)

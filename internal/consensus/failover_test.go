@@ -137,7 +137,7 @@ func TestResetConnectionsOfARunningLeaderStartNoFailover(t *testing.T) {
 	for range 10 {
 		c.write(0, 1)
 		for index := range c.nodes {
-			for _, link := range c.getProcess(index).transport.links {
+			for _, link := range c.getProcess(index).transport.getLinks() {
 				if current := link.current.Load(); current != nil {
 					_ = current.socket.Close() // it may be closed already
 				}

@@ -29,7 +29,7 @@ func (d *forwardStallDetector) tick(control, data *linkConnection) bool {
 
 func (l *loop) detectForwardStall() {
 	var control, data *linkConnection
-	if links := l.node.transport.links; l.leader != 0 && !l.isLeader() {
+	if links := l.node.transport.getLinks(); l.leader != 0 && !l.isLeader() {
 		control, data = links[linkKey{l.leader, purposeControl}].current.Load(), links[linkKey{l.leader, purposeData}].current.Load()
 	}
 	if isStalled := l.forwardStall.tick(control, data); !l.node.isForwardingStalled.Swap(isStalled) && isStalled {

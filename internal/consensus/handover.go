@@ -24,12 +24,12 @@ var ErrNotTransferred = errors.New("no peer has taken over the leadership")
 // connected peer with a current log and the lowest delay. It returns nil once this node is not the leader, at once on
 // a follower. Commands wait meanwhile, for at most one election timeout.
 func (n *Node) TransferLeadership(ctx context.Context, successor string) error {
-	id, _ := n.members.findID(successor)
-	if successor != "" && (id == 0 || id == n.members.self) {
-		return fmt.Errorf("successor %q is not another member of %q", successor, n.members.getNames())
+	id, _ := n.getMembers().findID(successor)
+	if successor != "" && (id == 0 || id == n.getMembers().self) {
+		return fmt.Errorf("successor %q is not another member of %q", successor, n.getMembers().getNames())
 	}
 	current := n.leadership.Load()
-	if current.leader != n.members.self {
+	if current.leader != n.getMembers().self {
 		return nil
 	}
 	n.inbox.push(event{successor: &id})
@@ -58,7 +58,7 @@ func (l *loop) transferLeadership(successor nodeID) nodeID {
 		l.replica.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			peer, match := nodeID(id), min(progress.Match, max(l.throttle.getRecentIndex(), 1))
 			isBetter := match > bestMatch || match == bestMatch && successor != 0 && delays[peer] < delays[successor]
-			if isBetter && peer != l.node.members.self && l.node.transport.isConnected(peer) {
+			if isBetter && peer != l.replica.self && l.node.transport.isConnected(peer) {
 				successor, bestMatch = peer, match
 			}
 		})
@@ -78,6 +78,6 @@ func (l *loop) resignIfUnfit(now time.Time) {
 	l.resignTime = now
 	if successor := l.transferLeadership(0); successor != 0 {
 		l.node.logger.Warn("giving up leadership", "disk_stalled", l.stall.isOutpaced, "fetching_checkpoint", isFetching,
-			"delay", l.delays.delays[l.node.members.self], "successor", l.node.members.getPeer(successor).Name)
+			"delay", l.delays.delays[l.replica.self], "successor", l.node.getMembers().getPeer(successor).Name)
 	}
 }

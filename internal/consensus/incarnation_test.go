@@ -83,7 +83,7 @@ func TestPeerOfAnotherInstanceSupersedesNoProcess(t *testing.T) {
 	expected := acceptor.incarnations.list()
 	for _, kind := range []purpose{purposePoll, purposeControl} {
 		acceptor.transport.decideWelcome(hello{
-			Cluster: c.name, Members: acceptor.members.getNames(), From: 1, To: 2, Purpose: kind, Boot: 1, Version: version.Current,
+			Cluster: c.name, Members: acceptor.getMembers().getNames(), From: 1, To: 2, Purpose: kind, Boot: 1, Version: version.Current,
 			Instance: acceptor.reporter.getReport().Identity.Instance + 1, Incarnations: []incarnation{later, later, later},
 		})
 	}

@@ -52,7 +52,7 @@ func (n *Node) joinCluster(ctx context.Context) (joinDecision, error) {
 	}
 	if decision.term > 0 {
 		// A vote for itself keeps the node from voting again in this term.
-		state := &raftpb.HardState{Term: new(decision.term), Vote: new(uint64(n.members.self))}
+		state := &raftpb.HardState{Term: new(decision.term), Vote: new(uint64(n.getMembers().self))}
 		if err := n.saveHardState(state); err != nil {
 			return joinDecision{}, fmt.Errorf("save term %d: %w", decision.term, err)
 		}
@@ -74,10 +74,10 @@ func (n *Node) prepareDisk(joined identity) error {
 			return err
 		}
 	}
-	if joined.Owner != 0 && joined.Owner != n.members.self {
+	if joined.Owner != 0 && joined.Owner != n.getMembers().self {
 		// Until now Owner has shown that the entries are a copy.
 		_, joined.CopiedEnd = n.storage.getPosition()
-		joined.Owner = n.members.self
+		joined.Owner = n.getMembers().self
 	}
 	if err := n.updateIdentity(joined); err != nil {
 		return err
@@ -162,7 +162,7 @@ func (n *Node) runRecovery(ctx context.Context, floorReached <-chan struct{}) er
 		return err
 	}
 	complete := n.reporter.getReport().Identity
-	complete.IsComplete, complete.IsDamaged, complete.Owner = true, false, n.members.self
+	complete.IsComplete, complete.IsDamaged, complete.Owner = true, false, n.getMembers().self
 	if err := n.updateIdentity(complete); err != nil {
 		return err
 	}

@@ -29,9 +29,9 @@ func (t *transport) sendKeepalives(ctx context.Context, checkCount int) {
 		return
 	}
 	current := t.node.leadership.Load()
-	for key, link := range t.links {
+	for key, link := range t.getLinks() {
 		var term uint64
-		if key.purpose == purposeControl && (current.leader == t.node.members.self || current.leader == key.peer) {
+		if key.purpose == purposeControl && (current.leader == t.node.getMembers().self || current.leader == key.peer) {
 			term = current.term
 		}
 		var clock int64

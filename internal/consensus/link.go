@@ -68,7 +68,7 @@ func newLink(t *transport, key linkKey) *link {
 
 func (l *link) isConnected() bool { return l.current.Load() != nil }
 
-func (l *link) isDialer() bool { return l.transport.node.members.self < l.key.peer }
+func (l *link) isDialer() bool { return l.transport.node.getMembers().self < l.key.peer }
 
 // run dials while the link is down. The member with the higher id does so only to learn whether the peer refuses.
 func (l *link) run(ctx context.Context) error {
@@ -135,7 +135,7 @@ func (l *link) serve(nodeContext context.Context, c *connection, peerVersion ver
 	wakeup.SendSignal(l.disconnected)
 	wakeup.SendSignal(node.inbox.wake)
 	if nodeContext.Err() == nil && l.key.purpose == purposeControl {
-		node.logger.Info("lost the connection to a peer", "peer", node.members.getPeer(l.key.peer).Name, "error", context.Cause(ctx))
+		node.logger.Info("lost the connection to a peer", "peer", node.getMembers().getPeer(l.key.peer).Name, "error", context.Cause(ctx))
 	}
 }
 

@@ -87,7 +87,7 @@ type loop struct {
 
 func newLoop(n *Node, decision joinDecision, appender *appender, applier *applier) (*loop, error) {
 	own := stamp{Boot: n.reporter.boot, Generation: generateID()}
-	replica, err := newReplica(n.members.self, n.storage, own, decision, n.getClockTerm, n.logger)
+	replica, err := newReplica(n.getMembers().self, n.storage, own, decision, n.getClockTerm, n.logger)
 	if err != nil {
 		return nil, err
 	}
@@ -99,14 +99,14 @@ func newLoop(n *Node, decision joinDecision, appender *appender, applier *applie
 		applier:       applier,
 		readRounds:    newReadRounds(),
 		leaderRounds:  leaderRounds{window: pacing.Window{Quantum: roundQuantum, MaxDelay: tickInterval}},
-		delays:        newDelayTable(n.members.getTableSize()),
+		delays:        newDelayTable(n.getMembers().getTableSize()),
 		commitStall:   newCommitStallDetector(),
 		roundTimer:    time.NewTimer(0),
-		retention:     logRetention{tailBytes: n.tuning.tailBytes, maxBytes: n.retentionLimit, resumeIndexes: make([]uint64, n.members.getTableSize())},
-		throttle:      newCatchUpThrottle(n.members.getTableSize()),
+		retention:     logRetention{tailBytes: n.tuning.tailBytes, maxBytes: n.retentionLimit, resumeIndexes: make([]uint64, n.getMembers().getTableSize())},
+		throttle:      newCatchUpThrottle(n.getMembers().getTableSize()),
 		fetchRequests: make(chan fetchRequest, 1),
 		floorReached:  make(chan struct{}),
-		sent:          make([]sentMessages, n.members.getTableSize()+1),
+		sent:          make([]sentMessages, n.getMembers().getTableSize()+1),
 	}
 	if !replica.isBehind {
 		l.announceFloor()
@@ -142,7 +142,7 @@ func (l *loop) run(ctx context.Context) error {
 		}
 		l.flush()
 		if l.leader != 0 && !l.isLeader() && l.node.transport.isGone(l.leader) {
-			l.node.logger.Info("the leader has closed its connections and refuses new ones", "leader", l.node.members.getPeer(l.leader).Name)
+			l.node.logger.Info("the leader has closed its connections and refuses new ones", "leader", l.node.getMembers().getPeer(l.leader).Name)
 			l.replica.startFailover()
 			l.flush()
 		}
@@ -152,7 +152,7 @@ func (l *loop) run(ctx context.Context) error {
 		} else if l.leader != 0 {
 			held = l.advanceFollower(now, isTick)
 		}
-		for _, link := range l.node.transport.links {
+		for _, link := range l.node.transport.getLinks() {
 			if link != held {
 				link.flush()
 			}
@@ -170,7 +170,7 @@ func (l *loop) run(ctx context.Context) error {
 	}
 }
 
-func (l *loop) isLeader() bool { return l.leader == l.node.members.self }
+func (l *loop) isLeader() bool { return l.leader == l.replica.self }
 
 func (l *loop) handleEvent(event event) {
 	if pollCount := l.node.reporter.pollCount.Load(); pollCount != l.replica.own.PollCount {
@@ -197,7 +197,7 @@ func (l *loop) handleEvent(event event) {
 		l.transferLeadership(*event.successor)
 	}
 	for _, response := range event.responses {
-		if nodeID(response.GetTo()) == l.node.members.self {
+		if nodeID(response.GetTo()) == l.replica.self {
 			l.replica.step(response)
 		} else {
 			l.sendMessage(response)
@@ -275,7 +275,7 @@ func (l *loop) handleEnvelope(from nodeID, received *envelope) {
 	} else if received.Message.Type == raftpb.MsgHeartbeat && from == l.leader {
 		l.node.sharedSlowness.Store(int64(received.Delay))
 	}
-	message := received.Message.convertToRaft(from, l.node.members.self)
+	message := received.Message.convertToRaft(from, l.replica.self)
 	switch {
 	case message.GetType() == raftpb.MsgSnap:
 		l.handleSnapshotOffer(message)
@@ -308,7 +308,7 @@ func (l *loop) tick(now time.Time) {
 	for peer := range l.sent {
 		l.sent[peer].acknowledgement = acknowledgementPosition{}
 	}
-	for key, link := range l.node.transport.links {
+	for key, link := range l.node.transport.getLinks() {
 		if hasTimedOut := link.tick(); hasTimedOut && key.purpose == purposeData {
 			l.commitStall.recordDataTimeout(key.peer)
 		}
@@ -319,7 +319,7 @@ func (l *loop) tick(now time.Time) {
 		l.leaderlessTickCount++
 	}
 	status := l.replica.raft.BasicStatus()
-	isNew := l.tickCount < electionTicks && l.node.members.self == l.node.storage.voters[0] && !l.hasKnownLeader
+	isNew := l.tickCount < electionTicks && l.replica.self == l.node.storage.voters[0] && !l.hasKnownLeader
 	if isNew && status.Lead == raft.None && status.RaftState != raft.StateCandidate {
 		// A pre-vote disturbs no leader, and saves a new cluster the election timeout.
 		_ = l.replica.raft.Campaign() // fails only for proposals
@@ -333,16 +333,16 @@ func (l *loop) tick(now time.Time) {
 			}
 			l.replica.stepLocal(raftpb.MsgBeat)
 		}
-		l.node.sharedSlowness.Store(int64(l.delays.tick(l.node.members.self, time.Duration(l.node.delay.Load()), time.Duration(l.node.machineDelay.Load()), l.node.transport.isConnected)))
+		l.node.sharedSlowness.Store(int64(l.delays.tick(l.replica.self, time.Duration(l.node.delay.Load()), time.Duration(l.node.machineDelay.Load()), l.node.transport.isConnected)))
 		l.resignIfUnfit(now)
 		l.node.lagIndex.Store(0)
-		for _, peer := range l.replica.others {
+		for _, peer := range l.replica.peers {
 			l.sendAppends(peer)
 		}
 		l.retention.recordProgress(l.replica.raft, status.GetCommit())
 		if l.tickCount%snapshotRetryTicks == 0 {
 			// Followers fetch checkpoints themselves, so an offer is repeated until it is acknowledged.
-			for _, peer := range l.replica.others {
+			for _, peer := range l.replica.peers {
 				l.replica.raft.ReportSnapshot(uint64(peer), raft.SnapshotFailure)
 			}
 		}
@@ -470,13 +470,13 @@ func (l *loop) publishLeadership(ready raft.Ready) {
 	}
 	l.leader, l.term, l.isLeaderBusy = leader, term, false
 	l.readRounds.restart()
-	l.leaderRounds.inFlight, l.answer, l.delays = nil, followerAnswer{}, newDelayTable(l.node.members.getTableSize())
+	l.leaderRounds.inFlight, l.answer, l.delays = nil, followerAnswer{}, newDelayTable(l.node.getMembers().getTableSize())
 	l.commitStall = newCommitStallDetector()
 	l.throttle.dropAll()
 	l.assumeLagAfterAbsence()
 	close(l.node.leadership.Swap(&leadership{leader: leader, term: term, changed: make(chan struct{})}).changed)
 	if leader != 0 {
 		l.hasKnownLeader = true
-		l.node.logger.Info("leader elected", "leader", l.node.members.getPeer(leader).Name, "term", term)
+		l.node.logger.Info("leader elected", "leader", l.node.getMembers().getPeer(leader).Name, "term", term)
 	}
 }

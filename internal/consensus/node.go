@@ -20,7 +20,7 @@ import (
 // Node is one member of a Raft group. Its methods are safe for concurrent use.
 type Node struct {
 	format  codec.Format
-	members Membership
+	members atomic.Pointer[Membership]
 	group   raftGroup
 	tuning  tuning
 	logger  *slog.Logger
@@ -97,7 +97,6 @@ func Open(config Config) (*Node, error) {
 	}
 	n := &Node{
 		format:  config.Disk.Format(),
-		members: members,
 		group:   raftGroup{Cluster: config.Cluster, MemberCount: uint32(members.getSize())},
 		tuning:  defaultTuning,
 		logger:  config.Logger,
@@ -114,6 +113,7 @@ func Open(config Config) (*Node, error) {
 		retentionLimit:    getRetentionLimit(config.MemoryBytes),
 		recovery:          newRecoveryState(),
 	}
+	n.members.Store(&members)
 	if config.tuning != nil {
 		n.tuning = *config.tuning
 	}
@@ -157,6 +157,8 @@ func Open(config Config) (*Node, error) {
 	n.leadership.Store(&leadership{changed: make(chan struct{})})
 	return n, nil
 }
+
+func (n *Node) getMembers() *Membership { return n.members.Load() }
 
 // generateID returns a random non-zero number that leaves room for increments.
 func generateID() uint64 { return rand.Uint64()>>2 + 1 }
@@ -235,7 +237,7 @@ func (n *Node) ReadBarrier(ctx context.Context) error {
 func (n *Node) GetState() State {
 	current := n.leadership.Load()
 	state := State{
-		IsLeader:            current.leader == n.members.self,
+		IsLeader:            current.leader == n.getMembers().self,
 		Recovering:          n.recovery.isActive(),
 		Wait:                *n.wait.Load(),
 		IsLagging:           n.isLagging(),
@@ -249,7 +251,7 @@ func (n *Node) GetState() State {
 		LeaderChanged:       current.changed,
 	}
 	if current.leader != 0 {
-		state.Leader = n.members.getPeer(current.leader).Name
+		state.Leader = n.getMembers().getPeer(current.leader).Name
 	}
 	return state
 }
@@ -257,9 +259,9 @@ func (n *Node) GetState() State {
 // ListConnectedPeers returns the sorted names of the peers that have sent something on an open connection within a second.
 func (n *Node) ListConnectedPeers() []string {
 	var names []string
-	for _, peer := range n.members.listOthers() {
+	for _, peer := range n.getMembers().listOthers() {
 		if n.transport.isConnected(peer) {
-			names = append(names, n.members.getPeer(peer).Name)
+			names = append(names, n.getMembers().getPeer(peer).Name)
 		}
 	}
 	slices.Sort(names)

@@ -277,7 +277,7 @@ func TestMinorityCommitsNothingAndRedialsAfterPartition(t *testing.T) {
 	c.startAll()
 	leader := c.waitForLeader()
 	testsupport.WaitUntil(t, testTimeout, "the leader has connected to every peer", func() bool {
-		for _, link := range c.getProcess(leader).transport.links {
+		for _, link := range c.getProcess(leader).transport.getLinks() {
 			if !link.isConnected() {
 				return false
 			}

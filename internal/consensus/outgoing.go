@@ -77,5 +77,5 @@ func (l *loop) send(peer nodeID, lane purpose, outgoing envelope) {
 	}
 	outgoing.Incarnations, outgoing.Declarations = l.node.incarnations.list(), l.node.reporter.getDeclarations()
 	outgoing.IsBusy = l.node.proposals.isFull.Load()
-	l.node.transport.links[linkKey{peer, lane}].enqueue(outgoing)
+	l.node.transport.getLink(peer, lane).enqueue(outgoing)
 }

@@ -117,7 +117,7 @@ func (n *Node) waitForFloor(ctx context.Context, floorReached <-chan struct{}) e
 // from its own. So such a node probes first, and polls only if that would let it join, and no peer of another instance.
 // Only the poll proves anything.
 func (n *Node) pollPeers(ctx context.Context, declared declaration) pollResult {
-	peers, own := n.members.listOthers(), n.reporter.getReport()
+	peers, own := n.getMembers().listOthers(), n.reporter.getReport()
 	if own.Identity.Instance != 0 {
 		return n.decideFromReports(n.collectReports(ctx, peers, false), declared)
 	}
@@ -166,16 +166,16 @@ func (n *Node) collectReports(ctx context.Context, peers []nodeID, isProbe bool)
 }
 
 func (n *Node) decideFromReports(reports map[nodeID]report, declared declaration) (result pollResult) {
-	for _, peer := range n.members.listOthers() {
+	for _, peer := range n.getMembers().listOthers() {
 		_, hasAnswered := reports[peer]
-		name, isDeclared := n.members.getPeer(peer).Name, slices.Contains(declared.members, peer)
+		name, isDeclared := n.getMembers().getPeer(peer).Name, slices.Contains(declared.members, peer)
 		if hasAnswered && isDeclared {
 			return pollResult{err: fmt.Errorf("%w: %s", errMemberAnswers, name)}
 		} else if !hasAnswered && !isDeclared {
 			result.missing = append(result.missing, name)
 		}
 	}
-	result.decision, result.err = decideJoin(n.members.self, n.members.listIDs(), n.reporter.getReport(), reports, declared)
+	result.decision, result.err = decideJoin(n.getMembers().self, n.getMembers().listIDs(), n.reporter.getReport(), reports, declared)
 	result.decision.isUnproven = result.decision.isUnproven && n.newRestartCommand != nil
 	slices.Sort(result.missing)
 	if errors.Is(result.err, errNeedsRestore) {

@@ -95,7 +95,8 @@ func FuzzEnvelope(f *testing.F) {
 func FuzzHandshake(f *testing.F) {
 	members, err := newMembership("n1", []Peer{{Name: "n1", Address: "a"}, {Name: "n2", Address: "b"}})
 	testsupport.RequireNoError(f, err)
-	node := &Node{members: members, logger: slog.Default(), disk: &disk.Store{}}
+	node := &Node{logger: slog.Default(), disk: &disk.Store{}}
+	node.members.Store(&members)
 	node.reporter = newReporter(1, identity{}, newLogStorage(listIDs(2), func() entryID { return entryID{} }))
 	node.incarnations = newIncarnationTable(1, 2, time.Unix(0, 1))
 	acceptor := newTransport(node, Config{Cluster: "test"})

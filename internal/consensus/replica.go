@@ -54,7 +54,8 @@ type replica struct {
 	raft    *raft.RawNode
 	storage *logStorage
 	self    nodeID
-	others  []nodeID
+	// others lists the other voters, and peers the other voters and learners.
+	others, peers []nodeID
 
 	// own is this node's stamp, without Echo; seen holds each peer's newest.
 	own  stamp
@@ -119,6 +120,7 @@ func newReplica(self nodeID, storage *logStorage, own stamp, decision joinDecisi
 		storage:      storage,
 		self:         self,
 		others:       excludeID(storage.voters, self),
+		peers:        excludeID(storage.voters, self),
 		own:          own,
 		seen:         map[nodeID]stamp{},
 		floor:        decision.floor,

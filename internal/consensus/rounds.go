@@ -115,7 +115,7 @@ func (l *loop) finishReadRound(state raft.ReadState) {
 	count := countThrough(binary.BigEndian.Uint64(state.RequestCtx), rounds.lastRound, len(rounds.confirming))
 	for _, requests := range rounds.confirming[:count] {
 		for requester, id := range requests {
-			if requester == l.node.members.self {
+			if requester == l.replica.self {
 				l.acceptReadIndex(id, state.Index)
 			} else {
 				l.send(requester, purposeData, envelope{ReadReply: id, ReadIndex: state.Index, ReadTerm: l.term})

@@ -50,7 +50,7 @@ func TestStoredCommitIndexCoversNoReplacedEntry(t *testing.T) {
 	previousTerm, err := n.storage.Term(last.Index - 1)
 	testsupport.RequireNoError(t, err)
 	testsupport.RequireNoError(t, l.replica.raft.Step(&raftpb.Message{
-		Type: raftpb.MsgApp.Enum(), From: new(uint64(n.members.self%3 + 1)), Term: new(term + 1), Index: new(last.Index - 1), LogTerm: &previousTerm,
+		Type: raftpb.MsgApp.Enum(), From: new(uint64(n.getMembers().self%3 + 1)), Term: new(term + 1), Index: new(last.Index - 1), LogTerm: &previousTerm,
 		Entries: []*raftpb.Entry{{Index: &last.Index, Term: new(term + 1)}}, Commit: &last.Index,
 	}))
 

@@ -32,7 +32,7 @@ type fetchedCheckpoint struct {
 // fetchCheckpoint tries each peer once: the followers in random order, and then the leader,
 // whose network and disk every write needs. Its results are those of fetchCheckpointFrom.
 func (n *Node) fetchCheckpoint(ctx context.Context, request fetchRequest) (*fetchedCheckpoint, error) {
-	sources := n.members.listOthers()
+	sources := n.getMembers().listOthers()
 	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
 	if position := slices.Index(sources, request.leader); position >= 0 {
 		sources = append(slices.Delete(sources, position, position+1), request.leader)
@@ -48,7 +48,7 @@ func (n *Node) fetchCheckpoint(ctx context.Context, request fetchRequest) (*fetc
 // fetchCheckpointFrom copies the checkpoint of source. It returns nil if source or the
 // connection failed or the disk is full, and an error only if this node's disk failed or ctx ended.
 func (n *Node) fetchCheckpointFrom(ctx context.Context, source nodeID, request fetchRequest) (*fetchedCheckpoint, error) {
-	logger := n.logger.With("source", n.members.getPeer(source).Name)
+	logger := n.logger.With("source", n.getMembers().getPeer(source).Name)
 	greeting := hello{Purpose: purposeCheckpoint, MinimumIndex: request.minimumIndex, NeedsBarrier: request.leader != 0 && source != request.leader}
 	c, _, err := n.transport.connect(ctx, source, greeting)
 	if err != nil {

@@ -32,7 +32,8 @@ type transport struct {
 	cluster  string
 	listener net.Listener
 	dial     network.DialFunc
-	links    map[linkKey]*link
+	// links is replaced, never modified.
+	links    atomic.Pointer[map[linkKey]*link]
 	isJoined atomic.Bool
 	// refusalLog limits the log lines about a misconfigured peer, which keeps redialling.
 	refusalLog rate.Sometimes
@@ -51,23 +52,31 @@ func newTransport(n *Node, config Config) *transport {
 		cluster:    config.Cluster,
 		listener:   config.Listener,
 		dial:       config.Dial,
-		links:      map[linkKey]*link{},
 		refusalLog: rate.Sometimes{Interval: waitLogInterval},
 
 		peerRefusalLogs: map[nodeID]*rate.Sometimes{},
 	}
-	for _, peer := range n.members.listOthers() {
+	links := map[linkKey]*link{}
+	for _, peer := range n.getMembers().listOthers() {
 		t.peerRefusalLogs[peer] = &rate.Sometimes{Interval: waitLogInterval}
 		for _, key := range []linkKey{{peer, purposeControl}, {peer, purposeData}} {
-			t.links[key] = newLink(t, key)
+			links[key] = newLink(t, key)
 		}
 	}
+	t.links.Store(&links)
 	return t
+}
+
+func (t *transport) getLinks() map[linkKey]*link { return *t.links.Load() }
+
+// getLink returns nil unless peer is or was another member.
+func (t *transport) getLink(peer nodeID, kind purpose) *link {
+	return t.getLinks()[linkKey{peer, kind}]
 }
 
 func (t *transport) startLinks(ctx context.Context, group *errgroup.Group) {
 	t.isJoined.Store(true)
-	for _, link := range t.links {
+	for _, link := range t.getLinks() {
 		group.Go(func() error { return link.run(ctx) })
 	}
 	t.sendKeepalives(ctx, 0)
@@ -75,26 +84,26 @@ func (t *transport) startLinks(ctx context.Context, group *errgroup.Group) {
 
 // isConnected reports whether member is this node, or has an open connection that has not fallen silent.
 func (t *transport) isConnected(member nodeID) bool {
-	control, isPeer := t.links[linkKey{member, purposeControl}]
-	return member == t.node.members.self || isPeer && control.isConnected()
+	control := t.getLink(member, purposeControl)
+	return member == t.node.getMembers().self || control != nil && control.isConnected()
 }
 
 // isGone reports whether peer has closed its connections, and has refused or reset a new one. A closed
 // connection alone proves nothing: a running peer closes them too, after a partition.
 func (t *transport) isGone(peer nodeID) bool {
-	control, data := t.links[linkKey{peer, purposeControl}], t.links[linkKey{peer, purposeData}]
+	control, data := t.getLink(peer, purposeControl), t.getLink(peer, purposeData)
 	return control.isRefused.Load() && !control.isConnected() && !data.isConnected()
 }
 
 // canForward reports whether commands for peer would be sent promptly.
 func (t *transport) canForward(peer nodeID) bool {
-	link := t.links[linkKey{peer, purposeData}]
+	link := t.getLink(peer, purposeData)
 	return link.isConnected() && link.queuedBytes.Load() < maxForwardedBytes
 }
 
 // connect dials peer and completes the handshake. The caller sets greeting.Purpose and its parameters.
 func (t *transport) connect(ctx context.Context, peer nodeID, greeting hello) (*connection, welcome, error) {
-	members := t.node.members
+	members := t.node.getMembers()
 	deadline := time.Now().Add(connectTimeout)
 	dialContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
@@ -194,7 +203,7 @@ func (t *transport) serveConnection(ctx context.Context, socket net.Conn) error 
 	case purposeCheckpoint:
 		return t.node.serveCheckpoint(ctx, c, greeting)
 	case purposeControl, purposeData:
-		if link := t.links[linkKey{greeting.From, greeting.Purpose}]; !link.isDialer() {
+		if link := t.getLink(greeting.From, greeting.Purpose); !link.isDialer() {
 			link.serve(ctx, c, greeting.Version)
 		}
 	}
@@ -228,7 +237,7 @@ func (t *transport) answerHello(c *connection) (greeting hello, err error) {
 }
 
 func (t *transport) decideWelcome(greeting hello) welcome {
-	members := t.node.members
+	members := t.node.getMembers()
 	name := members.getPeer(members.self).Name
 	refuse := func(format string, values ...any) welcome { return welcome{Refusal: fmt.Sprintf(format, values...)} }
 	switch {
@@ -236,7 +245,7 @@ func (t *transport) decideWelcome(greeting hello) welcome {
 		return refuse("node %s belongs to cluster %q, not %q", name, t.cluster, greeting.Cluster)
 	case !slices.Equal(greeting.Members, members.getNames()):
 		return refuse("node %s has the peers %q, not %q", name, members.getNames(), greeting.Members)
-	case greeting.To != members.self || t.links[linkKey{peer: greeting.From}] == nil:
+	case greeting.To != members.self || t.getLink(greeting.From, purposeControl) == nil:
 		return refuse("node %s is member %d, but the connection is from member %d to member %d", name, members.self, greeting.From, greeting.To)
 	case greeting.Purpose > purposeCheckpoint:
 		return refuse("unknown connection purpose %d", greeting.Purpose)

@@ -5,7 +5,7 @@ import "github.com/zorvanne/cutover/internal/base/version"
 // GetSupportedVersion returns the lowest version among the builds of all members, or 0 while one is not connected.
 func (n *Node) GetSupportedVersion() version.Number {
 	lowest := version.Current
-	for key, link := range n.transport.links {
+	for key, link := range n.transport.getLinks() {
 		if c := link.current.Load(); c != nil {
 			lowest = min(lowest, c.peerVersion)
 		} else if key.purpose == purposeControl {
@@ -17,5 +17,5 @@ func (n *Node) GetSupportedVersion() version.Number {
 
 // checkPeerVersion refuses a peer whose build could not interpret this node's log.
 func (n *Node) checkPeerVersion(peer nodeID, supported version.Number) error {
-	return version.CheckPeer("node "+n.members.getPeer(peer).Name, supported, n.disk.GetRequiredVersion())
+	return version.CheckPeer("node "+n.getMembers().getPeer(peer).Name, supported, n.disk.GetRequiredVersion())
 }
