@@ -39,10 +39,10 @@ func (c *Client) startGateway(action route.Action) {
 	ctx, cancel := context.WithCancel(context.Background())
 	g := &gatewayConnection{id: action.Gateway, address: action.Target.Address, cancel: cancel}
 	c.gateways = append(c.gateways, g)
-	c.goroutines.Go(func() { c.dialGateway(ctx, g) })
+	c.goroutines.Go(func() { c.dialGateway(ctx, g, action.IsStandby) })
 }
 
-func (c *Client) dialGateway(ctx context.Context, g *gatewayConnection) {
+func (c *Client) dialGateway(ctx context.Context, g *gatewayConnection, isStandby bool) {
 	var conn net.Conn
 	dial := c.config.newGatewayDialer(func(accepted net.Conn) {
 		conn = accepted
@@ -50,7 +50,11 @@ func (c *Client) dialGateway(ctx context.Context, g *gatewayConnection) {
 		defer c.mutex.Unlock()
 		c.router.HandleGatewayConnect(g.id)
 	})
-	opened, err := wire.DialGateway(ctx, g.address, dial, func() {
+	openGateway := wire.DialGateway
+	if isStandby {
+		openGateway = wire.DialStandbyGateway
+	}
+	opened, err := openGateway(ctx, g.address, dial, func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.reportGatewayState(g)

@@ -151,6 +151,8 @@ func (c *Client) executeAction(action route.Action) {
 		c.startGateway(action)
 	case route.CloseGateway:
 		c.removeGateway(c.findGateway(action.Gateway))
+	case route.ActivateGateway:
+		c.findGateway(action.Gateway).opened.Activate()
 	case route.Close:
 		c.removeSession(s)
 	case route.Attach:

@@ -20,11 +20,24 @@ type Gateway struct{ connection *mux.Gateway }
 // onChange is called on a new goroutine after each later change of GetState, and after the connection's end.
 // It may start before DialGateway returns.
 func DialGateway(ctx context.Context, address string, dial socket.DialFunc, onChange func()) (*Gateway, error) {
+	return dialGateway(ctx, address, dial, false, onChange)
+}
+
+// DialStandbyGateway is DialGateway for a connection that gets only rare heartbeats until Activate.
+// A gateway that is short of connections refuses or closes it.
+func DialStandbyGateway(ctx context.Context, address string, dial socket.DialFunc, onChange func()) (*Gateway, error) {
+	return dialGateway(ctx, address, dial, true, onChange)
+}
+
+// Activate makes a connection of DialStandbyGateway one of DialGateway. The gateway answers with its state. It does not block.
+func (g *Gateway) Activate() { g.connection.Activate() }
+
+func dialGateway(ctx context.Context, address string, dial socket.DialFunc, isStandby bool, onChange func()) (*Gateway, error) {
 	transport, err := dialTransport(ctx, mux.GatewayFormat, address, true, dial)
 	if err != nil {
 		return nil, err
 	}
-	opened, err := mux.OpenGateway(ctx, transport, address, onChange)
+	opened, err := mux.OpenGateway(ctx, transport, address, isStandby, onChange)
 	if err != nil {
 		return nil, err
 	}

@@ -38,7 +38,7 @@ type gatewayConnection struct {
 	// isConnected is true once the host has accepted the connection, and isOpen once state is set.
 	isConnected, isOpen bool
 	// isTrial is true until the connection first becomes current.
-	isTrial, isSilent             bool
+	isTrial, isSilent, wasStandby bool
 	dialedAt, arrivedAt, pingedAt time.Time
 }
 
@@ -66,6 +66,7 @@ type gatewayRoute struct {
 	// unservedAt is since when no session has been fit for requests, or zero.
 	unservedAt time.Time
 	search     gatewaySearch
+	standby    standbyRoute
 	// moveAt is when to try the gateway at moveIndex of the better ones, or zero.
 	moveAt    time.Time
 	moveIndex int
@@ -87,7 +88,7 @@ func (g *gatewayRoute) findConnection(id GatewayID) *gatewayConnection {
 			return c
 		}
 	}
-	return nil
+	return g.standby.findConnection(id)
 }
 
 func (g *gatewayRoute) hasPath() bool { return !g.isInUse || g.current != nil }
@@ -115,8 +116,12 @@ func (r *Router) listGateways(topology *kv.Topology) {
 	}
 	if g.endpoints.setListed(addresses, r.random) {
 		g.updateOrder()
-		g.moveAt, g.moveIndex = r.now.Add(minMoveDelay+r.drawJitter(r.getSpread(idleDialSpacing, maxMoveJitter))), 0
+		g.moveAt, g.moveIndex = r.now.Add(r.drawMoveDelay()), 0
 	}
+}
+
+func (r *Router) drawMoveDelay() time.Duration {
+	return minMoveDelay + r.drawJitter(r.getSpread(idleDialSpacing, maxMoveJitter))
 }
 
 // HandleGatewayConnect records that a host has accepted a DialGateway, whose handshakes are still to come.
@@ -155,6 +160,9 @@ func (r *Router) HandleGatewayClose(now time.Time, id GatewayID) {
 		return
 	}
 	r.now = now
+	if g.standby.removeConnection(c) {
+		return
+	}
 	if !c.isOpen || now.Sub(c.dialedAt) < stableSessionAge {
 		g.search.recordFailure(c.endpoint)
 	}
@@ -177,7 +185,7 @@ func (g *gatewayRoute) removeConnection(c *gatewayConnection) {
 // maintainPath chooses the path, and dials and closes the connections to gateways.
 func (r *Router) maintainPath() {
 	g := &r.gateways
-	if len(g.order) == 0 && len(g.connections) == 0 && !g.isInUse {
+	if len(g.order) == 0 && len(g.connections) == 0 && !g.isInUse && g.standby == (standbyRoute{}) {
 		return
 	}
 	r.detectSilentGateways()
@@ -190,6 +198,7 @@ func (r *Router) maintainPath() {
 		r.rebalanceGateways()
 	}
 	r.closeSurplusGateways()
+	r.maintainStandby()
 }
 
 // detectSilentGateways keeps the watches from waiting for a second timeout on another session of the same gateway.
@@ -330,10 +339,19 @@ func (g *gatewayRoute) findPendingDial() *gatewayConnection {
 
 func (r *Router) dialGateway(endpoint int) {
 	g := &r.gateways
+	if ready := g.standby.ready; ready != nil && ready.endpoint == endpoint {
+		r.activateStandby()
+	} else {
+		g.connections = append(g.connections, r.startGatewayDial(endpoint, false))
+	}
+}
+
+func (r *Router) startGatewayDial(endpoint int, isStandby bool) *gatewayConnection {
 	r.lastID++
 	c := &gatewayConnection{id: GatewayID(r.lastID), endpoint: endpoint, isTrial: true, dialedAt: r.now}
-	g.connections = append(g.connections, c)
-	r.actions = append(r.actions, Action{Kind: DialGateway, Gateway: c.id, Target: Target{Address: g.endpoints.getAddress(endpoint)}})
+	target := Target{Address: r.gateways.endpoints.getAddress(endpoint)}
+	r.actions = append(r.actions, Action{Kind: DialGateway, Gateway: c.id, Target: target, IsStandby: isStandby})
+	return c
 }
 
 func (r *Router) closeSurplusGateways() {
@@ -348,7 +366,9 @@ func (r *Router) closeSurplusGateways() {
 // closeGateway requires that c has no session.
 func (r *Router) closeGateway(c *gatewayConnection) {
 	r.actions = append(r.actions, Action{Kind: CloseGateway, Gateway: c.id})
-	r.gateways.removeConnection(c)
+	if !r.gateways.standby.removeConnection(c) {
+		r.gateways.removeConnection(c)
+	}
 }
 
 // needsSessionOnPath reports whether the best session of a cluster is off the path, and none on it is as healthy.

@@ -100,7 +100,7 @@ func (r *Router) searchPath() {
 	g, search := &r.gateways, &r.gateways.search
 	if !search.isRunning() {
 		search.startedAt, search.dialedAt = r.now, r.now
-		if g.current.isLive() {
+		if g.current.isLive() && g.standby.ready == nil {
 			search.dialedAt = r.now.Add(r.drawJitter(r.getSpread(directSpacing, maxCutOffJitter)))
 		}
 		r.scheduleDirectPath()
@@ -175,6 +175,8 @@ func (r *Router) getNextGatewayDialTime() time.Time {
 	switch pending := g.findPendingDial(); {
 	case search.hasFailed && search.dialCount < len(g.order):
 		return search.dialedAt
+	case pending != nil && pending.wasStandby:
+		delay = minDialInterval
 	case pending != nil && !pending.isConnected && search.dialCount <= lostDialCount:
 		delay = connectTimeout
 	case pending != nil && pending.isConnected:
@@ -218,6 +220,9 @@ func (r *Router) dialIfUnconnected(endpoint int) (hasDialed bool) {
 
 func (r *Router) dialNextGateway() {
 	g, search := &r.gateways, &r.gateways.search
+	if ready := g.standby.ready; ready != nil {
+		search.next = max(slices.Index(g.order, ready.endpoint), 0)
+	}
 	for range g.order {
 		search.next++
 		if r.dialIfUnconnected(g.order[(search.next-1)%len(g.order)]) {

@@ -101,7 +101,7 @@ func TestNodeFailuresAndMovesNeedNoConnection(t *testing.T) {
 		source.isLeaderless = false
 		m.assignCluster(source)
 		m.runFor(time.Minute)
-		m.requireTrue(m.isServedBy(source) && m.gatewayDialCount+len(m.directDials) == 0, "the counts are %+v", m.modelCounts)
+		m.requireTrue(m.isServedBy(source) && m.gatewayDialCount+m.standbyDialCount+len(m.directDials) == 0, "the counts are %+v", m.modelCounts)
 	}
 }
 
@@ -170,7 +170,7 @@ func TestDirectClientsMoveToGatewaysPacedAndRebalance(t *testing.T) {
 		m.runFor(25*time.Second + spareRetention)
 		second := m.getActiveGateway()
 		m.requireTrue(second == first || second == "g:3", "the client moved from %s to %s", first, second)
-		m.requireTrue(m.maxLatency <= tickInterval && len(m.sessions) == 1 && len(m.connections) == 1,
+		m.requireTrue(m.maxLatency <= tickInterval && len(m.sessions) == 1 && m.hasOnlyCurrentAndStandby(),
 			"%d sessions and %d connections remain, with counts %+v", len(m.sessions), len(m.connections), m.modelCounts)
 		before[first[2]-'0']++
 		after[second[2]-'0']++
@@ -281,7 +281,7 @@ func TestRandomGatewayFaultsKeepInvariantsAndConverge(t *testing.T) {
 		preferred := m.router.gateways.endpoints.getAddress(m.router.gateways.order[0])
 		m.requireTrue(m.router.GetActive().Notice.Cluster == m.notice.Assignment.Cluster && m.getActiveGateway() == preferred,
 			"the client is on %+v through %q, expected %+v through %q", m.router.GetActive(), m.getActiveGateway(), m.notice.Assignment, preferred)
-		m.requireTrue(len(m.sessions) == 2 && len(m.connections) == 1 && m.gatewayDialCount+len(m.directDials)+m.attachCount == 0,
+		m.requireTrue(len(m.sessions) == 2 && m.hasOnlyCurrentAndStandby() && m.gatewayDialCount+m.standbyDialCount+len(m.directDials)+m.attachCount == 0,
 			"a settled client has %d sessions, %d connections and counts %+v", len(m.sessions), len(m.connections), m.modelCounts)
 	}
 }

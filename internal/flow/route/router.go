@@ -71,18 +71,22 @@ const (
 	DialGateway
 	// CloseGateway closes such a connection, which has no session, or cancels its dial.
 	CloseGateway
+	// ActivateGateway ends the standby state of such a connection. The driver answers as for DialGateway.
+	ActivateGateway
 )
 
 // Action is an instruction for the driver.
 type Action struct {
 	Kind    ActionKind
 	Session SessionID
-	// Cluster, Endpoint and Gateway are those of the Session. A DialGateway or CloseGateway has only Gateway.
+	// Cluster, Endpoint and Gateway are those of the Session. An action on a gateway has only Gateway.
 	Cluster, Endpoint int
 	Gateway           GatewayID
 	// Target is set for Dial and DialGateway.
 	Target Target
-	Report kv.Report
+	// IsStandby marks a DialGateway whose connection carries no session before an ActivateGateway.
+	IsStandby bool
+	Report    kv.Report
 }
 
 // Router is the routing state of one client. It is not safe for concurrent use.

@@ -37,6 +37,8 @@ type modelGateway struct {
 	isDead, isPaused, isUnreachable bool
 	// isOneWay sends heartbeats, but receives nothing.
 	isOneWay, isDraining bool
+	// isFull refuses a standby connection after its handshake.
+	isFull bool
 	// From cutOffAt on, unless that is zero, it reaches no node but those of reachedCluster.
 	cutOffAt       time.Time
 	reachedCluster kv.ClusterName
@@ -52,6 +54,8 @@ type modelConnection struct {
 	address          string
 	dialedAt, sentAt time.Time
 	state            GatewayState
+	// isStandby is true until an ActivateGateway, and isStateRequested from then until the answer.
+	isStandby, isStateRequested bool
 }
 
 type modelSession struct {
@@ -94,9 +98,10 @@ type siteModel struct {
 
 type modelCounts struct {
 	// directDials holds the address of each dial of a node.
-	directDials                   []string
-	gatewayDialCount, attachCount int
-	maxLatency                    time.Duration
+	directDials []string
+	// gatewayDialCount excludes standbyDialCount.
+	gatewayDialCount, standbyDialCount, attachCount int
+	maxLatency                                      time.Duration
 }
 
 func newModelCluster(name kv.ClusterName, protocol string) *modelCluster {
@@ -283,9 +288,12 @@ func (m *siteModel) isHidden(address string) bool {
 func (m *siteModel) advanceConnection(c *modelConnection) {
 	g, isOpen := m.getGateway(c.address), c.state.Topology != nil
 	switch {
-	case g.isUnreachable || m.isHidden(c.address) || g.isOneWay && !isOpen:
+	case g.isUnreachable || m.isHidden(c.address) || g.isOneWay && (!isOpen || c.isStateRequested):
 		return
-	case g.isDead || g.isDraining && !isOpen:
+	case g.isFull && c.isStandby:
+		m.router.HandleGatewayConnect(c.id)
+		fallthrough
+	case g.isDead || g.isDraining && (!isOpen || c.isStandby):
 		m.connections = slices.DeleteFunc(m.connections, func(other *modelConnection) bool { return other == c })
 		m.sessions = slices.DeleteFunc(m.sessions, func(s *modelSession) bool { return s.via == c })
 		m.router.HandleGatewayClose(m.now, c.id)
@@ -293,7 +301,7 @@ func (m *siteModel) advanceConnection(c *modelConnection) {
 		return
 	}
 	m.router.HandleGatewayConnect(c.id)
-	if g.isPaused || !isOpen && m.now.Sub(c.dialedAt) < g.handshakeDelay {
+	if g.isPaused || isOpen && c.isStandby || !isOpen && m.now.Sub(c.dialedAt) < g.handshakeDelay {
 		return
 	}
 	state := GatewayState{
@@ -301,8 +309,8 @@ func (m *siteModel) advanceConnection(c *modelConnection) {
 		IsCutOff: m.now.Sub(m.servedAt) > cutOffTimeout || g.reachedCluster == "" && m.hasNoticedCutOff(g) ||
 			!slices.ContainsFunc(m.clusters, func(c *modelCluster) bool { return !c.isDown }),
 	}
-	if state != c.state {
-		c.state, c.sentAt = state, m.now
+	if state != c.state || c.isStateRequested {
+		c.state, c.sentAt, c.isStateRequested = state, m.now, false
 		m.router.HandleGatewayState(m.now, c.id, state)
 		m.stepRouter()
 	} else if m.now.Sub(c.sentAt) >= state.HeartbeatInterval {
@@ -440,8 +448,17 @@ func (m *siteModel) executeAction(action Action) {
 	m.requireTrue(index >= 0 || action.Gateway == 0 || action.Kind == DialGateway, "action %+v names a closed gateway", action)
 	switch action.Kind {
 	case DialGateway:
-		m.gatewayDialCount++
-		m.connections = append(m.connections, &modelConnection{id: action.Gateway, address: action.Target.Address, dialedAt: m.now})
+		if action.IsStandby {
+			m.standbyDialCount++
+		} else {
+			m.gatewayDialCount++
+		}
+		m.connections = append(m.connections,
+			&modelConnection{id: action.Gateway, address: action.Target.Address, dialedAt: m.now, isStandby: action.IsStandby})
+	case ActivateGateway:
+		c := m.connections[index]
+		m.requireTrue(c.isStandby && c.state.Topology != nil, "action %+v names no open standby connection", action)
+		c.isStandby, c.isStateRequested = false, true
 	case CloseGateway:
 		m.requireTrue(!slices.ContainsFunc(m.sessions, func(s *modelSession) bool { return s.via == m.connections[index] }),
 			"action %+v closes a gateway that has a session", action)
@@ -450,7 +467,7 @@ func (m *siteModel) executeAction(action Action) {
 		s = &modelSession{id: action.Session, target: action.Target, cursor: m.router.GetTopologyCursor()}
 		if index >= 0 {
 			s.via = m.connections[index]
-			m.requireTrue(s.via.state.Topology != nil, "action %+v names a gateway that is not open", action)
+			m.requireTrue(s.via.state.Topology != nil && !s.via.isStandby, "action %+v names a gateway that is not open", action)
 		} else {
 			m.directDials = append(m.directDials, s.target.Address)
 		}

@@ -22,6 +22,8 @@ type client struct {
 	heartbeat  muxserver.Heartbeat
 
 	isStarted, isFlushScheduled, isLeaving atomic.Bool
+	// isStateRequested is true from the end of isStandby until the state is queued.
+	isStandby, isStateRequested atomic.Bool
 	// needsHeartbeat makes the next flush send something.
 	needsHeartbeat atomic.Bool
 	// isStateQueued is true while a FrameState is in the outbox. Whoever sets it may change the next two fields.
@@ -37,6 +39,7 @@ type client struct {
 func newClient(p *Proxy, connection muxserver.ProxyConnection) *client {
 	c := &client{proxy: p, connection: connection}
 	c.heartbeat.Sender = c
+	c.isStandby.Store(connection.IsStandby)
 	c.sentState.Store(p.state.Load())
 	return c
 }
@@ -79,6 +82,10 @@ func (c *client) AdmitMessage(header mux.Header, size int) (mux.TransferMeter, b
 
 // HandleMessage implements muxserver.ProxyClient. A session's messages can cross its FrameClose, and are then dropped.
 func (c *client) HandleMessage(header mux.Header, body mux.Payload) (err error) {
+	if header.Type == mux.FrameState {
+		c.activate()
+		return nil
+	}
 	isRelayed := false
 	switch s := c.findSession(header.Session); {
 	case header.Type == mux.FrameOpen && s != nil:
@@ -121,6 +128,8 @@ func (c *client) addSession(id mux.SessionID, body mux.Payload) error {
 	switch {
 	case err != nil || opening.Hello == nil || opening.Target == nil:
 		return kv.NewError(kv.CodeInvalidRequest, "the open frame of session %d is invalid, or lacks its Hello or Target", id)
+	case c.isStandby.Load():
+		return kv.NewError(kv.CodeInvalidRequest, "session %d was opened on a standby connection, before its activation", id)
 	case opening.Hello.Identity != "" || opening.Hello.IsMonitor:
 		return kv.NewError(kv.CodePermissionDenied, "a client is not permitted to set Hello.Identity or Hello.IsMonitor")
 	}

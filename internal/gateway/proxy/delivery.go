@@ -57,7 +57,12 @@ func (c *client) scheduleFlush(isUrgent bool) {
 }
 
 // GetHeartbeatInterval implements muxserver.HeartbeatSender. A longer one applies once the client has been told.
-func (c *client) GetHeartbeatInterval() time.Duration { return c.sentState.Load().HeartbeatInterval }
+func (c *client) GetHeartbeatInterval() time.Duration {
+	if c.isStandby.Load() {
+		return mux.StandbyHeartbeatInterval
+	}
+	return c.sentState.Load().HeartbeatInterval
+}
 
 // SendHeartbeat implements muxserver.HeartbeatSender.
 func (c *client) SendHeartbeat() {
@@ -80,13 +85,14 @@ func (c *client) RunTask() {
 }
 
 func (c *client) hasNewState() bool {
-	return c.sentState.Load() != c.proxy.state.Load() || c.isLeaving.Load() != c.wasToldToLeave.Load()
+	return c.sentState.Load() != c.proxy.state.Load() || c.isLeaving.Load() != c.wasToldToLeave.Load() || c.isStateRequested.Load()
 }
 
 // encodeState returns a FrameState, which is empty if the client has the current state.
 func (c *client) encodeState() mux.Message {
 	next := mux.Message{Header: mux.Header{Type: mux.FrameState}}
 	if c.hasNewState() {
+		c.isStateRequested.Store(false)
 		current := c.proxy.state.Load()
 		state := *current
 		state.ShouldLeave = c.isLeaving.Load()

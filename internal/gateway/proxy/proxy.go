@@ -50,16 +50,17 @@ type Proxy struct {
 	state atomic.Pointer[mux.GatewayState]
 	nodes atomic.Pointer[map[mux.Target]*node]
 
-	mutex      sync.Mutex
-	clients    map[*client]struct{}
-	isDraining bool
+	mutex sync.Mutex
+	// A connection is in clients, or else in standbys until it is activated or evicted.
+	clients, standbys map[*client]struct{}
+	isDraining        bool
 }
 
 // Start returns a Proxy once it has tried each node, or after 1 s. The caller must call Close.
 func Start(config Config) *Proxy {
 	config.SilenceTimeout = cmp.Or(config.SilenceTimeout, defaultSilenceTimeout)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	p := &Proxy{config: config, clients: map[*client]struct{}{}}
+	p := &Proxy{config: config, clients: map[*client]struct{}{}, standbys: map[*client]struct{}{}}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.state.Store(&mux.GatewayState{HeartbeatInterval: kv.ActiveHeartbeatInterval})
 	p.nodes.Store(&map[mux.Target]*node{})
@@ -137,7 +138,11 @@ func (p *Proxy) OpenClient(connection muxserver.ProxyConnection) (muxserver.Prox
 		return nil, nil, errShuttingDown
 	}
 	opened := newClient(p, connection)
-	p.clients[opened] = struct{}{}
+	if connection.IsStandby {
+		p.standbys[opened] = struct{}{}
+	} else {
+		p.clients[opened] = struct{}{}
+	}
 	return opened, opened.sentState.Load(), nil
 }
 
@@ -145,6 +150,7 @@ func (p *Proxy) removeClient(closed *client) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	delete(p.clients, closed)
+	delete(p.standbys, closed)
 }
 
 func (p *Proxy) listClients() []*client {

@@ -11,7 +11,8 @@ import (
 
 // Status describes a Proxy at one moment.
 type Status struct {
-	ClientCount int64
+	// ClientCount excludes the standby connections.
+	ClientCount, StandbyCount int64
 	// IsCutOff is that of mux.GatewayState.
 	IsCutOff bool
 	// Nodes is sorted by cluster and address.
@@ -43,7 +44,7 @@ type counters struct {
 // GetStatus returns the current status.
 func (p *Proxy) GetStatus() Status {
 	status := Status{
-		ClientCount: p.countClients(), IsCutOff: p.state.Load().IsCutOff,
+		ClientCount: p.countClients(), StandbyCount: p.countStandbys(), IsCutOff: p.state.Load().IsCutOff,
 		RequestCount: p.counters.requestCount.Load(), RenewalCount: p.counters.renewalCount.Load(),
 		ShedCount: p.counters.shedCount.Load(), UpdateCount: p.counters.updateCount.Load(),
 		RefusedSessionCount: p.counters.refusedSessionCount.Load(), LostNodeCount: p.counters.lostNodeCount.Load(),

@@ -68,6 +68,7 @@ func (c *connection) performHandshake(ctx context.Context, hello *kv.Hello) erro
 		source.ObservePartialReads(c.recordPartialRead)
 	}
 	opening := &Opening{Hello: hello, Version: version.Current, IsMultiplexed: c.multiplexer != nil, IsToGateway: c.gateway != nil}
+	opening.IsStandby = c.gateway != nil && c.gateway.isStandby
 	c.outbox.SendMessage(EncodeMessage(c.format, Header{Type: FrameOpen}, opening))
 	if c.multiplexer == nil || c.gateway != nil {
 		c.scheduleLivenessCheck()

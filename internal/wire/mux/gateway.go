@@ -19,10 +19,12 @@ const (
 	MaxGatewaySessionCount = 64
 	// maxStateBytes limits a GatewayState.
 	maxStateBytes = 1 << 20
+	// StandbyHeartbeatInterval replaces GatewayState.HeartbeatInterval on a standby connection.
+	StandbyHeartbeatInterval = 30 * time.Second
 )
 
 // gatewayHello gives a connection to a gateway the liveness policy of the library's direct sessions.
-var gatewayHello = kv.Hello{IdleInterval: 30 * time.Second}
+var gatewayHello = kv.Hello{IdleInterval: StandbyHeartbeatInterval}
 
 // GatewayState is what a gateway tells a client about itself.
 type GatewayState struct {
@@ -50,17 +52,24 @@ type Gateway struct {
 	Multiplexer
 	state    atomic.Pointer[GatewayState]
 	onChange func()
+	// isStandby is Opening.IsStandby.
+	isStandby bool
 }
 
 // OpenGateway is Open for a connection to a gateway. Any other server gives an error.
 // onChange is called on a new goroutine after each later change of the state, and after the connection's end.
-func OpenGateway(ctx context.Context, transport Transport, address string, onChange func()) (*Gateway, error) {
-	g := &Gateway{onChange: onChange}
+func OpenGateway(ctx context.Context, transport Transport, address string, isStandby bool, onChange func()) (*Gateway, error) {
+	g := &Gateway{onChange: onChange, isStandby: isStandby}
 	g.connection.gateway = g
 	if err := g.open(ctx, GatewayFormat, transport, address, MaxGatewaySessionCount); err != nil {
 		return nil, err
 	}
 	return g, nil
+}
+
+// Activate ends the standby state of the connection. The gateway answers with its state.
+func (g *Gateway) Activate() {
+	g.connection.outbox.SendMessage(Message{Header: Header{Type: FrameState}, Priority: true})
 }
 
 // GetState returns the latest state. Its Topology is not nil.

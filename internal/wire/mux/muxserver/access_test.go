@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/wire/mux"
+	"github.com/zorvanne/cutover/kv"
 )
 
 func TestRefusalsAtTheClientLimitAreLoggedOnce(t *testing.T) {
@@ -20,5 +22,41 @@ func TestRefusalsAtTheClientLimitAreLoggedOnce(t *testing.T) {
 	}
 	if logged := output.String(); strings.Count(logged, "\n") != 1 || !strings.Contains(logged, "limit=1 refused_count=1") {
 		t.Errorf("log is %q, expected one line with the limit", logged)
+	}
+}
+
+type evictionCounter struct {
+	Proxy
+	evictionCount int
+}
+
+func (p *evictionCounter) EvictStandby() { p.evictionCount++ }
+
+func (*evictionCounter) OpenClient(ProxyConnection) (ProxyClient, *mux.GatewayState, error) {
+	return nil, nil, kv.ErrUnavailable
+}
+
+func TestStandbyConnectionsLeaveRoomForClients(t *testing.T) {
+	for _, test := range []struct {
+		clientCount, expectedEvictionCount int
+		isStandby                          bool
+		expectedCode                       kv.Code
+	}{
+		{74, 0, true, kv.CodeUnavailable},
+		{74, 0, false, kv.CodeUnavailable},
+		{75, 0, true, kv.CodeLimitExceeded},
+		{75, 1, false, kv.CodeUnavailable},
+	} {
+		proxy := new(evictionCounter)
+		server := NewServer(codec.V1, Backend{Proxy: proxy})
+		server.maxClientCount = 100
+		server.clientCount.Store(int64(test.clientCount))
+		c := &connection{server: server, transport: struct{ mux.Transport }{}}
+		// The proxy's own error shows that the server has admitted the connection.
+		_, err := c.openProxyClient(test.isStandby)
+		if kv.ConvertError(err).Code != test.expectedCode || proxy.evictionCount != test.expectedEvictionCount {
+			t.Errorf("%+v: the error is %v, after %d evictions", test, err, proxy.evictionCount)
+		}
+		server.Close()
 	}
 }

@@ -97,7 +97,8 @@ func (c *connection) getMessageLimit(header mux.Header) (uint64, error) {
 		return mux.MaxControlBytes, nil
 	case c.opened == (header.Type == mux.FrameOpen):
 		return 0, mux.NewMalformedError("frame type %d is out of order: a connection starts with exactly one open frame", header.Type)
-	case header.Type == mux.FramePing, header.Type == mux.FrameMarker, header.Type == mux.FrameClose && isMultiplexed:
+	case header.Type == mux.FramePing, header.Type == mux.FrameMarker, header.Type == mux.FrameClose && isMultiplexed,
+		header.Type == mux.FrameState && c.proxyClient != nil && !isMultiplexed:
 		return 0, nil
 	case carriesSessions && !isMultiplexed:
 	case header.Type == mux.FrameRequest && header.ID != 0 && header.Method.IsKnown() && header.Method.NeedsSession() == hasSession:
@@ -182,7 +183,7 @@ func (c *connection) open(body mux.Payload) error {
 	switch {
 	case err != nil:
 	case opening.IsToGateway:
-		acceptance.Gateway, err = c.openProxyClient()
+		acceptance.Gateway, err = c.openProxyClient(opening.IsStandby)
 	case opening.IsMultiplexed:
 		err = c.openMultiplexer()
 	case opening.Hello != nil:

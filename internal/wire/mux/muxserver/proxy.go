@@ -12,6 +12,8 @@ import (
 type Proxy interface {
 	// OpenClient takes a client's connection, and returns the state for its FrameAccept. It must send nothing before Start.
 	OpenClient(connection ProxyConnection) (ProxyClient, *mux.GatewayState, error)
+	// EvictStandby closes one standby connection, if there is any.
+	EvictStandby()
 }
 
 // ProxyConnection is what a Proxy uses of a connection. The server handles its pings and markers, and checks its frames.
@@ -21,6 +23,8 @@ type ProxyConnection struct {
 	Account *budget.Account
 	// Close ends the connection. It may be called more than once, from any goroutine.
 	Close func()
+	// IsStandby is mux.Opening.IsStandby.
+	IsStandby bool
 }
 
 // ProxyClient receives the messages of a connection's sessions. The read loop calls its methods, which must not block.
@@ -35,7 +39,7 @@ type ProxyClient interface {
 	Close()
 }
 
-func (c *connection) openProxyClient() (*mux.GatewayState, error) {
+func (c *connection) openProxyClient(isStandby bool) (*mux.GatewayState, error) {
 	server, peer := c.server, c.root.peer
 	if server.backend.Proxy == nil {
 		return nil, kv.NewError(kv.CodeIncompatible, "the server at this address is no gateway for library sessions")
@@ -45,11 +49,19 @@ func (c *connection) openProxyClient() (*mux.GatewayState, error) {
 		return nil, kv.NewError(kv.CodePermissionDenied,
 			"%s is not permitted to open sessions through a gateway; only a client is", peer.Identity)
 	}
+	// Standby connections must never cause a refusal of another, so they leave a quarter of the limit unused.
+	if server.clientCount.Load() >= server.maxClientCount/4*3 {
+		if isStandby {
+			return nil, kv.NewError(kv.CodeLimitExceeded,
+				"the gateway accepts no standby connection above three quarters of its limit of %d connections", server.maxClientCount)
+		}
+		server.backend.Proxy.EvictStandby()
+	}
 	if err := server.AdmitClient(peer); err != nil {
 		return nil, err
 	}
 	c.root.account = server.openAccount(server.budgets.Clients, peer, c.transport.Close)
-	client, state, err := server.backend.Proxy.OpenClient(ProxyConnection{peer, &c.outbox, c.root.account, c.transport.Close})
+	client, state, err := server.backend.Proxy.OpenClient(ProxyConnection{peer, &c.outbox, c.root.account, c.transport.Close, isStandby})
 	if err != nil {
 		server.ReleaseClient()
 		return nil, err

@@ -1,0 +1,91 @@
+package route
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// getStandby returns the address of an open standby connection, or "".
+func (m *siteModel) getStandby() string {
+	if index := slices.IndexFunc(m.connections, func(c *modelConnection) bool { return c.isStandby && c.state.Topology != nil }); index >= 0 {
+		return m.connections[index].address
+	}
+	return ""
+}
+
+// hasOnlyCurrentAndStandby allows a standby connection only if the client has a second address of the current one's kind.
+func (m *siteModel) hasOnlyCurrentAndStandby() bool {
+	if len(m.router.gateways.listStandbyEndpoints()) == 1 {
+		return len(m.connections) == 1
+	}
+	return len(m.connections) == 2 && m.getStandby() != "" && m.getStandby() != m.getActiveGateway()
+}
+
+func TestFailoverWaitsForNoHandshake(t *testing.T) {
+	for name := range listGatewayFaults(time.Time{}) {
+		var maxLatency time.Duration
+		for seed := range uint64(modelSeedCount) {
+			m := startGatewayClient(t, seed, 2+int(seed%3), seed%2 == 0)
+			standby := m.getStandby()
+			for _, g := range m.gateways {
+				g.handshakeDelay = 5 * time.Second
+			}
+			*m.gateways[m.getActiveGateway()] = listGatewayFaults(m.now)[name]
+			m.runFor(3 * time.Second)
+			m.requireTrue(m.getActiveGateway() == standby && m.gatewayDialCount+len(m.directDials) == 0,
+				"%s: the client is on %q with counts %+v, expected %q and no dial", name, m.getActiveGateway(), m.modelCounts, standby)
+			maxLatency = max(maxLatency, m.maxLatency)
+		}
+		if t.Logf("%s: longest request %v", name, maxLatency); maxLatency > time.Second {
+			t.Errorf("%s: a request waited %v, expected at most 1s", name, maxLatency)
+		}
+	}
+}
+
+func TestClientPassesOverAFailedStandby(t *testing.T) {
+	for name := range listGatewayFaults(time.Time{}) {
+		for seed := range uint64(modelSeedCount) {
+			m := startGatewayClient(t, seed, 3, seed%2 == 0)
+			failed := []string{m.getActiveGateway(), m.getStandby()}
+			for _, address := range failed {
+				*m.gateways[address] = listGatewayFaults(m.now)[name]
+			}
+			m.runFor(4 * time.Second)
+			m.requireTrue(m.getActiveGateway() != "" && !slices.Contains(failed, m.getActiveGateway()) && m.maxLatency <= maxFaultWait,
+				"%s: the client is on %q with counts %+v", name, m.getActiveGateway(), m.modelCounts)
+		}
+	}
+}
+
+func TestStandbyDialsArePacedAndReturnToTheSecondGateway(t *testing.T) {
+	const clientCount = 200
+	var dialsBySecond [20]int
+	for seed := range uint64(clientCount) {
+		m := newSiteModel(t, seed, 3)
+		m.notice.SessionCount, m.isIdle = 8000, true
+		m.startClient([]string{"g:0", "g:1", "g:2"})
+		dialsBySecond[m.runUntil(20*time.Second, "a standby is open", func() bool { return m.getStandby() != "" })/time.Second]++
+		if seed%10 != 0 {
+			continue
+		}
+		second := m.getStandby()
+		m.gateways[second].isDead = true
+		m.runUntil(40*time.Second, "the third gateway is the standby", func() bool { return m.getStandby() != "" && m.getStandby() != second })
+		m.gateways[second].isDead = false
+		m.runUntil(35*time.Second, "the second gateway is the standby", func() bool {
+			m.requireTrue(m.getStandby() != "", "the client closed its standby connection before it had another")
+			return m.getStandby() == second && m.hasOnlyCurrentAndStandby()
+		})
+	}
+	if slices.Max(dialsBySecond[:]) > clientCount/8 {
+		t.Errorf("the standby dials in each second are %v, expected at most %d", dialsBySecond, clientCount/8)
+	}
+}
+
+func TestRefusedStandbyDialsBackOff(t *testing.T) {
+	m := startGatewayClient(t, 1, 2, false)
+	m.gateways[m.getStandby()].isFull, m.isIdle = true, true
+	m.runFor(10 * time.Minute)
+	m.requireTrue(m.standbyDialCount >= 2 && m.standbyDialCount <= 6, "%d standby dials in 10 minutes, expected 2 to 6", m.standbyDialCount)
+}
