@@ -50,7 +50,7 @@ func (o *clusterOptions) loadSite(command *cobra.Command) (*plan.Plan, plan.Site
 	}
 	migration, sites, err := o.loadSites(false)
 	if err == nil {
-		err = refuseEtcdSite(sites[0], "use etcdctl snapshot save and etcdutl snapshot restore")
+		err = refuseEtcdSite(sites[0], "use etcdctl snapshot save and etcdutl snapshot restore, or --endpoints for a v2 target")
 	}
 	if err != nil {
 		return nil, plan.Site{}, nil, err

@@ -12,6 +12,7 @@ const (
 	sourceEtcdFlag = "source-etcd"
 	targetEtcdFlag = "target-etcd"
 	etcdutlFlag    = "etcdutl"
+	targetV2Flag   = "target-v2"
 )
 
 func addEtcdProgramFlags(command *cobra.Command, programs *testbed.EtcdPrograms) {
@@ -19,11 +20,13 @@ func addEtcdProgramFlags(command *cobra.Command, programs *testbed.EtcdPrograms)
 	flags.StringVar(&programs.Source, sourceEtcdFlag, "etcd", "the source's etcd `program`")
 	flags.StringVar(&programs.Target, targetEtcdFlag, "etcd", "the target's etcd `program`")
 	flags.StringVar(&programs.Etcdutl, etcdutlFlag, "etcdutl", "the etcdutl `program` of the target's version")
+	flags.BoolVar(&programs.IsTargetV2, targetV2Flag, false, "migrate from etcd to a v2 cluster")
+	command.MarkFlagsMutuallyExclusive(targetEtcdFlag, targetV2Flag)
 }
 
 // checkEtcdProgramFlags refuses those flags if command starts no etcd, for which it would need requirement.
 func checkEtcdProgramFlags(command *cobra.Command, startsEtcd bool, requirement string) error {
-	for _, name := range []string{sourceEtcdFlag, targetEtcdFlag, etcdutlFlag} {
+	for _, name := range []string{sourceEtcdFlag, targetEtcdFlag, etcdutlFlag, targetV2Flag} {
 		if command.Flags().Changed(name) && !startsEtcd {
 			return fmt.Errorf("--%s needs %s", name, requirement)
 		}

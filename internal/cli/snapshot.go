@@ -7,10 +7,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/base/quote"
 	"github.com/zorvanne/cutover/internal/cluster/etcd"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/internal/plan/certs"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -22,7 +24,9 @@ type snapshotReport struct {
 	Revision kv.Revision        `json:"revision"`
 	// Cluster is the one to restore.
 	Cluster kv.ClusterName  `json:"cluster"`
-	Members []restoreMember `json:"members"`
+	Members []restoreMember `json:"members,omitempty"`
+	// ImportCommand replaces Members for a v2 cluster.
+	ImportCommand []string `json:"import_command,omitempty"`
 }
 
 type restoreMember struct {
@@ -34,7 +38,7 @@ type restoreMember struct {
 func newSnapshotCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "snapshot FILE",
-		Short: "Save the snapshot from which an etcd standby is seeded",
+		Short: "Save the snapshot from which the standby of a migration from etcd is seeded",
 		Long: `Save the one snapshot of the primary from which the seed of a site with version etcd
 continues, and print how to restore it. Run it when "run", "seed" or "status" asks for it.
 Running it again starts a new seed, and makes the earlier file useless. That is refused
@@ -44,7 +48,7 @@ while the standby follows, or holds writes that a restore would erase.`,
 	}
 	options := addPlanFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		_, sites, err := options.loadSites(false)
+		migration, sites, err := options.loadSites(false)
 		if err != nil {
 			return err
 		}
@@ -62,7 +66,8 @@ while the standby follows, or holds writes that a restore would erase.`,
 		if err != nil {
 			return err
 		}
-		report := newSnapshotReport(arguments[0], saved, []plan.Cluster{site.Source, site.Target}[saved.Standby])
+		report := newSnapshotReport(arguments[0], saved, []plan.Cluster{site.Source, site.Target}[saved.Standby],
+			getIdentityDirectory(command, migration.Certs, certs.DefaultOperator))
 		if options.asJSON {
 			return printIndentedJSON(command.OutOrStdout(), report)
 		}
@@ -72,8 +77,17 @@ while the standby follows, or holds writes that a restore would erase.`,
 	return command
 }
 
-func newSnapshotReport(path string, saved etcd.SavedSnapshot, standby plan.Cluster) snapshotReport {
+// newSnapshotReport takes the operator's identity directory, or "" for plaintext.
+func newSnapshotReport(path string, saved etcd.SavedSnapshot, standby plan.Cluster, identity string) snapshotReport {
 	report := snapshotReport{File: path, Seed: saved.Seed, Revision: saved.Revision, Cluster: standby.Name}
+	if standby.Version == codec.V2 {
+		report.ImportCommand = []string{"cutover", "import", path, "--endpoints", strings.Join(standby.Endpoints, ","),
+			"--protocol", standby.Version.String()}
+		if identity != "" {
+			report.ImportCommand = append(report.ImportCommand, "--"+identityFlag, identity)
+		}
+		return report
+	}
 	scheme := "https://"
 	if standby.PeerTLS == (plan.TLSFiles{}) {
 		scheme = "http://"
@@ -100,19 +114,31 @@ func writeSnapshotText(writer io.Writer, report snapshotReport) {
 	printLine(writer, "1. Keep the bridges running, and stop every member of cluster %s.", report.Cluster)
 	printLine(writer, "   If it has run before and was stopped already, keep its data: it was not checked for "+
 		"writes that bypassed the gateways.")
+	if report.ImportCommand != nil {
+		printLine(writer, "2. Start every node with cutover serve node --version v2 --cluster %s and an empty "+
+			"--data-dir. Do not run cutover init.", quote.FormatShellWord(string(report.Cluster)))
+		printLine(writer, "3. Import the file. No client may use the cluster before the retire.")
+		printLine(writer, "   %s", formatCommand(report.ImportCommand))
+		printLine(writer, "The seed continues by itself after the import; next: cutover status --watch")
+		return
+	}
 	printLine(writer, "2. Copy the file to each member's machine, and restore it there. Names and data directories "+
 		"are yours to choose.")
 	for _, member := range report.Members {
-		words := make([]string, len(member.Command))
-		for index, word := range member.Command {
-			words[index] = quote.FormatShellWord(word)
-		}
 		printLine(writer, "   # for %s", member.Endpoint)
-		printLine(writer, "   %s", strings.Join(words, " "))
+		printLine(writer, "   %s", formatCommand(member.Command))
 	}
 	printLine(writer,
 		"3. Start each member with that --name and --data-dir, and without automatic compaction. No client may use it.")
 	printLine(writer, "The seed continues by itself once all %d run; next: cutover status --watch", len(report.Members))
+}
+
+func formatCommand(arguments []string) string {
+	words := make([]string, len(arguments))
+	for index, argument := range arguments {
+		words[index] = quote.FormatShellWord(argument)
+	}
+	return strings.Join(words, " ")
 }
 
 // refuseEtcdSite fails for a command that needs the nodes of v1 or v2. alternative says what to do instead.

@@ -17,7 +17,7 @@ type TLSFiles struct {
 	Key  string `yaml:"key,omitempty" json:"key,omitempty"`
 }
 
-// IsEtcd reports whether the site migrates between two unmodified etcd clusters.
+// IsEtcd reports whether the site migrates from unmodified etcd, to etcd or to v2.
 func (s Site) IsEtcd() bool { return s.Source.Version == codec.Etcd }
 
 // Capabilities says what the clusters of a site do by themselves. The orchestrator replaces or omits the rest.
@@ -98,12 +98,14 @@ func loadAuthorities(paths []string) (*x509.CertPool, error) {
 
 // resolveTLSFiles makes each path absolute, because the orchestrator gets the plan without its directory.
 func (s *Site) resolveTLSFiles(planDirectory string) (err error) {
+	paths := []*string{&s.Target.Identity}
 	for _, files := range []*TLSFiles{&s.Source.TLS, &s.Source.PeerTLS, &s.Target.TLS, &s.Target.PeerTLS,
 		&s.GatewayTLS} {
-		for _, path := range []*string{&files.CA, &files.Cert, &files.Key} {
-			if *path != "" && !filepath.IsAbs(*path) && err == nil {
-				*path, err = filepath.Abs(filepath.Join(planDirectory, *path))
-			}
+		paths = append(paths, &files.CA, &files.Cert, &files.Key)
+	}
+	for _, path := range paths {
+		if *path != "" && !filepath.IsAbs(*path) && err == nil {
+			*path, err = filepath.Abs(filepath.Join(planDirectory, *path))
 		}
 	}
 	return err
@@ -131,9 +133,16 @@ func (v *validator) checkEtcdCluster(path fieldPath, cluster Cluster) {
 }
 
 func (v *validator) checkEtcdSite(path fieldPath, site Site) {
-	v.require(site.IsEtcd() == (site.Target.Version == codec.Etcd), path.appendKey("target").appendKey("version"),
-		"a migration from %s to %s is not supported; if one cluster has version etcd, both must",
+	targetPath, isToV2 := path.appendKey("target"), site.IsEtcd() && site.Target.Version == codec.V2
+	v.require(isToV2 || site.IsEtcd() == (site.Target.Version == codec.Etcd), targetPath.appendKey("version"),
+		"a migration from %s to %s is not supported; etcd migrates to etcd or v2, and nothing else to etcd",
 		site.Source.Version, site.Target.Version)
+	const misplacedIdentity = "it applies only to the v2 target of a source with version etcd"
+	v.require(site.Source.Identity == "", path.appendKey("source").appendKey("identity"), misplacedIdentity)
+	v.require(isToV2 || site.Target.Identity == "", targetPath.appendKey("identity"), misplacedIdentity)
+	v.require(!isToV2 || !v.hasCerts || site.Target.Identity != "", targetPath,
+		"identity is required with certs; expected the directory of a gateway's identity, such as certs/gateway/%s/NAME",
+		site.Name)
 	tlsPath := path.appendKey("gateway_tls")
 	if !site.IsEtcd() {
 		v.require(site.GatewayTLS == TLSFiles{}, tlsPath, "it applies only to version etcd")
@@ -151,6 +160,6 @@ func (v *validator) checkEtcdSite(path fieldPath, site Site) {
 	v.require(site.Keyspace == 0, path.appendKey("keyspace"), "version etcd has no keyspace pin")
 	for index, bridge := range site.Bridges {
 		v.require(bridge == Bridge{Name: bridge.Name}, path.appendKey("bridges").appendIndex(index),
-			"a bridge between etcd clusters listens on no address; expected only a name")
+			"a bridge of a source with version etcd listens on no address; expected only a name")
 	}
 }

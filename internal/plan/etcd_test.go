@@ -42,8 +42,9 @@ func TestEtcdPlanResolvesTLSFilesAndHasNoGroups(t *testing.T) {
 
 func TestInvalidEtcdPlansAreRefused(t *testing.T) {
 	for _, test := range []struct{ old, replacement, expected string }{
-		{"etcd, endpoints: [10.0.2.1:2379], peers: [10.0.2.1:2380]", "v2, endpoints: [10.0.2.1:2379]",
-			"a migration from etcd to v2 is not supported"},
+		{"etcd, endpoints: [10.0.2.1:2379], peers: [10.0.2.1:2380]", "v1, endpoints: [10.0.2.1:2379]",
+			"a migration from etcd to v1 is not supported"},
+		{"peers: [10.0.2.1:2380]", "peers: [10.0.2.1:2380], identity: gateway", "it applies only to the v2 target"},
 		{"peers: [10.0.1.1:2380]", "peers: []", "the peer address of each of the 1 endpoints"},
 		{"ca: pki/ca.crt, ", "", "source.tls: ca is required"},
 		{", key: /pki/client.key", "", "cert and key must be set together"},
@@ -57,5 +58,22 @@ func TestInvalidEtcdPlansAreRefused(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("%q for %q: got %v, expected %q", test.replacement, test.old, err, test.expected)
 		}
+	}
+}
+
+func TestV2TargetNeedsAnIdentityWithCerts(t *testing.T) {
+	text := "certs: certs\n" + strings.Replace(etcdPlanText, "etcd, endpoints: [10.0.2.1:2379], peers: [10.0.2.1:2380]",
+		"v2, endpoints: [10.0.2.1:2379]", 1)
+	if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), "identity is required with certs") {
+		t.Errorf("got error %v, expected one that requires the identity", err)
+	}
+	directory := t.TempDir()
+	path := filepath.Join(directory, "plan.yaml")
+	if err := os.WriteFile(path, []byte(strings.Replace(text, "v2,", "v2, identity: gateway,", 1)), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	loaded, err := Load(path)
+	if expected := filepath.Join(directory, "gateway"); err != nil || loaded.Sites[0].Target.Identity != expected {
+		t.Errorf("got %+v with error %v, expected the identity %s", loaded, err, expected)
 	}
 }

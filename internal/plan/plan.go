@@ -58,6 +58,8 @@ type Cluster struct {
 	// TLS and PeerTLS are for dialing the Endpoints and the Peers of an etcd cluster.
 	TLS     TLSFiles `yaml:"tls,omitempty" json:"tls,omitzero"`
 	PeerTLS TLSFiles `yaml:"peer_tls,omitempty" json:"peer_tls,omitzero"`
+	// Identity is the directory of a gateway's identity, with which a migration from etcd dials its v2 target.
+	Identity string `yaml:"identity,omitempty" json:"identity,omitempty"`
 }
 
 // Bridge holds the listen addresses of one bridge.
@@ -117,5 +119,5 @@ func (s Site) ListGroups() []string {
 // Equal reports whether c and other have the same name, version, addresses and TLS files.
 func (c Cluster) Equal(other Cluster) bool {
 	return c.Name == other.Name && c.Version == other.Version && slices.Equal(c.Endpoints, other.Endpoints) &&
-		slices.Equal(c.Peers, other.Peers) && c.TLS == other.TLS && c.PeerTLS == other.PeerTLS
+		slices.Equal(c.Peers, other.Peers) && c.TLS == other.TLS && c.PeerTLS == other.PeerTLS && c.Identity == other.Identity
 }

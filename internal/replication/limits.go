@@ -25,6 +25,9 @@ const (
 	MaxMessageBytes = MaxExtraPageCount*(PageBytes+maxRecordBytes+kv.MaxRequestBytes) + MaxPageBytes
 )
 
+// MaxLeaseCount bounds the leases of a keyspace.
+const MaxLeaseCount = 1_000_000
+
 // IsDatabaseFull reports whether the node's database has reached its size limit.
 func (s *Status) IsDatabaseFull() bool {
 	return s.MaxDatabaseBytes > 0 && s.DatabaseBytes >= s.MaxDatabaseBytes

@@ -11,7 +11,7 @@ const (
 	// DefaultMaxDatabaseBytes bounds the keys and their history since the compaction revision, if a command names no limit.
 	DefaultMaxDatabaseBytes = 32 << 30
 	// MaxLeaseCount bounds the leases of a keyspace.
-	MaxLeaseCount = 1_000_000
+	MaxLeaseCount = replication.MaxLeaseCount
 )
 
 // checkSpace returns the error of a put or a grant in a full database. limitBytes is Command.MaxDatabaseBytes.

@@ -34,6 +34,8 @@ type reconnector struct {
 	format  codec.Format
 	address string
 	dial    socket.DialFunc
+	// hello is nil for a replication connection.
+	hello *kv.Hello
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -94,7 +96,7 @@ func (r *reconnector) runAttempt(started *attempt, delay time.Duration) {
 	dialed := make(chan struct{})
 	r.goroutines.Go(func() {
 		defer close(dialed)
-		client, err := dialClient(ctx, r.format, r.address, nil, r.dial)
+		client, err := dialClient(ctx, r.format, r.address, r.hello, r.dial)
 		r.finishAttempt(started, client, err)
 	})
 	select {

@@ -11,6 +11,7 @@ import (
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
@@ -59,6 +60,9 @@ func (a *Adapter) pollMember(ctx context.Context, side protocol.Side, polled *me
 				Node: formatMemberID(header.MemberId), Leader: formatMemberID(response.Leader), Term: response.RaftTerm,
 				Instance: replication.InstanceID(header.ClusterId), Position: newPosition(header.Revision),
 				DatabaseBytes: response.DbSizeInUse, DataBytes: response.DbSize,
+			}
+			if node := a.connections.Clients[side].v2Nodes[polled.address]; node != nil {
+				node.nameStatus(server.view.Status)
 			}
 		})
 	}
@@ -120,7 +124,9 @@ func (a *Adapter) GetView(side protocol.Side) (view cluster.View) {
 		a.addGatewayReports(&shared, side)
 	}
 	shared.KeyCount, shared.LeaseCount = a.counts[side].keyCount, a.counts[side].leaseCount
-	for _, address := range [][]string{a.site.Source.Endpoints, a.site.Target.Endpoints}[side] {
+	planned := []plan.Cluster{a.site.Source, a.site.Target}[side]
+	shared.Version = planned.Version.String()
+	for _, address := range planned.Endpoints {
 		node := a.getView(address)
 		if own := node.Status; own != nil {
 			status, metrics := shared, a.servers[address].metrics

@@ -27,11 +27,10 @@ func (c *Connections) RunBridge(ctx context.Context, rank int, logger *slog.Logg
 		}
 	}}
 	for _, side := range sides {
-		transport, err := c.NewProposalTransport(side)
+		transport, err := c.NewTransport(side)
 		if err != nil {
 			return err
 		}
-		defer transport.client.CloseIdleConnections()
 		bridge.Transports[side] = transport
 	}
 	var group sync.WaitGroup

@@ -46,6 +46,8 @@ func (SystemClock) Sleep(ctx context.Context, duration time.Duration) error {
 type Client struct {
 	*memberSet
 	stateReads *Batcher[struct{}, *pb.TxnResponse]
+	// v2Nodes holds the node behind each member's address. It is nil for etcd.
+	v2Nodes map[string]*v2Node
 }
 
 // NewClient returns a client of the members at addresses, which are host:port pairs. It probes them until Close.

@@ -34,6 +34,9 @@ func (c *Client) Renew(ctx context.Context, leaseIDs []int64) ([]int64, error) {
 		return nil, err
 	}
 	defer endCall()
+	if node := c.v2Nodes[selected.address]; node != nil {
+		return node.renewLeases(ctx, leaseIDs)
+	}
 	ttls := slices.Repeat([]int64{unanswered}, len(leaseIDs))
 	var streams errgroup.Group
 	for first := range min(len(leaseIDs), renewalStreamCount) {

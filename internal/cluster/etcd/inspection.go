@@ -43,8 +43,11 @@ func (a *Adapter) Inspect(ctx context.Context) ([]replication.Finding, error) {
 		return nil, err
 	}
 	i := inspection{Connections: a.connections}
-	for _, side := range sides {
-		i.inspectCluster(ctx, side)
+	i.inspectCluster(ctx, protocol.Source)
+	if i.Clients[protocol.Target].v2Nodes != nil {
+		i.inspectV2Target(ctx)
+	} else {
+		i.inspectCluster(ctx, protocol.Target)
 	}
 	i.compareClusters(ctx)
 	return i.findings, ctx.Err()

@@ -60,6 +60,9 @@ func (c httpClient) getPage(ctx context.Context, address, path string) ([]byte, 
 type memberMetrics struct{ quotaBytes, expiredLeaseCount int64 }
 
 func (c *Connections) readMetrics(ctx context.Context, side protocol.Side, address string) (memberMetrics, error) {
+	if node := c.Clients[side].v2Nodes[address]; node != nil {
+		return node.getMetrics(), nil
+	}
 	var metrics memberMetrics
 	page, err := c.httpClients[side].getPage(ctx, address, "/metrics")
 	fields := map[string]*int64{

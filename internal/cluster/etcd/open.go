@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/plan"
 )
@@ -19,6 +20,7 @@ type Connections struct {
 	Clients     [2]*Client
 	planned     [2]plan.Cluster
 	httpClients [2]httpClient
+	peerClients []httpClient
 	dial        network.DialFunc
 }
 
@@ -27,7 +29,9 @@ func OpenSite(site plan.Site, dial network.DialFunc) (*Connections, error) {
 	c := &Connections{Site: Site{Clock: SystemClock{}}, planned: [2]plan.Cluster{site.Source, site.Target}, dial: dial}
 	for side, planned := range c.planned {
 		config, err := planned.TLS.LoadClientConfig()
-		if err == nil {
+		if planned.Version == codec.V2 {
+			c.Clients[side], err = newV2Client(site.Name, planned, dial)
+		} else if err == nil {
 			c.Clients[side], err = NewClient(planned.Endpoints, newCredentials(config), grpc.WithContextDialer(dial))
 		}
 		if err != nil {
@@ -41,6 +45,9 @@ func OpenSite(site plan.Site, dial network.DialFunc) (*Connections, error) {
 
 // Close ends all connections.
 func (c *Connections) Close() {
+	for _, client := range c.peerClients {
+		client.CloseIdleConnections()
+	}
 	for side, client := range c.Clients {
 		if client != nil {
 			c.httpClients[side].CloseIdleConnections()

@@ -71,6 +71,10 @@ func (c *Client) OpenWatch(ctx context.Context, after int64) Reader {
 }
 
 func (c *Client) openReader(ctx context.Context, after int64, isForClients bool) Reader {
+	if c.v2Nodes != nil {
+		// One watch of v2 catches up fast enough and omits nothing. A jump of its revision has no event.
+		return c.OpenRangeWatch(ctx, kv.Prefix(""), after)
+	}
 	reader := c.newReader(ctx, isForClients)
 	go func() {
 		defer close(reader.responses)

@@ -12,11 +12,13 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 
+	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/harness/history"
 	"github.com/zorvanne/cutover/internal/harness/scenario"
 	"github.com/zorvanne/cutover/internal/harness/testbed"
 	"github.com/zorvanne/cutover/internal/harness/workload"
+	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -26,8 +28,9 @@ const memberSilenceTimeout = time.Second
 
 // etcdReader reads one etcd cluster with etcd's own client, past the gateways and the code under test.
 type etcdReader struct {
-	// members is parallel to the cluster's endpoints.
-	members []*clientv3.Client
+	// members and watchers are parallel to the cluster's endpoints. A v2 target has no members.
+	members  []*clientv3.Client
+	watchers []func(context.Context)
 
 	mutex sync.Mutex
 	// histories has an element for each cluster id, oldest first.
@@ -35,7 +38,10 @@ type etcdReader struct {
 }
 
 // newEtcdReader returns a reader whose connections close when ctx ends.
-func newEtcdReader(ctx context.Context, planned plan.Cluster) (*etcdReader, error) {
+func newEtcdReader(ctx context.Context, planned plan.Cluster, dialNode network.DialFunc) (*etcdReader, error) {
+	if planned.Version == codec.V2 {
+		return newV2Reader(planned, dialNode), nil
+	}
 	tlsConfig, err := planned.TLS.LoadClientConfig()
 	if err != nil {
 		return nil, err
@@ -54,6 +60,7 @@ func newEtcdReader(ctx context.Context, planned plan.Cluster) (*etcdReader, erro
 		}
 		context.AfterFunc(ctx, func() { _ = member.Close() })
 		reader.members = append(reader.members, member)
+		reader.watchers = append(reader.watchers, func(ctx context.Context) { reader.watchMember(ctx, member) })
 	}
 	return reader, nil
 }
@@ -61,7 +68,7 @@ func newEtcdReader(ctx context.Context, planned plan.Cluster) (*etcdReader, erro
 // recordHistory watches all keys until ctx ends.
 func (e *etcdReader) recordHistory(ctx context.Context) {
 	for index := 0; ctx.Err() == nil; index++ {
-		e.watchMember(ctx, e.members[index%len(e.members)])
+		e.watchers[index%len(e.watchers)](ctx)
 		wakeup.Sleep(ctx, statusInterval)
 	}
 }
@@ -126,13 +133,13 @@ func (e *etcdReader) waitForRevision(ctx context.Context, revision kv.Revision) 
 	})
 }
 
-// startEtcdReaders records the histories of both clusters of s, if they are etcd, until ctx ends.
+// startEtcdReaders records the histories of both clusters of s, if its source is etcd, until ctx ends.
 func (s *site) startEtcdReaders(ctx context.Context, background *sync.WaitGroup) error {
 	if !s.IsEtcd() {
 		return nil
 	}
 	for index, member := range s.listClusters() {
-		reader, err := newEtcdReader(ctx, member.Cluster)
+		reader, err := newEtcdReader(ctx, member.Cluster, s.dial)
 		if err != nil {
 			return fmt.Errorf("read %s %s: %w", s.Name, member.Name, err)
 		}

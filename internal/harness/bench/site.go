@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/client"
+	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/harness/testbed"
@@ -34,7 +35,7 @@ type site struct {
 	dial              network.DialFunc
 	harness           *workload.Harness
 	generators        workload.Controllers
-	// etcdReaders is parallel to listClusters, and holds nil unless the clusters are etcd.
+	// etcdReaders is parallel to listClusters, and holds nil unless the source is etcd.
 	etcdReaders [2]*etcdReader
 	// retireRevision is the primary's when the retire began, or 0. The source's leases expire by themselves after it.
 	retireRevision kv.Revision
@@ -59,6 +60,9 @@ func (s *site) loadCredentials(root string) error {
 		return err
 	}
 	s.dial = certs.NewSiteDialer(credentials, network.DialTCP, s.Site)
+	if s.IsEtcd() {
+		s.dial = credentials.WrapDialer(network.DialTCP, certs.GetNode(s.Name, s.Site.Target))
+	}
 	s.clientCredentials, err = client.LoadCredentials(certs.GetDirectory(root, identity))
 	return err
 }
@@ -73,7 +77,7 @@ type siteCluster struct {
 	plan.Cluster
 	role testbed.Role
 	site *site
-	// etcd is nil for v1 and v2.
+	// etcd is nil unless the site's source is etcd.
 	etcd *etcdReader
 }
 
@@ -157,7 +161,7 @@ type sendFunc func(context.Context, *kv.Request) (*kv.Response, error)
 // dialNode opens a connection that stays on one node, unlike the client library.
 func (c siteCluster) dialNode(ctx context.Context, node cluster.NodeView) (send sendFunc, closeConnection func(),
 	err error) {
-	if c.etcd != nil {
+	if c.Version == codec.Etcd {
 		member := c.etcd.members[slices.Index(c.Endpoints, node.Address)]
 		return func(ctx context.Context, request *kv.Request) (*kv.Response, error) {
 			return workload.SendToEtcd(ctx, member, request)

@@ -20,10 +20,15 @@ const membersPerEtcdCluster = 3
 type EtcdPrograms struct {
 	// Source and Target are etcd servers. Etcdutl must be of the target's version.
 	Source, Target, Etcdutl string
+	// IsTargetV2 makes the target a v2 cluster. Target is then unused, and Etcdutl must be of the source's version.
+	IsTargetV2 bool
 }
 
 // findPaths returns the absolute paths, and searches PATH for a name without a slash.
 func (p EtcdPrograms) findPaths() (_ EtcdPrograms, err error) {
+	if p.IsTargetV2 {
+		p.Target = p.Source
+	}
 	for _, path := range []*string{&p.Source, &p.Target, &p.Etcdutl} {
 		if *path, err = exec.LookPath(*path); err == nil {
 			*path, err = filepath.Abs(*path)
@@ -77,9 +82,11 @@ func (l *layout) takeEtcdListener(role Role, isProxied bool) EtcdListener {
 // addEtcdCluster adds the members of one cluster of the site named siteName.
 func (l *layout) addEtcdCluster(siteName string, siteIndex int, role Role, config Config) plan.Cluster {
 	cluster := plan.Cluster{Name: kv.ClusterName(role), Version: codec.Etcd}
-	// The first two flags leave room for the gateways' wrapping of a request, and for the planned data.
-	scheme, sharedFlags := "http://", []string{"--max-txn-ops", "1024", "--quota-backend-bytes",
-		fmt.Sprint(int64(8 << 30))}
+	// These flags leave room for the planned data, and for the gateways' wrapping of a request.
+	scheme, sharedFlags := "http://", []string{"--quota-backend-bytes", fmt.Sprint(int64(8 << 30))}
+	if !config.Etcd.IsTargetV2 {
+		sharedFlags = append(sharedFlags, "--max-txn-ops", "1024")
+	}
 	if config.TLS {
 		files := l.listTLSFiles(certs.GetNode(siteName, cluster))
 		scheme, cluster.TLS, cluster.PeerTLS = "https://", l.listTLSFiles(certs.GetDefaultClient(siteName)), files
@@ -122,5 +129,18 @@ func (l *layout) addEtcdCluster(siteName string, siteIndex int, role Role, confi
 	return cluster
 }
 
-// awaitsSnapshot reports whether the process is an etcd member that starts only once the operator has restored it.
-func (s *Spec) awaitsSnapshot() bool { return s.Etcd != nil && s.Role == RoleTarget }
+// addV2Target adds the v2 target of an etcd source.
+func (l *layout) addV2Target(siteName string, siteIndex int, config Config) plan.Cluster {
+	firstIndex := len(l.specs)
+	cluster := l.addCluster(siteName, siteIndex, RoleTarget, codec.V2, membersPerEtcdCluster)
+	for index := firstIndex; index < len(l.specs); index++ {
+		l.specs[index].AwaitsImport = true
+	}
+	if config.TLS {
+		cluster.Identity = certs.GetDirectory(CertsDirectory, certs.GetGateway(siteName, getGatewayName(0)))
+	}
+	return cluster
+}
+
+// awaitsSnapshot reports whether the process is the target of an etcd source, which only the operator starts.
+func (s *Spec) awaitsSnapshot() bool { return s.Etcd != nil && s.Role == RoleTarget || s.AwaitsImport }

@@ -60,6 +60,8 @@ type Spec struct {
 	LogPath       string   `json:"log_path"`
 	// Etcd is nil for a process of the cutover binary.
 	Etcd *EtcdMember `json:"etcd,omitempty"`
+	// AwaitsImport marks a node of the v2 target of an etcd source.
+	AwaitsImport bool `json:"awaits_import,omitempty"`
 }
 
 // layout assigns addresses and paths to the processes of a topology.
@@ -133,12 +135,13 @@ func (l *layout) addSite(siteIndex int, config Config) {
 			string(role), "--plan", filepath.Join(l.directory, PlanFile), "--site", site.Name, "--name", name)
 	}
 	addCluster := func(role Role, version codec.Format) plan.Cluster {
-		if config.Etcd != nil {
-			return l.addEtcdCluster(site.Name, siteIndex, role, config)
+		switch {
+		case config.Etcd == nil:
+			return l.addCluster(site.Name, siteIndex, role, version, nodesPerCluster)
+		case role == RoleTarget && config.Etcd.IsTargetV2:
+			return l.addV2Target(site.Name, siteIndex, config)
 		}
-		endpoints := l.addRaftGroup(site.Name+"-"+string(role), role, siteIndex, nodesPerCluster,
-			"node", "--version", version.String(), "--cluster", string(role))
-		return plan.Cluster{Name: kv.ClusterName(role), Version: version, Endpoints: endpoints}
+		return l.addEtcdCluster(site.Name, siteIndex, role, config)
 	}
 	site.Source = addCluster(RoleSource, codec.V1)
 	site.Target = addCluster(RoleTarget, codec.V2)
@@ -155,7 +158,7 @@ func (l *layout) addSite(siteIndex int, config Config) {
 		addPlannedServer(RoleBridge, bridge.Name)
 	}
 	for index := range config.GatewayCount {
-		gateway := plan.Gateway{Name: fmt.Sprintf("gateway-%d", index+1), Address: l.takeAddress(RoleGateway, "")}
+		gateway := plan.Gateway{Name: getGatewayName(index), Address: l.takeAddress(RoleGateway, "")}
 		site.Gateways = append(site.Gateways, gateway)
 		addPlannedServer(RoleGateway, gateway.Name)
 	}
@@ -170,6 +173,14 @@ func (l *layout) addSite(siteIndex int, config Config) {
 		}
 	}
 	l.plan.Sites = append(l.plan.Sites, site)
+}
+
+func getGatewayName(index int) string { return fmt.Sprintf("gateway-%d", index+1) }
+
+func (l *layout) addCluster(siteName string, siteIndex int, role Role, version codec.Format, nodeCount int) plan.Cluster {
+	endpoints := l.addRaftGroup(siteName+"-"+string(role), role, siteIndex, nodeCount,
+		"node", "--version", version.String(), "--cluster", string(role))
+	return plan.Cluster{Name: kv.ClusterName(role), Version: version, Endpoints: endpoints}
 }
 
 // addRaftGroup adds count replicas and returns their service addresses.

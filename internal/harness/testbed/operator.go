@@ -1,7 +1,9 @@
 package testbed
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -87,9 +89,15 @@ func (o *operator) restoreStandby(ctx context.Context, siteIndex int, instructio
 	}
 	defer os.RemoveAll(directory)
 	path := filepath.Join(directory, "snapshot.db")
-	err = runProgram(ctx, o.binary, "snapshot", "--plan", filepath.Join(o.directory, PlanFile), "--site", siteName,
-		path)
+	output, err := runProgram(ctx, o.binary, "snapshot", "--plan", filepath.Join(o.directory, PlanFile), "--site",
+		siteName, "--json", path)
 	if err != nil {
+		return err
+	}
+	var saved struct {
+		ImportCommand []string `json:"import_command"`
+	}
+	if err := json.Unmarshal(output, &saved); err != nil {
 		return err
 	}
 	// A cluster is named after its role.
@@ -97,16 +105,20 @@ func (o *operator) restoreStandby(ctx context.Context, siteIndex int, instructio
 		var tasks errgroup.Group
 		for _, member := range members {
 			tasks.Go(func() error {
-				if err := os.RemoveAll(member.DataDirectory); err != nil {
+				if err := os.RemoveAll(member.DataDirectory); err != nil || member.AwaitsImport {
 					return err
 				}
 				// The token gives the cluster a new id.
 				arguments := []string{"snapshot", "restore", path, "--initial-cluster-token", filepath.Base(directory)}
-				return runProgram(ctx, member.Etcd.Etcdutl, append(arguments, member.Etcd.BootstrapFlags...)...)
+				_, err := runProgram(ctx, member.Etcd.Etcdutl, append(arguments, member.Etcd.BootstrapFlags...)...)
+				return err
 			})
 		}
 		return tasks.Wait()
 	})
+	if err == nil && saved.ImportCommand != nil {
+		_, err = runProgram(ctx, o.binary, saved.ImportCommand[1:]...)
+	}
 	if err == nil {
 		o.log("saved a snapshot and started %s %s from it in %.2f s", siteName, instruction.Cluster,
 			time.Since(start).Seconds())
@@ -114,12 +126,16 @@ func (o *operator) restoreStandby(ctx context.Context, siteIndex int, instructio
 	return err
 }
 
-func runProgram(ctx context.Context, binary string, arguments ...string) error {
+// runProgram returns the standard output.
+func runProgram(ctx context.Context, binary string, arguments ...string) ([]byte, error) {
+	var errorOutput bytes.Buffer
 	command := exec.CommandContext(ctx, binary, arguments...)
-	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("%v: %w: %s", command, err, output)
+	command.Stderr = &errorOutput
+	output, err := command.Output()
+	if err != nil {
+		return nil, fmt.Errorf("%v: %w: %s%s", command, err, output, &errorOutput)
 	}
-	return nil
+	return output, nil
 }
 
 // replaceCluster also revives members that were destroyed, as new machines at the same addresses.

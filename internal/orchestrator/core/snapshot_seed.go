@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
@@ -40,6 +41,12 @@ func (f *siteFacts) findInstruction() *Instruction {
 		return instruction
 	}
 	instruction.Kind = InstructionRestoreSnapshot
+	if f.standby.Version != codec.Etcd {
+		instruction.Message = fmt.Sprintf("with the bridges running, start every node of cluster %s with an empty "+
+			"data directory, and run the cutover import that the snapshot of seed %d (revision %d) has printed; %d of "+
+			"%d hold it", f.standby.Name, link.SeedID, instruction.Revision, f.countRestoredNodes(), len(f.standby.Endpoints))
+		return instruction
+	}
 	instruction.Message = fmt.Sprintf("with the bridges running, restore the snapshot of seed %d (revision %d) "+
 		"into an empty data directory for every node of cluster %s, and start them; %d of %d run from it",
 		link.SeedID, instruction.Revision, f.standby.Name, f.countRestoredNodes(), len(f.standby.Endpoints))

@@ -111,7 +111,7 @@ func NewDialer(credentials *security.Credentials, dial network.DialFunc, migrati
 	addServers(migration.Orchestrators, Orchestrator)
 	for _, site := range migration.Sites {
 		if site.IsEtcd() {
-			// These servers use etcd's own PKI, so the caller adds the plan's tls.
+			// The caller adds the plan's tls, or the identity of a v2 target.
 			for _, address := range slices.Concat(site.Source.Endpoints, site.Source.Peers, site.Target.Endpoints,
 				site.Target.Peers, site.ListGateways()) {
 				dialers[address] = dial

@@ -21,6 +21,9 @@ func DecodeError(err error) *kv.Error {
 	return nil
 }
 
+// DecodeTxn returns request as an operation, which may be invalid.
+func DecodeTxn(request *pb.TxnRequest) kv.Op { return kv.Op{Txn: convertTxnRequest(request)} }
+
 // findKey returns the key of value in table, or the zero key.
 func findKey[Key, Value comparable](table map[Key]Value, value Value) (key Key) {
 	for candidate, other := range table {
