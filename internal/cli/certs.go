@@ -27,9 +27,13 @@ further ones that the arguments name. Each identity gets a directory to copy to 
 machine and pass as --identity. A key is never overwritten. A certificate is signed
 again only if it lacks a host or is in the last quarter of its life, or with --renew.
 
+--read, --write and --read-all limit the clients that the arguments name. A renewal, and
+a new key after --revoke, keep the limits. To change them, revoke the client first.
+
 --revoke lists the key of each argument in every directory's revoked.pem, and deletes it.
 A running process reads its directory again each second.`,
 		Example: "  cutover certs --plan plan.yaml\n  cutover certs --plan plan.yaml operator/alice client/site-1/billing\n" +
+			"  cutover certs --plan plan.yaml client/site-1/search --write /search/ --read /config/\n" +
 			"  cutover certs --plan plan.yaml --revoke operator/alice",
 	}
 	planPath := command.Flags().String("plan", "plan.yaml", "plan `file`")
@@ -38,7 +42,9 @@ A running process reads its directory again each second.`,
 	lifetime := command.Flags().Duration("lifetime", certs.Lifetime, "how long a new certificate is valid")
 	forcesRenewal := command.Flags().Bool("renew", false, "sign the certificates again, with the same keys")
 	revokes := command.Flags().Bool("revoke", false, "revoke the identities that the arguments name, servers included")
-	for _, issuingFlag := range []string{"host", "lifetime", "renew"} {
+	var limits limitOptions
+	limits.addFlags(command)
+	for _, issuingFlag := range []string{"host", "lifetime", "renew", "read", "write", "read-all", "unlimited"} {
 		command.MarkFlagsMutuallyExclusive("revoke", issuingFlag)
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -57,6 +63,9 @@ A running process reads its directory again each second.`,
 			return fmt.Errorf("--lifetime is %s, expected at least 1h", *lifetime)
 		}
 		requests, err := listCertificateRequests(migration, arguments)
+		if err == nil {
+			err = limits.applyToRequests(requests)
+		}
 		if err != nil {
 			return err
 		}
@@ -78,7 +87,11 @@ A running process reads its directory again each second.`,
 			if isSigned {
 				action = "issued"
 			}
-			fmt.Fprintf(table, "%s\t%s\n", action, certs.GetDirectory(root, request.Identity))
+			line, err := describeIdentityDirectory(certs.GetDirectory(root, request.Identity))
+			if err != nil {
+				return errors.Join(table.Flush(), err)
+			}
+			fmt.Fprintf(table, "%s\t%s\n", action, line)
 		}
 		return table.Flush()
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"log/slog"
 	"net"
@@ -47,11 +48,16 @@ func loadPolicy(command *cobra.Command, root string, expected ...security.Identi
 // loadServerPolicy is loadPolicy for a server, which follows changes to its certificates and exports their expiry.
 func loadServerPolicy(command *cobra.Command, root string, expected ...security.Identity) (security.Policy, error) {
 	policy, err := loadPolicy(command, root, expected...)
-	if policy.Credentials != nil {
-		exporter.SetCredentials(policy.Credentials)
-		go policy.Credentials.FollowFiles(command.Context(), policy.Logger)
-	}
+	followCredentials(command.Context(), policy.Credentials, policy.Logger)
 	return policy, err
+}
+
+// followCredentials reloads the server's credentials, unless nil, until ctx ends, and exports their expiry.
+func followCredentials(ctx context.Context, credentials *security.Credentials, logger *slog.Logger) {
+	if credentials != nil {
+		exporter.SetCredentials(credentials)
+		go credentials.FollowFiles(ctx, logger)
+	}
 }
 
 func loadOperatorCredentials(command *cobra.Command, migration *plan.Plan) (*security.Credentials, error) {

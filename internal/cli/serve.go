@@ -15,6 +15,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/metrics"
 	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/network/access"
 	"github.com/zorvanne/cutover/internal/network/fault"
 )
 
@@ -61,6 +62,7 @@ func newServeCommand() *cobra.Command {
 			if runtime.GOMAXPROCS(0) < minServerProcessorCount {
 				runtime.GOMAXPROCS(minServerProcessorCount)
 			}
+			access.ProcessDenials.SetLogger(newServerLogger())
 			tasks := []func(context.Context) error{func(ctx context.Context) error {
 				subcommand.SetContext(ctx)
 				return serve(subcommand, arguments)

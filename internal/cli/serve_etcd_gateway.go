@@ -20,14 +20,16 @@ func serveEtcdGateway(command *cobra.Command, options gatewayOptions, site plan.
 	if options.inheritedIdentity != "" {
 		return errors.New("--inherited-identity does not apply to version etcd; set gateway_tls in the plan")
 	}
-	tlsConfig, err := site.GatewayTLS.LoadServerConfig()
+	credentials, err := security.LoadEtcdCredentials(site.GatewayTLS.CA, site.GatewayTLS.Cert, site.GatewayTLS.Key)
 	if err != nil {
 		return fmt.Errorf("gateway_tls: %w", err)
 	}
+	logger := newServerLogger().With("site", site.Name, "gateway", options.name)
+	followCredentials(command.Context(), credentials, logger)
 	bindHost, _ := command.Flags().GetString(bindHostFlag)
 	address := security.Policy{BindHost: bindHost}.GetBindAddress(cmp.Or(options.listen, own.Address))
 	isInsecure, _ := command.Flags().GetBool(insecureFlag)
-	// The gateway's own certificate gives every client that it accepts full access to the members.
+	// The gateway's own certificate gives every client without limits full access to the members.
 	if site.GatewayTLS.CA == "" && !isInsecure && !security.IsLoopback(address) {
 		return fmt.Errorf("refusing to listen on %s without client certificates, because it is not a loopback address; "+
 			"set ca, cert and key in the plan's gateway_tls, or pass --insecure to accept anyone who can reach it", address)
@@ -41,10 +43,11 @@ func serveEtcdGateway(command *cobra.Command, options gatewayOptions, site plan.
 	if err != nil {
 		return err
 	}
+	listener, tlsConfig := credentials.WrapEtcdListener(listener, site.Name, logger)
 	server := etcdgateway.NewServer(etcdgateway.Config{
 		SiteName: site.Name, Own: own, Gateways: site.Gateways, Clients: connections.Clients, TLS: tlsConfig,
 		ProgressInterval: options.progressInterval,
-		Logger:           newServerLogger().With("site", site.Name, "gateway", options.name),
+		Logger:           logger,
 	})
 	exporter.SetSource(func() metrics.Snapshot {
 		return metrics.EtcdGateway{Site: site, Status: server.GetStatus(), IsServing: server.IsServing()}

@@ -105,6 +105,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	writer.writeFlag("ready", "Whether "+ReadyPath+" succeeds.", snapshot.checkReady() == nil)
 	snapshot.writeMetrics(writer)
 	writeCertificate(writer, c.exporter.credentials.Load())
+	writeDenials(writer)
 	writeBudget(writer.addLabel("budget", "clients"), budget.ProcessSet.Clients.GetUsage())
 	writeBudget(writer.addLabel("budget", "forwarded"), budget.ProcessSet.Forwarded.GetUsage())
 }

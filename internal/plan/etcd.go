@@ -54,16 +54,6 @@ func (f TLSFiles) LoadClientConfig(otherCAs ...string) (*tls.Config, error) {
 	return config, err
 }
 
-// LoadServerConfig returns nil for plaintext. If f.CA is set, each client needs a certificate of that authority.
-func (f TLSFiles) LoadServerConfig() (*tls.Config, error) {
-	config, err := f.loadCertificate()
-	if config != nil && f.CA != "" {
-		config.ClientAuth = tls.RequireAndVerifyClientCert
-		config.ClientCAs, err = loadAuthorities([]string{f.CA})
-	}
-	return config, err
-}
-
 func (f TLSFiles) loadCertificate() (*tls.Config, error) {
 	if f == (TLSFiles{}) {
 		return nil, nil

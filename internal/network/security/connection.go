@@ -101,10 +101,8 @@ type connection struct {
 	handshakeErr  error
 	// peer is set when the handshake has succeeded.
 	peer atomic.Pointer[Identity]
-	// peerChain is set before peer.
-	peerChain chain
-	// checkedList is the latest list that was found not to revoke the peer.
-	checkedList atomic.Pointer[revocationList]
+	// verified.chain is set before peer.
+	verified verifiedPeer
 
 	// probed holds the probedCount bytes of plaintext that ParkRead has found.
 	probed      [1]byte
@@ -145,7 +143,7 @@ func (c *connection) runHandshake(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, HandshakeTimeout)
 	defer cancel()
 	c.own.reloadIfDue()
-	c.checkedList.Store(c.own.revoked.Load())
+	c.verified.checkedList.Store(c.own.revoked.Load())
 	slot := &handshakeSlot{ctx: ctx, limiter: c.limiter}
 	defer slot.release()
 	if c.listener == nil {
@@ -164,10 +162,10 @@ func (c *connection) runHandshake(ctx context.Context) error {
 		usage = x509.ExtKeyUsageServerAuth
 	}
 	var err error
-	if c.peerChain, err = c.own.keys.Load().verifyChain(c.tls.ConnectionState().PeerCertificates, usage); err != nil {
+	if c.verified.chain, err = c.own.keys.Load().verifyChain(c.tls.ConnectionState().PeerCertificates, usage); err != nil {
 		return err
 	}
-	peer, err := ReadIdentity(c.peerChain[0])
+	peer, err := ReadIdentity(c.verified.chain[0])
 	if err == nil {
 		c.peer.Store(&peer)
 	}
@@ -176,16 +174,11 @@ func (c *connection) runHandshake(ctx context.Context) error {
 
 // checkRevocation closes an established connection whose peer a new list revokes.
 func (c *connection) checkRevocation() error {
-	list := c.own.revoked.Load()
-	if list == c.checkedList.Load() {
-		return nil
-	}
-	if err := list.checkChain(c.peerChain); err != nil {
+	err := c.verified.checkRevocation(c.own)
+	if err != nil {
 		_ = c.Close()
-		return err
 	}
-	c.checkedList.Store(list)
-	return nil
+	return err
 }
 
 func (c *connection) Read(buffer []byte) (int, error) {
@@ -290,8 +283,11 @@ type peerAddress struct {
 func (c *connection) RemoteAddr() net.Addr { return peerAddress{c.Conn.RemoteAddr(), c} }
 
 // GetPeer completes the handshake of conn and returns the other end's identity.
-// It returns the zero Identity only for a plaintext connection.
+// It returns the zero Identity only for a plaintext connection, and as readClientIdentity does for a *tls.Conn.
 func GetPeer(conn net.Conn) (Identity, error) {
+	if standard, isStandard := conn.(*tls.Conn); isStandard {
+		return getEtcdPeer(standard)
+	}
 	address, isTLS := conn.RemoteAddr().(peerAddress)
 	if !isTLS {
 		return Identity{}, nil

@@ -21,6 +21,8 @@ type Credentials struct {
 	directory   string
 	identity    Identity
 	dialLimiter *handshakeLimiter
+	// readKeys returns previous, which may be nil, if the files have not changed.
+	readKeys func(previous *keySet) (*keySet, error)
 
 	keys      atomic.Pointer[keySet]
 	revoked   atomic.Pointer[revocationList]
@@ -52,22 +54,36 @@ func readCredentials(directory string) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	keys, err := readKeySet(directory, nil)
-	if err != nil {
+	c := &Credentials{directory: directory, dialLimiter: newHandshakeLimiter(processorsPerSlot)}
+	c.readKeys = func(previous *keySet) (*keySet, error) {
+		keys, err := readKeySet(directory, previous)
+		if err == nil && previous != nil {
+			err = c.checkOwnChain(keys.chain)
+		}
+		return keys, err
+	}
+	if err := c.readFiles(); err != nil {
 		return nil, err
 	}
-	revoked, err := readRevocationList(directory, nil)
-	if err != nil {
+	own := c.keys.Load().chain
+	if c.identity, err = ReadIdentity(own[0]); err != nil {
 		return nil, err
 	}
-	c := &Credentials{directory: directory, dialLimiter: newHandshakeLimiter(processorsPerSlot), reloadedAt: time.Now()}
+	return c, c.checkOwnChain(own)
+}
+
+// readFiles is the first read, which unlike a reload has no earlier version to keep.
+func (c *Credentials) readFiles() error {
+	keys, err := c.readKeys(nil)
+	if err != nil {
+		return err
+	}
+	revoked, err := readRevocationList(c.directory, nil)
 	c.keys.Store(keys)
 	c.revoked.Store(revoked)
 	c.reloadErr.Store(new(error))
-	if c.identity, err = ReadIdentity(keys.chain[0]); err != nil {
-		return nil, err
-	}
-	return c, revoked.checkChain(keys.chain)
+	c.reloadedAt = time.Now()
+	return err
 }
 
 // GetIdentity returns the process's own identity, or the zero value for nil.

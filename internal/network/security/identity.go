@@ -9,6 +9,8 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+
+	"github.com/zorvanne/cutover/internal/network/access"
 )
 
 // Role is the kind of process or person that a certificate belongs to.
@@ -35,6 +37,22 @@ type Identity struct {
 	Site string
 	// Name is the cluster's name for a node, and empty for the orchestrator.
 	Name string
+	// Limits is empty except for a limited client. A pattern ignores it.
+	Limits access.Limits
+}
+
+// OmitLimits returns the part of i that names its owner.
+func (i Identity) OmitLimits() Identity {
+	i.Limits = ""
+	return i
+}
+
+// NewPolicy returns the policy that enforces i.Limits, or nil if there are none.
+func (i Identity) NewPolicy() *access.Policy {
+	if i.Limits == "" {
+		return nil
+	}
+	return access.NewPolicy(i.OmitLimits().String(), i.Limits)
 }
 
 // listFields returns the fields that identities of the role have, and false for an unknown role.
@@ -49,6 +67,7 @@ func (i *Identity) listFields() ([]*string, bool) {
 }
 
 // String returns a form such as node/site-1/source, which is also a safe relative path.
+// Limits follow as further segments, so v0.2.0, which would not enforce them, refuses the identity.
 func (i Identity) String() string {
 	fields, _ := i.listFields()
 	text := string(i.Role)
@@ -62,6 +81,9 @@ func (i Identity) String() string {
 			text += "/" + segment
 		}
 	}
+	if i.Limits != "" {
+		text += "/" + string(i.Limits)
+	}
 	return text
 }
 
@@ -70,6 +92,12 @@ func ParseIdentity(text string) (Identity, error) {
 	segments := strings.Split(text, "/")
 	identity := Identity{Role: Role(segments[0])}
 	fields, isValid := identity.listFields()
+	if count := len(fields) + 1; identity.Role == RoleClient && len(segments) > count {
+		segments, identity.Limits = segments[:count], access.Limits(strings.Join(segments[count:], "/"))
+		if _, err := identity.Limits.Decode(); err != nil {
+			return Identity{}, fmt.Errorf("identity %.200q: %w", text, err)
+		}
+	}
 	isValid = isValid && len(fields) == len(segments)-1
 	for index := 0; isValid && index < len(fields); index++ {
 		// An invalid escape gives an empty field.
@@ -85,17 +113,32 @@ func ParseIdentity(text string) (Identity, error) {
 // GetURI returns the alternative name that puts i in a certificate.
 func (i Identity) GetURI() *url.URL { return &url.URL{Scheme: uriScheme, Opaque: i.String()} }
 
+var errNoIdentity = errors.New(
+	"the certificate has no role; expected a URI such as cutover:client/SITE/NAME or spiffe://DOMAIN/cutover/client/SITE/NAME")
+
 // ReadIdentity returns the identity in certificate, which it does not verify.
+// It refuses what might be meant as a limit and is none: a query, a fragment or a second identity.
 func ReadIdentity(certificate *x509.Certificate) (Identity, error) {
+	var texts []string
 	for _, uri := range certificate.URIs {
+		text, found := strings.CutPrefix(uri.EscapedPath(), "/"+uriScheme+"/")
 		if uri.Scheme == uriScheme {
-			return ParseIdentity(uri.Opaque)
+			text = uri.Opaque
+		} else if !found || uri.Scheme != "spiffe" {
+			continue
 		}
-		if path, found := strings.CutPrefix(uri.EscapedPath(), "/"+uriScheme+"/"); found && uri.Scheme == "spiffe" {
-			return ParseIdentity(path)
+		if uri.RawQuery != "" || uri.Fragment != "" {
+			return Identity{}, fmt.Errorf("the certificate's URI %.200q has a query or a fragment", uri)
 		}
+		texts = append(texts, text)
 	}
-	return Identity{}, errors.New("the certificate has no role; expected a URI such as cutover:client/SITE/NAME or spiffe://DOMAIN/cutover/client/SITE/NAME")
+	switch texts = slices.Compact(texts); len(texts) {
+	case 0:
+		return Identity{}, errNoIdentity
+	case 1:
+		return ParseIdentity(texts[0])
+	}
+	return Identity{}, fmt.Errorf("the certificate has the identities %.200q; expected one", texts)
 }
 
 // Check returns an error unless i matches one of patterns.

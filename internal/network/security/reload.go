@@ -27,10 +27,7 @@ func (c *Credentials) reloadIfDue() {
 	if listErr == nil {
 		c.revoked.Store(revoked)
 	}
-	keys, err := readKeySet(c.directory, c.keys.Load())
-	if err == nil {
-		err = c.checkOwnChain(keys.chain)
-	}
+	keys, err := c.readKeys(c.keys.Load())
 	if err == nil {
 		c.keys.Store(keys)
 	}
@@ -42,8 +39,9 @@ func (c *Credentials) reloadIfDue() {
 
 func (c *Credentials) checkOwnChain(own chain) error {
 	identity, err := ReadIdentity(own[0])
-	if err == nil && identity != c.identity {
-		err = fmt.Errorf("the certificate is for %s, and the process runs as %s", identity, c.identity)
+	// The leases and the recorded replies of a client with limits are apart from those that it would have without.
+	if err == nil && (identity.OmitLimits() != c.identity.OmitLimits() || (identity.Limits == "") != (c.identity.Limits == "")) {
+		err = fmt.Errorf("the certificate is for %s, and the process runs as %s until it restarts", identity, c.identity)
 	}
 	return errors.Join(err, c.revoked.Load().checkChain(own))
 }

@@ -12,6 +12,7 @@ import (
 	"math/big"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 )
 
@@ -100,4 +101,24 @@ func (l *revocationList) checkChain(verified chain) error {
 		}
 	}
 	return nil
+}
+
+// verifiedPeer is the other end of an established connection.
+type verifiedPeer struct {
+	chain chain
+	// checkedList is the latest list that was found not to revoke chain.
+	checkedList atomic.Pointer[revocationList]
+}
+
+// checkRevocation costs one comparison unless the list of own has changed.
+func (p *verifiedPeer) checkRevocation(own *Credentials) error {
+	list := own.revoked.Load()
+	if list == p.checkedList.Load() {
+		return nil
+	}
+	err := list.checkChain(p.chain)
+	if err == nil {
+		p.checkedList.Store(list)
+	}
+	return err
 }

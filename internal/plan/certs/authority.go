@@ -85,7 +85,9 @@ func listIssuedDirectories(root string) (found []string) {
 
 // Request describes a certificate.
 type Request struct {
-	Identity security.Identity
+	// If Identity has no limits, it keeps those of its current or last revoked certificate, unless RemovesLimits is true.
+	Identity      security.Identity
+	RemovesLimits bool
 	// Hosts are the names and IP addresses that standard clients verify.
 	Hosts []string
 	// Lifetime is the constant of that name if 0.
@@ -99,7 +101,7 @@ func GetDirectory(root string, identity security.Identity) string {
 	if root == "" {
 		return ""
 	}
-	return filepath.Join(root, identity.String())
+	return filepath.Join(root, identity.OmitLimits().String())
 }
 
 // Issue fills the identity directory of request, and reports whether it signed a certificate.
@@ -107,6 +109,9 @@ func GetDirectory(root string, identity security.Identity) string {
 // A new certificate keeps the hosts of the one that it replaces.
 func (a *Authority) Issue(request Request) (isSigned bool, err error) {
 	directory := GetDirectory(a.root, request.Identity)
+	if request.Identity, err = a.resolveLimits(request); err != nil {
+		return false, err
+	}
 	certificatePath := filepath.Join(directory, security.CertificateFile)
 	key, existing, err := openKeyPair(filepath.Join(directory, security.KeyFile), certificatePath)
 	if err != nil {
@@ -146,7 +151,7 @@ func (a *Authority) Issue(request Request) (isSigned bool, err error) {
 
 func newTemplate(request Request) *x509.Certificate {
 	template := &x509.Certificate{
-		Subject: pkix.Name{CommonName: request.Identity.String()}, URIs: []*url.URL{request.Identity.GetURI()},
+		Subject: pkix.Name{CommonName: request.Identity.OmitLimits().String()}, URIs: []*url.URL{request.Identity.GetURI()},
 		NotBefore: time.Now().Add(-clockSkew), NotAfter: time.Now().Add(cmp.Or(request.Lifetime, Lifetime)), BasicConstraintsValid: true,
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}

@@ -138,9 +138,9 @@ func (s *server) startRenewal(ctx context.Context, group *sync.WaitGroup, sequen
 	batch := &renewal{ids: ids, start: time.Now(), done: make(chan struct{})}
 	group.Go(func() {
 		defer close(batch.done)
-		request := sequencer.NewRequest(ids)
-		request.Group = etcdconn.GetCall(ctx).GetGroup()
-		batch.response, batch.err = s.service.Do(ctx, request)
+		request, call := sequencer.NewRequest(ids), etcdconn.GetCall(ctx)
+		request.Group = call.GetGroup()
+		batch.response, batch.err = call.GetPolicy().Do(ctx, request, s.service.Do)
 	})
 	return batch
 }

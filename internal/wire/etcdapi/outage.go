@@ -10,7 +10,6 @@ import (
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wire/etcdconn"
-	"github.com/zorvanne/cutover/internal/wire/grpcserver"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -80,7 +79,7 @@ func (s *server) sendRequest(ctx context.Context, call *etcdconn.Call, request *
 	requestContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer call.CancelInOutage(getCallTimeout(call.Library, request.IsWrite()), cancel)()
-	response, err := grpcserver.Do(requestContext, request, s.service.Do)
+	response, err := s.sendIfPermitted(requestContext, call, request)
 	switch {
 	case err == nil:
 		call.RecordAnswer()

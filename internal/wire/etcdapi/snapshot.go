@@ -6,6 +6,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/zorvanne/cutover/internal/base/snapshot"
+	"github.com/zorvanne/cutover/internal/wire/etcdconn"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -14,6 +15,9 @@ const snapshotMessageBytes = 32 << 10
 
 // Snapshot streams a backup. Unlike etcd's, it is linearizable, so it needs a quorum.
 func (s *server) Snapshot(request *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) error {
+	if err := etcdconn.GetCall(stream.Context()).GetPolicy().AdmitRead(kv.Prefix("")); err != nil {
+		return convertError(err)
+	}
 	if s.member.WriteSnapshot == nil {
 		return s.UnimplementedMaintenanceServer.Snapshot(request, stream)
 	}

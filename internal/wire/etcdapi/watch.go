@@ -78,6 +78,7 @@ func (s *server) Watch(stream pb.Watch_WatchServer) error {
 
 	w := &watchStream{server: s, stream: stream, session: session, call: call, lastNotify: time.Now()}
 	w.table = newWatchTable(s.newHeader, w.call.Library)
+	w.table.policy = call.GetPolicy()
 	w.table.limiter, _ = session.(WatchLimiter)
 	requests, updates := newRequestQueue(), make(chan *kv.Update)
 	group.Go(func() { cancel(w.receiveUpdates(ctx, updates)) })

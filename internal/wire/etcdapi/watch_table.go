@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/zorvanne/cutover/internal/network/access"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -59,7 +60,8 @@ type watchTable struct {
 	newHeader func(kv.Revision) *pb.ResponseHeader
 	// library determines what the client concludes from a header.
 	library replication.EtcdLibrary
-	// limiter may be nil.
+	// policy and limiter may be nil.
+	policy    *access.Policy
 	limiter   WatchLimiter
 	responses []*pb.WatchResponse
 	message   kv.SessionMessage
@@ -174,6 +176,8 @@ func (t *watchTable) refuseWatch(request *pb.WatchCreateRequest, head kv.Revisio
 
 func (t *watchTable) findRefusalReason(request *pb.WatchCreateRequest, keys kv.KeyRange) string {
 	switch {
+	case t.policy.AdmitRead(keys) != nil:
+		return rpctypes.ErrGRPCPermissionDenied.Error()
 	case request.GetStartRevision() < 0:
 		return rpctypes.ErrCompacted.Error()
 	case !keys.IsSingleKey() && !keys.IsUnbounded() && bytes.Compare(keys.Key, keys.End) >= 0:

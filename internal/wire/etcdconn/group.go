@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"sync/atomic"
 
+	"github.com/zorvanne/cutover/internal/network/access"
 	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -58,3 +59,6 @@ func (c *Call) GetGroup() string { return c.connection.caller.FindGroup(c.table.
 
 // GetIdentity returns kv.Hello.Identity of the call's client.
 func (c *Call) GetIdentity() string { return c.connection.caller.Identity }
+
+// GetPolicy returns the limits of the call's client, or nil.
+func (c *Call) GetPolicy() *access.Policy { return c.connection.policy }

@@ -26,13 +26,12 @@ const (
 )
 
 // ServeConnection serves conn with server, as a connection of t. It returns when conn and its calls have ended.
-func (t *Table) ServeConnection(ctx context.Context, server *grpcserver.Server, conn net.Conn, account *budget.Account) {
+func (t *Table) ServeConnection(ctx context.Context, server *grpcserver.Server, conn net.Conn, identity security.Identity,
+	account *budget.Account,
+) {
 	c := &connection{caller: Caller{Address: conn.RemoteAddr().String()}, stopSignal: make(chan struct{})}
 	c.host, _, _ = net.SplitHostPort(c.caller.Address)
-	// The handshake is complete.
-	if identity, _ := security.GetPeer(conn); identity.Role != "" {
-		c.caller.Identity = identity.String()
-	}
+	c.caller.Identity, c.policy = identity.OmitLimits().String(), identity.NewPolicy()
 	served := server.NewConnection(ctx, conn, account, grpcserver.Interceptors{
 		Unary: t.newUnaryInterceptor(c), Stream: t.newStreamInterceptor(c), ConvertError: convertOverloadError,
 	})

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/network/access"
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
@@ -57,6 +58,7 @@ type Table struct {
 
 type connection struct {
 	caller Caller
+	policy *access.Policy
 	host   string
 	// library is that of the first call. A proxy may carry several on one connection, so it selects no answer.
 	library atomic.Pointer[replication.EtcdLibrary]

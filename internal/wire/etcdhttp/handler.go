@@ -87,7 +87,8 @@ func serveHealth(output http.ResponseWriter, request *http.Request) {
 		defer cancel()
 		_, err = pb.NewKVClient(grpcserver.LocalClient{}).Range(ctx, &pb.RangeRequest{Key: []byte("health"), CountOnly: true})
 	}
-	if err != nil {
+	// A client that may not read the key is denied after a linearizable read.
+	if err != nil && status.Code(err) != codes.PermissionDenied {
 		reason := "RANGE ERROR:" + status.Convert(err).Message()
 		writeJSON(output, http.StatusServiceUnavailable, map[string]string{"health": "false", "reason": reason})
 		return

@@ -33,7 +33,7 @@ func serveV1(ctx context.Context, listener net.Listener, server *muxserver.Serve
 	return accept.Router{
 		NewTransport: wirev1.NewServerTransport, Multiplexer: server,
 		ServeStock: func(ctx context.Context, conn net.Conn, peer muxserver.Peer, account *budget.Account) {
-			table.ServeConnection(context.WithValue(ctx, peerKey{}, peer), stockServer, conn, account)
+			table.ServeConnection(context.WithValue(ctx, peerKey{}, peer), stockServer, conn, peer.Identity, account)
 		},
 	}.Serve(ctx, listener)
 }

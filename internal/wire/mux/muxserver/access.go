@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 
+	"github.com/zorvanne/cutover/internal/network/access"
 	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 	"github.com/zorvanne/cutover/kv"
@@ -55,26 +56,27 @@ func (p Peer) checkGatewayPermission(action string) error {
 }
 
 // identifyClient sets the Address and Identity of hello to those of p, unless p is a gateway that names its client.
-func (p Peer) identifyClient(hello *kv.Hello) error {
+// It moves the limits of that identity to the policy that it returns.
+func (p Peer) identifyClient(hello *kv.Hello) (*access.Policy, error) {
 	if hello.Identity == "" {
-		hello.Identity = p.Identity.String()
+		hello.Identity = p.Identity.OmitLimits().String()
 		if hello.Address == "" || !hello.IsMultiplexed {
 			hello.Address = p.Address
 		}
-		return nil
+		return p.Identity.NewPolicy(), nil
 	}
 	if err := p.checkGatewayPermission("pass a client's identity"); err != nil {
-		return err
+		return nil, err
 	}
 	identity, err := security.ParseIdentity(hello.Identity)
 	if err == nil {
 		err = identity.Check(security.Identity{Role: security.RoleClient, Site: p.Identity.Site})
 	}
 	if err != nil {
-		return kv.NewError(kv.CodePermissionDenied, "the gateway at %s passed an invalid identity: %v", p.Address, err)
+		return nil, kv.NewError(kv.CodePermissionDenied, "the gateway at %s passed an invalid identity: %v", p.Address, err)
 	}
-	hello.Address = cmp.Or(hello.Address, p.Address)
-	return nil
+	hello.Identity, hello.Address = identity.OmitLimits().String(), cmp.Or(hello.Address, p.Address)
+	return identity.NewPolicy(), nil
 }
 
 // AdmitClient counts a connection with sessions or a connection of a stock client, unless peer may not

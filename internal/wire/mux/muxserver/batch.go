@@ -58,6 +58,10 @@ func (t *batchTable) addCall(call *serverCall) bool {
 	if request == nil || !request.IsBatchable() || (request.Renew != nil) != (key.method == mux.MethodRenew) {
 		return false
 	}
+	// A batch bypasses doRequest, which reports a denial, and changes no batchable request.
+	if call.channel.policy.Check(request) != nil {
+		return false
+	}
 	if request.Renew == nil {
 		key.group = request.Group
 	}

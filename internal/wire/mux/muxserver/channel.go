@@ -7,6 +7,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/flow/budget"
+	"github.com/zorvanne/cutover/internal/network/access"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -25,6 +26,7 @@ type channel struct {
 	account       *budget.Account
 	session       *session
 	isRelayed     bool
+	policy        *access.Policy
 
 	hasOfferedUpdate atomic.Bool
 
@@ -57,7 +59,8 @@ func (h *channel) openSession(hello kv.Hello, evict func()) error {
 		return kv.NewError(kv.CodeInvalidRequest, "the server at this address serves no client sessions")
 	}
 	hello.IsMultiplexed = h.isMultiplexed()
-	if err := h.peer.identifyClient(&hello); err != nil {
+	var err error
+	if h.policy, err = h.peer.identifyClient(&hello); err != nil {
 		return err
 	}
 	backend, err := server.backend.Service.Open(hello)

@@ -93,7 +93,9 @@ func getRelay(backend *Backend) replication.Relay {
 
 func doRequest(service kv.Service, call *serverCall, request *kv.Request) (*kv.Response, error) {
 	call.meterRequest(request)
-	return call.charge.Do(call.ctx, request, service.Do)
+	return call.channel.policy.Do(call.ctx, request, func(ctx context.Context, request *kv.Request) (*kv.Response, error) {
+		return call.charge.Do(ctx, request, service.Do)
+	})
 }
 
 // getStatus shows a node only what it needs in order to forward.

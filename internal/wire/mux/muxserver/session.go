@@ -43,6 +43,7 @@ type session struct {
 	channel    *channel
 	connection *connection
 	backend    kv.Session
+	guard      *watchGuard
 	// recorder and ticked are backend, or nil.
 	ticked   TickedSession
 	recorder RequestRecorder
@@ -82,7 +83,7 @@ func newSession(h *channel, backend kv.Session, isOlderGateway bool) *session {
 	c := h.connection
 	s := &session{channel: h, connection: c, backend: backend, isOlderGateway: isOlderGateway, startedAt: time.Now()}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.heartbeat.Sender = s
+	s.heartbeat.Sender, s.guard = s, newWatchGuard(h.policy)
 	s.window.Initialize(mux.UpdateWindowBytes)
 	s.messages.Initialize(c.server.format, &c.outbox, h.id, mux.MessageWindowBytes)
 	s.recorder, _ = backend.(RequestRecorder)
@@ -135,6 +136,7 @@ func (s *session) sendUpdates(resume func()) (isParked bool) {
 		if update == nil {
 			return true
 		}
+		s.guard.addEndedWatches(update)
 		wasProbed := s.isProbed.Swap(false)
 		switch {
 		case !update.IsPeriodic || wasProbed:
@@ -336,7 +338,7 @@ func (s *session) RunTask() {
 		if next.Report != nil && !s.channel.isMultiplexed() {
 			s.connection.server.heartbeats.SetActive(&s.heartbeat, next.Report.Active)
 		}
-		if err := s.backend.Send(next); err != nil {
+		if err := s.guard.sendMessage(s.backend, next); err != nil {
 			s.channel.abort(kv.ConvertError(err))
 			return
 		}
