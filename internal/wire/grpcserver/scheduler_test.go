@@ -27,34 +27,56 @@ func submitTasks(s *scheduler, l *lane, count int, size int64) (accepted []*reco
 	return accepted
 }
 
-// Each round, every call that is running ends and is replaced, so each lane keeps its backlog.
-func TestServerRunsUpToItsSlotsAndEveryLaneItsReservedOnes(t *testing.T) {
+// Every call takes one round and is then replaced, so each lane keeps its backlog.
+func TestServerRunsUpToItsSlotsAndEveryLaneItsShare(t *testing.T) {
+	const warmupRoundCount, measuredRoundCount = 4, 8
+	// A lane with more calls than can ever run behaves the same with any backlog.
+	const maxBacklog = sharedSlotCount + 2*reservedSlotCount
 	rapid.Check(t, func(t *rapid.T) {
-		backlogs := rapid.SliceOfN(rapid.IntRange(1, 1500), 1, 12).Draw(t, "backlogs")
+		backlogs := rapid.SliceOfN(rapid.IntRange(1, 20_000), 1, 50).Draw(t, "backlogs")
 		s, lanes, demand := newScheduler(), make([]lane, len(backlogs)), 0
 		defer s.workers.Close()
-		for index, backlog := range backlogs {
-			submitTasks(s, &lanes[index], backlog, 0)
-			demand += backlog
-		}
-		for range 12 {
+		// running has the lane index of each running call, oldest first.
+		var running []int
+		knownCounts, completedCounts := make([]int, len(lanes)), make([]int, len(lanes))
+		recordStarts := func() {
 			for index := range lanes {
-				for range lanes[index].runningCount {
-					s.releaseSlot(&lanes[index])
-					submitTasks(s, &lanes[index], 1, 0)
+				for ; knownCounts[index] < lanes[index].runningCount; knownCounts[index]++ {
+					running = append(running, index)
 				}
 			}
 		}
-		total := 0
 		for index, backlog := range backlogs {
-			l := &lanes[index]
-			total += l.runningCount
-			if l.runningCount+l.parked.Len() != backlog || l.runningCount < min(backlog, reservedSlotCount) {
-				t.Fatalf("lane %d runs %d and parks %d calls of %d", index, l.runningCount, l.parked.Len(), backlog)
+			submitTasks(s, &lanes[index], min(backlog, maxBacklog), 0)
+			demand += backlog
+		}
+		recordStarts()
+		for round := range warmupRoundCount + measuredRoundCount {
+			if round == warmupRoundCount {
+				clear(completedCounts)
+			}
+			lowest, highest := min(demand, sharedSlotCount), sharedSlotCount+len(lanes)*reservedSlotCount
+			if len(running) < lowest || len(running) > highest {
+				t.Fatalf("%d calls are running, expected %d to %d", len(running), lowest, highest)
+			}
+			for range len(running) {
+				index := running[0]
+				running = running[1:]
+				knownCounts[index]--
+				completedCounts[index]++
+				s.releaseSlot(&lanes[index])
+				submitTasks(s, &lanes[index], 1, 0)
+				recordStarts()
 			}
 		}
-		if lowest, highest := min(demand, sharedSlotCount), sharedSlotCount+len(lanes)*reservedSlotCount; total < lowest || total > highest {
-			t.Fatalf("%d calls are running, expected %d to %d", total, lowest, highest)
+		for index, backlog := range backlogs {
+			l, expected := &lanes[index], min(backlog, sharedSlotCount/len(lanes))*measuredRoundCount*9/10
+			if completedCounts[index] < expected {
+				t.Fatalf("lane %d completed %d calls, expected at least %d", index, completedCounts[index], expected)
+			}
+			if l.runningCount+l.parked.Len() != min(backlog, maxBacklog) || l.runningCount < min(backlog, reservedSlotCount) {
+				t.Fatalf("lane %d runs %d and parks %d calls of %d", index, l.runningCount, l.parked.Len(), backlog)
+			}
 		}
 	})
 }
