@@ -68,10 +68,13 @@ func TestSeedNumberDoesNotReturnAfterEveryGroupForgotIt(t *testing.T) {
 			s.replaceDisks(s.target, backup{})
 			s.replaceDisks(s.source, old)
 			s.orchestrator.replaceLog("wiped", core.State{})
-			// A bridge that still held a status of the erased target would fence the source.
-			s.closeConnections(s.target)
 			s.restorePower()
 			s.RunFor(3 * time.Second)
+			// A bridge that still holds a status of the erased target has evidence of the loss, and fences the source.
+			if s.source.committed.Control.Phase == replication.PhaseFenced {
+				s.orchestrator.submit(core.Step{Action: core.ActionResume})
+				s.followAlertsUntilQuiet()
+			}
 		}
 	})
 }
