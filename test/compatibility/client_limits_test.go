@@ -19,11 +19,16 @@ import (
 
 // faultyProxy forwards TCP connections to one server.
 type faultyProxy struct {
-	address                     string
-	dropsRequests, dropsReplies atomic.Bool
+	address       string
+	dropsRequests atomic.Bool
 
 	mutex       sync.Mutex
-	connections []net.Conn
+	connections []*proxiedConnection
+}
+
+type proxiedConnection struct {
+	downstream, upstream net.Conn
+	dropsReplies         atomic.Bool
 }
 
 func startFaultyProxy(t *testing.T, endpoint string) *faultyProxy {
@@ -43,11 +48,12 @@ func startFaultyProxy(t *testing.T, endpoint string) *faultyProxy {
 				downstream.Close()
 				continue
 			}
+			connection := &proxiedConnection{downstream: downstream, upstream: upstream}
 			p.mutex.Lock()
-			p.connections = append(p.connections, downstream, upstream)
+			p.connections = append(p.connections, connection)
 			p.mutex.Unlock()
 			go copyUnlessDropped(upstream, downstream, &p.dropsRequests)
-			go copyUnlessDropped(downstream, upstream, &p.dropsReplies)
+			go copyUnlessDropped(downstream, upstream, &connection.dropsReplies)
 		}
 	}()
 	return p
@@ -65,13 +71,22 @@ func copyUnlessDropped(destination, source net.Conn, isDropped *atomic.Bool) {
 	}
 }
 
+// dropReplies affects the open connections for good, and no later one.
+func (p *faultyProxy) dropReplies() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, connection := range p.connections {
+		connection.dropsReplies.Store(true)
+	}
+}
+
 func (p *faultyProxy) closeConnections() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, conn := range p.connections {
-		conn.Close()
+	for _, connection := range p.connections {
+		connection.downstream.Close()
+		connection.upstream.Close()
 	}
-	p.dropsReplies.Store(false)
 }
 
 // limitCase is one fault between a stock client and a server. direct has no fault.
@@ -116,7 +131,7 @@ func (c limitCase) connectClientv3(config clientv3.Config) *clientv3.Client {
 var limitCases = map[string]func(limitCase){
 	"npm repeats a write after a lost connection": func(c limitCase) {
 		node := c.startNpm("put")
-		c.proxy.dropsReplies.Store(true)
+		c.proxy.dropReplies()
 		node.SendSignal(syscall.SIGUSR2)
 		c.waitForVersion(1)
 		c.proxy.closeConnections()
@@ -124,10 +139,8 @@ var limitCases = map[string]func(limitCase){
 	},
 	"npm repeats a write after the deadline of an attempt": func(c limitCase) {
 		node := c.startNpm("put-with-deadline")
-		c.proxy.dropsReplies.Store(true)
+		c.proxy.dropReplies()
 		node.SendSignal(syscall.SIGUSR2)
-		c.waitForVersion(1)
-		c.proxy.dropsReplies.Store(false)
 		c.waitForVersion(2)
 	},
 	"clientv3 repeats a write that a proxy resets": func(c limitCase) {
@@ -141,7 +154,7 @@ var limitCases = map[string]func(limitCase){
 			return invoke(ctx, method, request, reply, connection, options...)
 		}
 		etcd := c.connectClientv3(clientv3.Config{DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(resetAfterTimeout)}})
-		c.proxy.dropsReplies.Store(true)
+		c.proxy.dropReplies()
 		go func() { _, _ = etcd.Put(c.t.Context(), c.key, "") }()
 		c.waitForVersion(2)
 	},
@@ -158,7 +171,7 @@ var limitCases = map[string]func(limitCase){
 	"npm keeps its streams on a silent connection": func(c limitCase) {
 		node := c.startNpm("hold")
 		c.proxy.dropsRequests.Store(true)
-		c.proxy.dropsReplies.Store(true)
+		c.proxy.dropReplies()
 		c.putKey("watched", "")
 		c.waitForVersion(0)
 		if output := node.getOutput(); len(output) != 1 {

@@ -63,6 +63,33 @@ func TestEtcdGatewayKeepsTheSpaceQuota(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 }
 
+// clientv3 repeats no write or compaction that it has sent, so a gateway must finish each before it closes a connection.
+func TestEtcdGatewayStopFailsNoCall(t *testing.T) {
+	t.Parallel()
+	testsupport.SkipIfShort(t)
+	s := newEtcdSite(t, 3)
+	// An election would fail writes with or without gateways.
+	client := s.startSourceAndGateways("--election-timeout", "5000")
+	var loads []load
+	for index := range 4 {
+		loads = append(loads, startLoad(t, fmt.Sprint("writer-", index), func(ctx context.Context) error {
+			response, err := client.Put(ctx, "key", "")
+			if err == nil && index == 0 {
+				_, err = client.Compact(ctx, response.Header.Revision)
+			}
+			time.Sleep(2 * time.Millisecond)
+			return err
+		}))
+	}
+	for index, gateway := range s.Gateways {
+		waitForRounds(t, "start", loads)
+		s.gateways[index].stopGracefully()
+		waitForRounds(t, "stop "+gateway.Name, loads)
+		s.startGateway(index)
+		s.waitForEndpoints(gateway.Address)
+	}
+}
+
 // A member that stops without closing its connections must delay no call for much longer than the election.
 func TestEtcdGatewayLeavesPausedLeader(t *testing.T) {
 	t.Parallel()

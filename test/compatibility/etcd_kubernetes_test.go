@@ -3,6 +3,11 @@
 package compatibility
 
 import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
 	"os/exec"
 	"regexp"
 	"strings"
@@ -22,9 +27,50 @@ func findProgressFlag(binary string) string {
 	return regexp.MustCompile(`--[a-z-]*watch-progress-notify-interval`).FindString(string(help)) + "=1s"
 }
 
-// stopMember stops a member as a follower. With or without gateways, etcd can fail the calls in progress while it stops
-// or transfers its leadership, so the test's calls wait for that.
+// compactionLine captures the time at which kube-apiserver finished a compaction.
+var compactionLine = regexp.MustCompile(`(?m)^I(\d{4} [0-9:.]+) .*compacted rev`)
+
+// getNextPeriodicWrite returns the earliest time at which the server compacts or renews its identity lease.
+func (s *apiServer) getNextPeriodicWrite(ctx context.Context) (time.Time, error) {
+	const leaseRenewalInterval = 10 * time.Second
+	log, err := os.ReadFile(s.logPath)
+	if err != nil {
+		return time.Time{}, err
+	}
+	lines := compactionLine.FindAllSubmatch(log, -1)
+	compactedAt, err := time.ParseInLocation("2006 0102 15:04:05",
+		fmt.Sprintf("%d %s", time.Now().Year(), lines[len(lines)-1][1]), time.Local)
+	if err != nil {
+		return time.Time{}, err
+	}
+	response, err := s.sendRequest(ctx, http.MethodGet, "/apis/coordination.k8s.io/v1/namespaces/kube-system/leases", nil)
+	if err != nil {
+		return time.Time{}, err
+	}
+	defer response.Close()
+	var leases struct {
+		Items []struct{ Spec struct{ RenewTime time.Time } }
+	}
+	err = json.NewDecoder(response).Decode(&leases)
+	next := compactedAt.Add(compactionInterval)
+	for _, lease := range leases.Items {
+		if renewal := lease.Spec.RenewTime.Add(leaseRenewalInterval); renewal.Before(next) {
+			next = renewal
+		}
+	}
+	return next, err
+}
+
+// stopMember stops a member as a follower. With or without gateways, etcd can fail the writes in progress while it stops
+// or transfers its leadership. So the test's calls wait for that, and it happens between the server's periodic writes.
 func stopMember(s *etcdSite, server *apiServer, side, index int) {
+	waitUntil(s.t, func(ctx context.Context) error {
+		next, err := server.getNextPeriodicWrite(ctx)
+		if err == nil && time.Until(next) < compactionInterval/2 {
+			err = fmt.Errorf("the server's next periodic write is due at %v", next)
+		}
+		return err
+	})
 	server.callMutex.Lock()
 	defer server.callMutex.Unlock()
 	endpoints := s.getCluster(side).Endpoints
@@ -38,7 +84,7 @@ func stopMember(s *etcdSite, server *apiServer, side, index int) {
 	if !strings.HasPrefix(other.Version, "3.4.") {
 		s.members[side][index].SendSignal(syscall.SIGTERM)
 	}
-	// The member would wait 7 s for its watch streams to end.
+	// The member would wait 7 s for the watch streams of one listener, and only then send GOAWAY on the next.
 	time.Sleep(stepPause / 5)
 	s.members[side][index].Kill()
 	time.Sleep(stepPause / 10)
