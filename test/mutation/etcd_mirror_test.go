@@ -1,8 +1,4 @@
-//go:build mutation
-
 package mutation
-
-import "testing"
 
 const (
 	etcdDrivers  = "cluster/etcd/"
@@ -81,8 +77,4 @@ var etcdMirrorMutations = []mutation{
 		"two holders"},
 	{"renewal by the bridges", etcdDrivers + "bridge.go", "err != nil || state.IsPrimary()",
 		"err != nil || state.Revision > 0", disruption + "|no progress"},
-}
-
-func TestEtcdMirrorSimulationCatchesEveryMutation(t *testing.T) {
-	requireCaught(t, "../etcdmirror", etcdMirrorMutations)
 }

@@ -104,7 +104,7 @@ func writeOverlay(t *testing.T, m mutation) string {
 }
 
 func TestEveryMutationMatchesTheSource(t *testing.T) {
-	for _, m := range slices.Concat(mutations, overloadMutations) {
+	for _, m := range slices.Concat(mutations, overloadMutations, etcdMirrorMutations) {
 		t.Run(m.name, func(t *testing.T) { writeOverlay(t, m) })
 	}
 }

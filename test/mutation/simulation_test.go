@@ -3,9 +3,14 @@
 package mutation
 
 import (
+	"bufio"
+	"bytes"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"testing"
+
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestSimulationCatchesEveryMutation(t *testing.T) { requireCaught(t, "../simulation", mutations) }
@@ -14,21 +19,43 @@ func TestOverloadSimulationCatchesEveryMutation(t *testing.T) {
 	requireCaught(t, "../../client/internal/overload", overloadMutations)
 }
 
-// requireCaught runs the tests of the package in directory with each mutation in turn.
+func TestEtcdMirrorSimulationCatchesEveryMutation(t *testing.T) {
+	requireCaught(t, "../etcdmirror", etcdMirrorMutations)
+}
+
+// requireCaught runs the tests of the package in directory with each mutation, until one fails with its violation.
 func requireCaught(t *testing.T, directory string, mutations []mutation) {
+	t.Parallel()
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
-			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", writeOverlay(t, m), "-vet=off", "-count=1",
-				"-skip", "TestSeedIsDeterministic", directory).CombinedOutput()
-			if err == nil {
-				t.Fatalf("the simulation passed with %q replaced by %q in %s", m.original, m.replacement, m.file)
+			binary := filepath.Join(t.TempDir(), "mutated.test")
+			build := exec.CommandContext(t.Context(), "go", "test", "-c", "-o", binary, "-ldflags=-s -w",
+				"-overlay", writeOverlay(t, m), "-vet=off", directory)
+			if output, err := build.CombinedOutput(); err != nil {
+				t.Fatalf("build the mutation: %v\n%s", err, output)
 			}
-			reported := regexp.MustCompile(`: at .*(` + m.violation + `).*`).Find(output)
-			if reported == nil {
+			run := exec.CommandContext(t.Context(), binary, "-test.timeout=20m", "-test.skip=TestSeedIsDeterministic")
+			pipe, err := run.StdoutPipe()
+			testsupport.RequireNoError(t, err)
+			run.Dir, run.Stderr = directory, run.Stdout
+			testsupport.RequireNoError(t, run.Start())
+			violation := regexp.MustCompile(`: at .*(` + m.violation + `).*`)
+			var output, line []byte
+			for reader := bufio.NewReader(pipe); err == nil; {
+				line, err = reader.ReadBytes('\n')
+				output = append(output, line...)
+				if reported := violation.Find(line); reported != nil && bytes.Contains(output, []byte("--- FAIL")) {
+					// The remaining tests cannot change the result.
+					_, _ = run.Process.Kill(), run.Wait()
+					t.Logf("caught%.300s", reported)
+					return
+				}
+			}
+			if err := run.Wait(); err != nil {
 				t.Fatalf("the run failed without reporting %q: %v\n%s", m.violation, err, output)
 			}
-			t.Logf("caught%.300s", reported)
+			t.Fatalf("the simulation passed with %q replaced by %q in %s", m.original, m.replacement, m.file)
 		})
 	}
 }
