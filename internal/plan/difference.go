@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 
 	"go.yaml.in/yaml/v3"
@@ -18,6 +19,9 @@ type SitePlan struct {
 // ListDifferences returns "field: value in p -> value in next" for each field that differs, sorted.
 // An omitted field equals its default.
 func (p SitePlan) ListDifferences(next SitePlan) []string {
+	if reflect.DeepEqual(p, next) {
+		return nil // Each status compares the plans, and formatting them takes most of its time.
+	}
 	before, after := p.formatFields(), next.formatFields()
 	paths := slices.AppendSeq(slices.Collect(maps.Keys(before)), maps.Keys(after))
 	slices.Sort(paths)

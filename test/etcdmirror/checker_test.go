@@ -35,6 +35,15 @@ type hold struct {
 	deadline time.Duration
 }
 
+// grantCall is one grant by a client. The call's context has it under grantCallKey.
+type grantCall struct {
+	hasFailed bool
+	// hasUnknownOutcome is true once a grant with a chosen id has timed out between the gateway and etcd.
+	hasUnknownOutcome bool
+}
+
+type grantCallKey struct{}
+
 // observations is what the clients saw.
 type observations struct {
 	operations []operation
@@ -42,6 +51,8 @@ type observations struct {
 	watched    []protocol.Revision
 	// endedLeaseIDs holds the leases that a client has seen end, apart from those whose id is reused.
 	endedLeaseIDs []int64
+	// exposedGrants holds by lease id the last call whose lease a primary has served without an anchor.
+	exposedGrants map[int64]*grantCall
 	// seenTimes holds for each revision the time at which a client first saw it or a later one.
 	seenTimes []time.Duration
 	// longestCall is measured only without faults.
@@ -75,13 +86,41 @@ func (s *simulation) recordLeaseEnd(leaseID int64, promisedUntil time.Duration, 
 	}
 }
 
-// checkRetire follows the primary's change to protocol.ModeTransparent, in which every lease of etcd can be renewed.
-func (s *simulation) checkRetire(primary *model) {
+// checkExposedLeases follows a grant or a change of epoch on side. A primary without anchors renews each of its leases.
+func (s *simulation) checkExposedLeases(side protocol.Side) {
+	cluster := s.clusters[side]
+	if state := cluster.getState(side); state.Epoch.Primary != side || state.Epoch.RequiresAnchors() {
+		return
+	}
 	for _, leaseID := range s.endedLeaseIDs {
-		if _, found := primary.leases[leaseID]; found {
-			s.reportViolation("two holders: lease %x has ended, and exists after the retire", leaseID)
+		if _, found := cluster.leases[leaseID]; found {
+			s.reportViolation("two holders: lease %x has ended, and exists on a primary without anchors", leaseID)
 		}
 	}
+	for leaseID, lease := range cluster.leases {
+		if len(cluster.listLeaseKeys(leaseID)) == 0 {
+			s.exposedGrants[leaseID] = lease.origin
+		}
+	}
+}
+
+// isRevivedByClient reports whether a grant that failed for its client has created the lease since that client's last
+// call. Plain etcd renews such a lease too, as TestDelayedGrantRevivesLeaseOnPlainEtcd shows.
+func (s *simulation) isRevivedByClient(leaseID int64) bool {
+	return s.exposedGrants[leaseID] != nil && s.exposedGrants[leaseID].hasFailed
+}
+
+// grantLease applies a grant on side. origin is nil for a bridge's.
+func (s *simulation) grantLease(side protocol.Side, lease protocol.Lease, origin *grantCall) (protocol.Lease, error) {
+	cluster := s.clusters[side]
+	lease, err := cluster.grantLease(lease, s.now)
+	if err == nil {
+		granted := cluster.leases[lease.ID]
+		granted.origin = origin
+		cluster.leases[lease.ID] = granted
+		s.checkExposedLeases(side)
+	}
+	return lease, err
 }
 
 func (s *simulation) reportViolation(format string, arguments ...any) {
@@ -101,8 +140,8 @@ func (s *simulation) executeTxn(side protocol.Side, request *pb.TxnRequest) (*pb
 	response, err := cluster.executeTxn(request)
 	after := cluster.getState(side)
 	revision := after.Revision
-	if after.Epoch != before.Epoch && after.Epoch.Mode == protocol.ModeTransparent {
-		s.checkRetire(cluster.model)
+	if after.Epoch != before.Epoch {
+		s.checkExposedLeases(side)
 	}
 	switch {
 	case after.Cursor == before.Cursor || after.Cursor.Revision == 0:

@@ -106,9 +106,11 @@ func (s *simulation) runHolder(key string, leaseID int64) {
 	if leaseID == 0 && s.drawChance(0.05) {
 		requested.TTL = longTTL
 	}
-	lease, err := gateway.Grant(ctx, requested)
+	origin := &grantCall{}
+	delete(s.exposedGrants, leaseID)
+	lease, err := gateway.Grant(context.WithValue(ctx, grantCallKey{}, origin), requested)
 	s.recordCall("grant", start, err)
-	if err != nil {
+	if origin.hasFailed = err != nil; origin.hasFailed {
 		return
 	}
 	held := &hold{key: key, deadline: start + time.Duration(lease.TTL)*time.Second}
@@ -142,6 +144,10 @@ func (s *simulation) runHolder(key string, leaseID int64) {
 		}
 		if err == nil && ttl == 0 {
 			s.recordLeaseEnd(lease.ID, held.deadline, leaseID != 0)
+		}
+		if s.isRevivedByClient(lease.ID) {
+			s.stepCounts["lease revived by its client"]++
+			break
 		}
 		if err == nil && ttl > 0 {
 			held.deadline = max(held.deadline, start+time.Duration(ttl)*time.Second)

@@ -106,7 +106,7 @@ func TestScanFindsADifferentKey(t *testing.T) {
 		testsupport.RequireNoError(t, err)
 	}
 	s.seedTarget()
-	stopBridge := s.startBridge("proposal")
+	stopBridge := s.startBridge()
 	request := &replication.ScanRequest{Revision: kv.Revision(s.waitForMirror())}
 	stopBridge()
 	adapter := s.startAdapter()

@@ -142,8 +142,8 @@ func TestMigration(t *testing.T) {
 	})
 	clients := &load{values: map[int64]string{}}
 	stopLoad := s.startTasks(16, func(ctx context.Context, writer int) { clients.runWriter(ctx, s, writer) })
-	s.startBridge("proposal")
-	s.startBridge("proposal")
+	s.startBridge()
+	s.startBridge()
 	time.Sleep(time.Second)
 	base := s.seedTarget()
 	target := s.recordHistory(protocol.Target, base)
@@ -196,7 +196,7 @@ func TestMigration(t *testing.T) {
 }
 
 // writeOddRevisions writes directly to the source what one flat transaction of puts and deletes cannot reproduce.
-func writeOddRevisions(t *testing.T, s *realSite, transportName string) {
+func writeOddRevisions(t *testing.T, s *realSite) {
 	lease, err := s.gateway.Grant(t.Context(), protocol.Lease{TTL: 600})
 	testsupport.RequireNoError(t, err)
 	var requests []*pb.TxnRequest
@@ -225,44 +225,38 @@ func writeOddRevisions(t *testing.T, s *realSite, transportName string) {
 	testsupport.RequireNoError(t, s.gateway.Revoke(t.Context(), lease.ID))
 	_, err = s.gateway.Txn(t.Context(), newTxn(newDelete(allKeys, allKeys)))
 	testsupport.RequireNoError(t, err)
-	if transportName == "proposal" {
-		// A replay adds bytes to a request of nearly the maximum size, which only a proposal accepts.
-		_, err = source.Txn(t.Context(), newTxn(newPut("d", strings.Repeat("x", 1536<<10-100), 0)))
-		testsupport.RequireNoError(t, err)
-	}
+	// A replay adds bytes to a request of nearly the maximum size, which only a proposal accepts.
+	_, err = source.Txn(t.Context(), newTxn(newPut("d", strings.Repeat("x", 1536<<10-100), 0)))
+	testsupport.RequireNoError(t, err)
 }
 
 func TestOddRevisionsAndStrayWrite(t *testing.T) {
-	for _, transportName := range transportNames {
-		t.Run(transportName, func(t *testing.T) {
-			s := startRealSite(t, 1)
-			base := s.seedTarget()
-			source, target := s.recordHistory(protocol.Source, base), s.recordHistory(protocol.Target, base)
-			writeOddRevisions(t, s, transportName)
-			stopBridge := s.startBridge(transportName)
-			requireEqualHistories(t, source, target, base, s.waitForMirror())
+	s := startRealSite(t, 1)
+	base := s.seedTarget()
+	source, target := s.recordHistory(protocol.Source, base), s.recordHistory(protocol.Target, base)
+	writeOddRevisions(t, s)
+	stopBridge := s.startBridge()
+	requireEqualHistories(t, source, target, base, s.waitForMirror())
 
-			s.takeBridgeErrors()
-			stray, err := s.clusters[protocol.Target].direct.Put(t.Context(), "stray", "value")
-			testsupport.RequireNoError(t, err)
-			for index := range 10 {
-				_, err := s.gateway.Txn(t.Context(), newTxn(newPut("e", fmt.Sprint(index), 0)))
-				testsupport.RequireNoError(t, err)
-			}
-			testsupport.WaitUntil(t, waitTimeout, "the bridge reports the stray revision", func() bool {
-				return slices.ContainsFunc(s.takeBridgeErrors(),
-					func(err error) bool { return errors.Is(err, protocol.ErrDiverged) })
-			})
-			stopBridge()
-			if head := s.readState(protocol.Target).Revision; head > stray.Header.Revision+1 {
-				t.Errorf("the target reached revision %d after a stray write at %d", head, stray.Header.Revision)
-			}
-			prepare := &replication.PrepareCommand{Epoch: s.configuration.Epoch, Level: replication.PreparationSync}
-			err = s.director.Execute(t.Context(), protocol.Source, &replication.Command{Prepare: prepare})
-			if !errors.Is(err, protocol.ErrDiverged) {
-				t.Errorf("the preparation returned %v, expected %v", err, protocol.ErrDiverged)
-			}
-		})
+	s.takeBridgeErrors()
+	stray, err := s.clusters[protocol.Target].direct.Put(t.Context(), "stray", "value")
+	testsupport.RequireNoError(t, err)
+	for index := range 10 {
+		_, err := s.gateway.Txn(t.Context(), newTxn(newPut("e", fmt.Sprint(index), 0)))
+		testsupport.RequireNoError(t, err)
+	}
+	testsupport.WaitUntil(t, waitTimeout, "the bridge reports the stray revision", func() bool {
+		return slices.ContainsFunc(s.takeBridgeErrors(),
+			func(err error) bool { return errors.Is(err, protocol.ErrDiverged) })
+	})
+	stopBridge()
+	if head := s.readState(protocol.Target).Revision; head > stray.Header.Revision+1 {
+		t.Errorf("the target reached revision %d after a stray write at %d", head, stray.Header.Revision)
+	}
+	prepare := &replication.PrepareCommand{Epoch: s.configuration.Epoch, Level: replication.PreparationSync}
+	err = s.director.Execute(t.Context(), protocol.Source, &replication.Command{Prepare: prepare})
+	if !errors.Is(err, protocol.ErrDiverged) {
+		t.Errorf("the preparation returned %v, expected %v", err, protocol.ErrDiverged)
 	}
 }
 
@@ -272,29 +266,24 @@ func BenchmarkCatchUp(b *testing.B) {
 	s := startRealSite(b, 3)
 	s.seedTarget()
 	for _, direction := range []string{"forward", "reverse"} {
-		for index, transportName := range transportNames {
-			const writerCount = 200
-			writeCount := []int{200, 10}[index]
-			primary := s.director.Clusters[s.getPrimary()]
-			var group sync.WaitGroup
-			for writer := range writerCount {
-				group.Go(func() {
-					for serial := range writeCount {
-						request := newTxn(newPut(fmt.Sprint("key", writer, "-", serial), strings.Repeat("x", 256), 0))
-						if _, err := primary.Txn(b.Context(), request); err != nil {
-							b.Error(err)
-						}
+		const writerCount, writeCount = 200, 200
+		primary := s.director.Clusters[s.getPrimary()]
+		var group sync.WaitGroup
+		for writer := range writerCount {
+			group.Go(func() {
+				for serial := range writeCount {
+					request := newTxn(newPut(fmt.Sprint("key", writer, "-", serial), strings.Repeat("x", 256), 0))
+					if _, err := primary.Txn(b.Context(), request); err != nil {
+						b.Error(err)
 					}
-				})
-			}
-			group.Wait()
-			start, stopBridge := time.Now(), s.startBridge(transportName)
-			s.waitForMirror()
-			b.ReportMetric(float64(writerCount*writeCount)/time.Since(start).Seconds(),
-				direction+"-"+transportName+"-revisions/s")
-			stopBridge()
+				}
+			})
 		}
-		stopBridge := s.startBridge("proposal")
+		group.Wait()
+		start, stopBridge := time.Now(), s.startBridge()
+		s.waitForMirror()
+		b.ReportMetric(float64(writerCount*writeCount)/time.Since(start).Seconds(),
+			direction+"-revisions/s")
 		s.handOver()
 		stopBridge()
 	}

@@ -34,6 +34,8 @@ type modelRevision struct {
 type modelLease struct {
 	ttl      int64
 	deadline time.Duration
+	// origin is the client's call that has sent the grant, or nil.
+	origin *grantCall
 }
 
 // model is an etcd cluster as one linearizable store. It omits the checks of a request's shape, as a proposal does.
@@ -230,7 +232,8 @@ func (m *model) grantLease(lease protocol.Lease, now time.Duration) (protocol.Le
 func (m *model) renewLease(leaseID int64, now time.Duration) int64 {
 	lease, found := m.leases[leaseID]
 	if found {
-		m.leases[leaseID] = modelLease{lease.ttl, now + time.Duration(lease.ttl)*time.Second}
+		lease.deadline = now + time.Duration(lease.ttl)*time.Second
+		m.leases[leaseID] = lease
 	}
 	return lease.ttl
 }
@@ -240,15 +243,22 @@ func (m *model) isOverdue(leaseID int64, now time.Duration) bool {
 	return found && lease.deadline <= now
 }
 
+func (m *model) listLeaseKeys(leaseID int64) (keys [][]byte) {
+	for _, pair := range m.history[m.getRevision()].pairs {
+		if pair.Lease == leaseID {
+			keys = append(keys, pair.Key)
+		}
+	}
+	return keys
+}
+
 func (m *model) revokeLease(leaseID int64) error {
 	if _, found := m.leases[leaseID]; !found {
 		return rpctypes.ErrGRPCLeaseNotFound
 	}
 	t := m.beginTransaction()
-	for _, pair := range t.pairs {
-		if pair.Lease == leaseID {
-			t.deleteRange(pair.Key, nil)
-		}
+	for _, key := range m.listLeaseKeys(leaseID) {
+		t.deleteRange(key, nil)
 	}
 	t.commit()
 	delete(m.leases, leaseID)

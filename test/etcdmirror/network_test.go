@@ -2,6 +2,7 @@ package etcdmirror
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -11,7 +12,6 @@ import (
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
-	"github.com/zorvanne/cutover/internal/replication"
 )
 
 const callTimeout = 400 * time.Millisecond
@@ -24,6 +24,8 @@ type process struct {
 	cutUntil, contactTimes [2]time.Duration
 	// restart ends the process's tasks and starts new ones, without any state.
 	restart func()
+	// onWrite, unless it is nil, takes the place of the next transaction that writes. deliver executes that later.
+	onWrite func(deliver func())
 }
 
 func (p *process) getSite() etcd.Site {
@@ -45,7 +47,7 @@ func (p *process) waitForResume() {
 	}
 }
 
-// connection is an etcd.Cluster and an etcd.Transport.
+// connection is an etcd.Cluster.
 type connection struct {
 	*process
 	side protocol.Side
@@ -99,29 +101,39 @@ func call[R any](ctx context.Context, c connection, isBlocked func(*model) bool,
 }
 
 func (c connection) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
-	return call(ctx, c, nil, func(*model) (*pb.TxnResponse, error) { return c.executeTxn(c.side, request) })
-}
-
-// isUnguarded reports whether side is a primary that uses no anchors, or is about to stop using them. A late grant
-// would bring an ended lease back there, as it does on plain etcd. The protocol assumes that none arrives.
-func (s *simulation) isUnguarded(side protocol.Side) bool {
-	state := s.clusters[side].getState(side)
-	return side == s.getPrimary() &&
-		(!state.Epoch.RequiresAnchors() || s.getRecord().Transition.To.Mode == replication.ModeStandalone)
+	if onWrite := c.onWrite; onWrite != nil && ctx.Err() == nil && !protocol.IsReadOnly(request) {
+		c.onWrite = nil
+		onWrite(func() {
+			c.serve(func(*model) bool {
+				_, _ = c.executeTxn(c.side, request)
+				return true
+			})
+		})
+		return nil, rpctypes.ErrGRPCTimeout
+	}
+	return call(ctx, c, nil, func(*model) (*pb.TxnResponse, error) {
+		response, err := c.executeTxn(c.side, request)
+		if request == protocol.NewStateRequest(0) {
+			response.Header.RaftTerm = c.clusters[c.side].term
+		}
+		return response, err
+	})
 }
 
 func (c connection) Grant(ctx context.Context, lease protocol.Lease) (protocol.Lease, error) {
-	sendTime := c.now
-	return call(ctx, c, nil, func(cluster *model) (protocol.Lease, error) {
-		isBridge := slices.Contains(c.bridges, c.process)
-		if lease.ID != 0 && (isBridge || c.now > sendTime+callTimeout) && c.isUnguarded(c.side) {
-			return lease, rpctypes.ErrGRPCTimeout
-		}
-		if lease.ID == 0 {
+	origin, _ := ctx.Value(grantCallKey{}).(*grantCall)
+	if origin.hasUnknownOutcome && ctx.Err() == nil {
+		c.reportViolation("repeated grant: a copy of lease %x is in flight, and its client will see no error", lease.ID)
+	}
+	isChosen := lease.ID != 0
+	granted, err := call(ctx, c, nil, func(*model) (protocol.Lease, error) {
+		if !isChosen {
 			lease.ID = c.random.Int64()
 		}
-		return cluster.grantLease(lease, c.now)
+		return c.grantLease(c.side, lease, origin)
 	})
+	origin.hasUnknownOutcome = isChosen && errors.Is(err, rpctypes.ErrGRPCTimeout)
+	return granted, err
 }
 
 func (c connection) Revoke(ctx context.Context, leaseID int64) error {
@@ -151,7 +163,8 @@ func (c connection) ListLeaseIDs(ctx context.Context) ([]int64, error) {
 func (c connection) InspectLease(ctx context.Context, leaseID int64, _ bool) (*pb.LeaseTimeToLiveResponse, error) {
 	return call(ctx, c, nil, func(cluster *model) (*pb.LeaseTimeToLiveResponse, error) {
 		lease := cluster.leases[leaseID]
-		return &pb.LeaseTimeToLiveResponse{GrantedTTL: lease.ttl, TTL: int64((lease.deadline - c.now) / time.Second)}, nil
+		return &pb.LeaseTimeToLiveResponse{GrantedTTL: lease.ttl, TTL: int64((lease.deadline - c.now) / time.Second),
+			Keys: cluster.listLeaseKeys(leaseID)}, nil
 	})
 }
 
@@ -160,32 +173,47 @@ func (c connection) Compact(ctx context.Context, revision int64) error {
 	return err
 }
 
-// Send is a proposal: it has no reply, may be repeated, and an election may keep only a prefix of it.
-func (c connection) Send(ctx context.Context, batch []protocol.Replay) error {
-	for isSent := ctx.Err() != nil; !isSent; isSent = !c.drawChance(10 * c.lossRate) {
-		kept := batch
-		if c.drawChance(c.lossRate) {
-			kept = batch[:c.random.IntN(len(batch))]
+// proposal is an etcd.Transport.
+type proposal struct{ connection }
+
+// propose has no reply and may be repeated. An election may keep only a prefix of its entryCount entries.
+func (p proposal) propose(ctx context.Context, term uint64, entryCount int, apply func(index int)) error {
+	for isSent := ctx.Err() != nil; !isSent; isSent = !p.drawChance(10 * p.lossRate) {
+		keptCount := entryCount
+		if p.drawChance(p.lossRate) {
+			keptCount = p.random.IntN(entryCount)
 		}
-		propose := func() {
-			c.serve(func(cluster *model) bool {
-				for _, replay := range kept {
-					for _, lease := range replay.Grants {
-						if !c.isUnguarded(c.side) {
-							_, _ = cluster.grantLease(lease, c.now)
-						}
-					}
-					_, _ = c.executeTxn(c.side, replay.Transaction)
+		deliver := func() {
+			p.serve(func(*model) bool {
+				for index := 0; index < keptCount && p.clusters[p.side].term == term; index++ {
+					apply(index)
 				}
 				return true
 			})
 		}
-		c.transmit(propose)
-		if c.drawChance(10 * c.lossRate) {
-			c.schedule(c.drawDuration(8*time.Second), propose)
+		p.transmit(deliver)
+		if p.drawChance(10 * p.lossRate) {
+			p.schedule(p.drawDuration(8*time.Second), deliver)
 		}
 	}
 	return ctx.Err()
+}
+
+func (p proposal) Send(ctx context.Context, term uint64, batch []protocol.Replay) error {
+	return p.propose(ctx, term, len(batch), func(index int) {
+		for _, lease := range batch[index].Grants {
+			_, _ = p.grantLease(p.side, lease, nil)
+		}
+		_, _ = p.executeTxn(p.side, batch[index].Transaction)
+	})
+}
+
+func (p proposal) Revoke(ctx context.Context, term uint64, leaseIDs []int64) error {
+	return p.propose(ctx, term, len(leaseIDs), func(index int) { _ = p.clusters[p.side].revokeLease(leaseIDs[index]) })
+}
+
+func (p proposal) RaiseTerm(ctx context.Context, term uint64) error {
+	return p.propose(ctx, term, 1, func(int) { p.startElection(p.side, p.latency) })
 }
 
 type modelReader struct {

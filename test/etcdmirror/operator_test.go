@@ -47,7 +47,7 @@ func (s *simulation) getSiteStatus() core.SiteStatus {
 // also tries at random, and then relies on the refusal.
 func (s *simulation) followInstruction() {
 	s.sleep(s.drawDuration(400 * time.Millisecond))
-	isRandom := s.hasFaults && s.now < faultDuration && s.drawChance(0.05)
+	isRandom := s.isInjecting && s.drawChance(0.05)
 	if !isRandom && !s.clusters[s.getPrimary().GetOther()].isDestroyed && s.getSiteStatus().Instruction == nil {
 		return
 	}
@@ -73,7 +73,7 @@ func (s *simulation) followInstruction() {
 	if primary.Epoch.Seed == saved.Seed && primary.Epoch.Mode == protocol.ModeSeeding {
 		s.logf("%v: restored %+v", s.now, saved)
 		snapshot.restartLeases(s.now)
-		s.clusters[saved.Standby] = simulatedCluster{model: snapshot}
+		s.clusters[saved.Standby] = simulatedCluster{model: snapshot, term: s.clusters[saved.Standby].term}
 		s.stepCounts["restore"]++
 	}
 	// Under faults, the standby may take this long to be noticed.
@@ -140,11 +140,14 @@ func (s *simulation) takeGuidedStep(timeout time.Duration) bool {
 	return false
 }
 
-// takeRandomStep prefers the step that leads on, but tries every step in every state.
+// takeRandomStep prefers the step that leads on, but tries every step in every state. After minFaultDuration it heads
+// for a forced rollback.
 func (s *simulation) takeRandomStep() {
 	timeout := s.drawDuration(4 * time.Second)
-	switch choice := s.random.IntN(16); choice {
-	case 0, 1, 2, 3:
+	switch choice := s.random.IntN(16); {
+	case s.now >= minFaultDuration && s.getRecord().Transition.To.Mode == replication.ModeSync:
+		s.abandonCluster(protocol.Target, s.drawChance(0.2))
+	case s.now < minFaultDuration && choice < 4:
 		s.runStep([]core.Step{seedStep, promoteStep, rollbackStep, {Action: core.ActionCancel}}[choice], timeout)
 	default:
 		s.takeGuidedStep(timeout)
@@ -158,10 +161,12 @@ func (s *simulation) cutProcesses(processes []*process, side protocol.Side, end 
 }
 
 // aimFault follows a decision. Random faults rarely hit the few milliseconds in which it takes effect.
-func (s *simulation) aimFault(transition replication.Transition) {
+func (s *simulation) aimFault(transition replication.Transition, previousLog core.State) {
 	isHandover := transition.Kind == replication.Promote || transition.Kind == replication.Rollback
 	switch choice, primary := s.random.IntN(10), s.getPrimary(); {
-	case !s.hasFaults || s.now > faultDuration:
+	case !s.isInjecting:
+	case choice == 9 && (transition.Kind == replication.ForcedRollback || transition.Kind == replication.Detach):
+		s.leader.onWrite = func(deliver func()) { s.loseDecision(transition, previousLog, deliver) }
 	case choice == 0 && isHandover:
 		s.schedule(s.drawDuration(300*time.Millisecond), func() { s.injectStrayWrite(primary) })
 	case choice == 1 && (isHandover || transition.Kind == replication.Reattach):
@@ -173,6 +178,31 @@ func (s *simulation) aimFault(transition replication.Transition) {
 	}
 }
 
+// loseDecision restarts the orchestrator from previousLog while the transaction of lost is in flight. The next leader
+// then decides the opposite recovery, which together with lost would make two primaries.
+func (s *simulation) loseDecision(lost replication.Transition, previousLog core.State, deliver func()) {
+	s.schedule(s.drawDuration(2*time.Second), deliver)
+	if !s.isInjecting || s.getRecord().Transition != lost || s.clusters[0].isDestroyed || s.clusters[1].isDestroyed {
+		return
+	}
+	s.logf("%v: the log loses its %s", s.now, lost.Kind)
+	s.stepCounts["lost decision"]++
+	abandoned := s.getPrimary()
+	previousLog.Term = s.log.Term
+	s.log = previousLog
+	for _, l := range s.leaders {
+		l.stop()
+	}
+	s.processes[len(s.processes)-1].restart()
+	s.appendEntry(core.Entry{Restart: true})
+	s.startTask(func() {
+		for s.isInjecting && s.isAdopting() && s.ctx.Err() == nil {
+			s.sleep(tickInterval)
+		}
+		s.abandonCluster(abandoned, false)
+	})
+}
+
 // abandonCluster decides to continue without side. A cluster may be destroyed only while the other holds everything.
 // The orchestrator then decides nothing else.
 func (s *simulation) abandonCluster(side protocol.Side, shouldDestroy bool) {
@@ -181,6 +211,13 @@ func (s *simulation) abandonCluster(side protocol.Side, shouldDestroy bool) {
 		s.clusters[side].isDestroyed = true
 		s.stepCounts["destruction"]++
 	}
+}
+
+func (s *simulation) startElection(side protocol.Side, maxDuration time.Duration) {
+	cluster := &s.clusters[side]
+	cluster.term++
+	cluster.leaderlessUntil = max(cluster.leaderlessUntil, s.now+s.drawDuration(maxDuration))
+	cluster.restartLeases(cluster.leaderlessUntil)
 }
 
 func (s *simulation) injectFault() {
@@ -200,8 +237,7 @@ func (s *simulation) injectFault() {
 	case 8, 9:
 		s.cutProcesses(s.bridges, side, end)
 	case 10:
-		cluster.leaderlessUntil = max(cluster.leaderlessUntil, s.now+s.drawDuration(time.Second))
-		cluster.restartLeases(cluster.leaderlessUntil)
+		s.startElection(side, time.Second)
 	case 11:
 		s.injectStrayWrite(side)
 	case 12:
@@ -213,10 +249,16 @@ func (s *simulation) injectFault() {
 	}
 }
 
+func (s *simulation) needsFaults() bool {
+	return s.now < minFaultDuration ||
+		s.now < maxFaultDuration && s.stepCounts[replication.ForcedRollback.String()] < minForcedRollbackCount
+}
+
 // runFaults heals every fault at its end.
 func (s *simulation) runFaults() {
 	s.lossRate = []float64{0, 0.002, 0.01}[s.random.IntN(3)]
-	faultContext := s.withTimeout(s.ctx, faultDuration-s.now)
+	faultContext, endFaults := context.WithCancel(s.ctx)
+	s.isInjecting = true
 	s.startLoop(faultContext, func() {
 		s.takeRandomStep()
 		s.sleep(s.drawDuration(500 * time.Millisecond))
@@ -225,11 +267,12 @@ func (s *simulation) runFaults() {
 	if s.hasSparseFaults {
 		minGapLimit, gapLimitSpread = time.Second, 3*time.Second
 	}
-	for gapLimit := minGapLimit + s.drawDuration(gapLimitSpread); faultContext.Err() == nil; {
+	for gapLimit := minGapLimit + s.drawDuration(gapLimitSpread); s.ctx.Err() == nil && s.needsFaults(); {
 		s.injectFault()
 		s.sleep(s.drawDuration(gapLimit))
 	}
-	s.lossRate = 0
+	endFaults()
+	s.isInjecting, s.lossRate = false, 0
 	for _, p := range s.processes {
 		p.cutUntil, p.pausedUntil = [2]time.Duration{}, 0
 	}

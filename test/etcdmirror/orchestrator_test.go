@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
@@ -42,20 +43,23 @@ func (s *simulation) getPrimary() protocol.Side {
 }
 
 func (s *simulation) appendEntry(entry core.Entry) {
-	previous := s.getRecord().Transition
+	previousLog, previous := s.log, s.getRecord().Transition
 	var err error
 	if s.log, err = s.log.Apply(entry); err == nil && entry.Decision != nil {
 		s.logf("%v: %s: %s %s", s.now, entry.Decision.Kind, entry.Decision.Reason, entry.Decision.Message)
 	}
 	if next := s.getRecord().Transition; next != previous && next.Kind != 0 {
 		s.stepCounts[next.Kind.String()]++
-		s.aimFault(next)
+		s.aimFault(next, previousLog)
 	}
 }
 
 // leader is one term of the orchestrator. A deposed one continues for a while, on the log as it last saw it.
 type leader struct {
 	*process
+	// ctx ends with stop, or some time after the next leader has started.
+	ctx      context.Context
+	stop     func()
 	term     core.Term
 	state    core.State
 	machine  *core.Machine
@@ -73,10 +77,10 @@ type job struct {
 
 func (s *simulation) startLeader(ctx context.Context, p *process) {
 	termContext, cancel := context.WithCancel(s.ctx)
-	l := &leader{process: &process{simulation: s}, term: s.log.Term + 1}
+	l := &leader{process: &process{simulation: s}, ctx: termContext, stop: cancel, term: s.log.Term + 1}
 	l.machine, l.monitor = core.NewMachine(siteName, l.term), etcd.NewMonitor(l.getSite(), clusterNames)
 	l.director = &etcd.Director{Site: l.getSite()}
-	s.leader = l
+	s.leader, s.leaders = l, append(s.leaders, l)
 	s.appendEntry(core.Entry{Claim: l.term})
 	if l.term > 1 && s.drawChance(0.3) {
 		s.appendEntry(core.Entry{Restart: true})
@@ -86,7 +90,7 @@ func (s *simulation) startLeader(ctx context.Context, p *process) {
 	}
 	s.startTask(func() { l.monitor.ScanStrays(termContext) })
 	s.startTask(func() {
-		for ctx.Err() == nil {
+		for ctx.Err() == nil && termContext.Err() == nil {
 			l.pausedUntil, l.cutUntil = p.pausedUntil, p.cutUntil
 			l.runTick(termContext)
 		}
@@ -138,6 +142,9 @@ func (l *leader) runTick(ctx context.Context) {
 		l.schedule(l.drawDuration(l.latency), func() { l.appendEntry(core.Entry{Decision: output.Decision}) })
 	}
 	for _, command := range output.Commands {
+		if command.Execute != nil {
+			l.highestBallot = max(l.highestBallot, command.Execute.Ballot)
+		}
 		l.startTask(func() { l.runCommand(ctx, command) })
 	}
 }
@@ -149,7 +156,11 @@ func (l *leader) runCommand(ctx context.Context, command core.Command) {
 	case command.Execute == nil:
 		result.Scan = &replication.ScanResult{BucketHashes: make([]uint64, replication.ScanBucketCount)}
 	case execute == nil:
-		if result.Err = l.monitor.Refresh(ctx, side); result.Err == nil {
+		ctx := l.withTimeout(ctx, time.Second)
+		if result.Err = l.director.AcceptBallot(ctx, side, command.Execute.Ballot); result.Err == nil {
+			result.Err = l.monitor.Refresh(ctx, side)
+		}
+		if result.Err == nil {
 			result.Status = new(l.monitor.DescribeCluster(side))
 		}
 	case l.jobs[side] != nil && reflect.DeepEqual(l.jobs[side].command, execute):
@@ -172,6 +183,16 @@ func (l *leader) runCommand(ctx context.Context, command core.Command) {
 	l.results = append(l.results, result)
 }
 
+// isAdopting reports whether a leader, even a deposed one, is raising the ballot. No recovery is decided meanwhile.
+func (s *simulation) isAdopting() bool {
+	isOutdated := func(state core.State) bool {
+		record := state.Sites[siteName].Record
+		return record.IsUnproven || record.Ballot < s.highestBallot
+	}
+	return isOutdated(s.log) ||
+		slices.ContainsFunc(s.leaders, func(l *leader) bool { return l.ctx.Err() == nil && isOutdated(l.state) })
+}
+
 // decideRecovery logs a detach or a forced rollback without any failure, as a leader that misjudges may. It reports
 // whether the log has accepted it.
 func (s *simulation) decideRecovery(kind replication.TransitionKind) bool {
@@ -181,7 +202,7 @@ func (s *simulation) decideRecovery(kind replication.TransitionKind) bool {
 		Epoch: decided.To.Epoch + 1, Primary: clusterNames[protocol.Target], Mode: replication.ModeAsync}}
 	source := s.clusters[protocol.Source]
 	switch {
-	case record.IsUnproven || decided.To.Mode != replication.ModeSync:
+	case s.isAdopting() || decided.To.Mode != replication.ModeSync:
 		return false
 	case kind == replication.ForcedRollback:
 		if source.isDestroyed || source.getState(protocol.Source).Epoch.GetDecidedEpoch() < next.From {

@@ -219,9 +219,7 @@ func (s *realSite) startTasks(count int, task func(ctx context.Context, index in
 	return stop
 }
 
-var transportNames = []string{"proposal", "api"}
-
-func (s *realSite) startBridge(transportName string) (stop func()) {
+func (s *realSite) startBridge() (stop func()) {
 	connections := s.connect()
 	bridge := &etcd.Bridge{Site: connections.Site, ReportError: func(_ protocol.Side, err error) {
 		select {
@@ -230,14 +228,11 @@ func (s *realSite) startBridge(transportName string) (stop func()) {
 		}
 	}}
 	for _, side := range sides {
-		bridge.Transports[side] = etcd.APITransport{Cluster: bridge.Clusters[side]}
-		if transportName == "proposal" {
-			transport, err := connections.NewProposalTransport(side)
-			testsupport.RequireNoError(s.tb, err)
-			bridge.Transports[side] = transport
-		}
+		transport, err := connections.NewProposalTransport(side)
+		testsupport.RequireNoError(s.tb, err)
+		bridge.Transports[side] = transport
 	}
-	tasks := []func(context.Context, protocol.Side){bridge.Mirror, bridge.RenewLeases}
+	tasks := []func(context.Context, protocol.Side){bridge.Mirror, bridge.MaintainLeases}
 	return s.startTasks(4, func(ctx context.Context, index int) { tasks[index/2](ctx, sides[index%2]) })
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/zorvanne/cutover/internal/cluster/etcd"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
+	"github.com/zorvanne/cutover/internal/replication"
 )
 
 var (
@@ -20,18 +21,28 @@ var (
 	seedCount = flag.Uint64("seeds", 2*seedBlockSize, "number of seeds")
 )
 
-// faultDuration is the virtual time with faults and random steps. Every eighth seed has no fault.
-const faultDuration = 20 * time.Second
+// Faults and random steps last for minFaultDuration, and then until maxFaultDuration or until the seed has had
+// minForcedRollbackCount. Every eighth seed has no fault.
+const (
+	minFaultDuration       = 20 * time.Second
+	maxFaultDuration       = time.Minute
+	minForcedRollbackCount = 3
+)
 
 // seedBlockSize is the number of successive seeds with the same rate of faults. Every second block has sparse faults,
 // which let more handovers and recoveries finish between them.
 const seedBlockSize = 360
 
+// minStepRates holds the lowest mean counts for a seed. They keep a change from making the recoveries rare.
+var minStepRates = map[string]float64{"forced rollback": 2.1, "destruction": 0.6, "lost decision": 0.1}
+
 type simulatedCluster struct {
 	*model
 	isDestroyed     bool
 	leaderlessUntil time.Duration
-	strays          []strayWrite
+	// term survives a restore. A real restore changes the cluster's id, which rejects every earlier proposal.
+	term   uint64
+	strays []strayWrite
 	// discardedRevision is the last that the operator has given up.
 	discardedRevision int64
 }
@@ -47,16 +58,21 @@ type simulation struct {
 
 	clusters [2]simulatedCluster
 	// log is the orchestrator's.
-	log    core.State
-	leader *leader
+	log core.State
+	// leader is the last of leaders.
+	leader  *leader
+	leaders []*leader
+	// highestBallot is that of any command so far.
+	highestBallot replication.Ballot
 	// processes holds the gateways, the bridges and the orchestrator, in that order.
 	processes []*process
 	gateways  [3]gatewayInstance
 	bridges   []*process
 
-	hasFaults bool
-	lossRate  float64
-	latency   time.Duration
+	// hasFaults is true for the whole run, and isInjecting until the faults end.
+	hasFaults, isInjecting bool
+	lossRate               float64
+	latency                time.Duration
 
 	hasSparseFaults bool
 
@@ -100,16 +116,12 @@ func (s *simulation) startServers() {
 		})
 	}
 	for rank := range 2 {
-		usesAPI := s.drawChance(0.25)
 		s.bridges = append(s.bridges, s.addProcess(func(ctx context.Context, p *process) {
 			bridge := &etcd.Bridge{Site: p.getSite(), Rank: rank, ReportError: func(protocol.Side, error) {}}
 			for _, side := range sides {
-				bridge.Transports[side] = connection{p, side}
-				if usesAPI {
-					bridge.Transports[side] = etcd.APITransport{Cluster: bridge.Clusters[side]}
-				}
+				bridge.Transports[side] = proposal{connection{p, side}}
 				s.startTask(func() { bridge.Mirror(ctx, side) })
-				s.startTask(func() { bridge.RenewLeases(ctx, side) })
+				s.startTask(func() { bridge.MaintainLeases(ctx, side) })
 			}
 		}))
 	}
@@ -145,8 +157,8 @@ func runSeed(seed uint64, logf func(string, ...any)) *simulation {
 	s.random = rand.New(rand.NewPCG(seed, 0))
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.latency = 4*time.Millisecond + s.drawDuration(16*time.Millisecond)
-	s.seenTimes = make([]time.Duration, 2)
-	s.clusters = [2]simulatedCluster{{model: newModel()}, {model: newModel(), isDestroyed: true}}
+	s.seenTimes, s.exposedGrants = make([]time.Duration, 2), map[int64]*grantCall{}
+	s.clusters = [2]simulatedCluster{{model: newModel(), term: 1}, {model: newModel(), term: 1, isDestroyed: true}}
 	s.startServers()
 	s.startClients()
 	s.startTask(func() {
@@ -169,7 +181,7 @@ func TestSimulation(t *testing.T) {
 		first, last, logf = *onlySeed, *onlySeed, t.Logf
 	}
 	// The live heap is small, so the default setting would spend a third of the time in the collector.
-	defaultPercent := debug.SetGCPercent(400)
+	defaultPercent := debug.SetGCPercent(1000)
 	t.Cleanup(func() { debug.SetGCPercent(defaultPercent) })
 	stepCounts, longestCall := map[string]int{}, time.Duration(0)
 	// Seeds are judged in order, so every run reports the same one.
@@ -190,6 +202,13 @@ func TestSimulation(t *testing.T) {
 				stepCounts[name] += count
 			}
 			longestCall = max(longestCall, s.longestCall)
+		}
+	}
+	if *onlySeed == 0 && *seedCount >= 2*seedBlockSize {
+		for name, minRate := range minStepRates {
+			if rate := float64(stepCounts[name]) / float64(*seedCount); rate < minRate {
+				t.Errorf("a seed has %.2f steps %q, expected at least %.2f", rate, name, minRate)
+			}
 		}
 	}
 	t.Logf("steps: %v; longest call without a fault: %v", stepCounts, longestCall)

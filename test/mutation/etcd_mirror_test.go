@@ -5,7 +5,7 @@ const (
 	etcdProtocol = "cluster/etcd/protocol/"
 	wrongHistory = "lost write|repeated write|stale read|wrong answer|wrong event|silent divergence|" +
 		"did not stop the mirror"
-	twoHolders = "two holders|lost lease"
+	twoHolders = "two holders"
 	disruption = "disruption without a fault"
 )
 
@@ -31,17 +31,17 @@ var etcdMirrorMutations = []mutation{
 	{"release by the cursor", etcdProtocol + "release.go", "found && position >= revision", "found && position > 0",
 		wrongHistory},
 	{"tenure of a detached primary", etcdProtocol + "release.go", "state.Epoch.Tenure != epoch.Tenure", "false",
-		wrongHistory + "|" + twoHolders},
+		wrongHistory},
 	{"held compaction", etcdProtocol + "release.go", "found && revision <= position", "found && position > 0",
 		disruption},
 	{"takeover removes the cursor", etcdProtocol + "decision.go",
-		"step.isTakeover, step.Next.Primary, step.Next.Tenure = true,",
-		"step.cursorOperation, step.isTakeover, step.Next.Primary, step.Next.Tenure = nil, true,",
+		"step.Next.Primary, step.Next.Tenure = s.Side,",
+		"step.cursorOperation, step.Next.Primary, step.Next.Tenure = nil, s.Side,",
 		wrongHistory + "|no progress"},
 	{"sync mode needs a ready standby", etcdProtocol + "decision.go", "IsStandbyReady = WorkProveStandby,",
 		"IsStandbyReady = WorkRenewPrimary,", wrongHistory + "|" + twoHolders},
 	{"guard of a step", etcdProtocol + "decision.go", "[]*pb.Compare{guard}", "[]*pb.Compare{guard}[:0]",
-		wrongHistory + "|no progress|" + disruption + "|" + twoHolders},
+		wrongHistory + "|no progress|" + disruption},
 	{"stray revision in place of a seal", etcdProtocol + "stray.go", "fork.IsDiscarded || !s.isCursorMisplaced()", "true",
 		"silent erasure"},
 	{"stray writes block a snapshot", etcdDrivers + "snapshot.go", "scan.strays.First != 0", "false", "silent erasure"},
@@ -71,10 +71,18 @@ var etcdMirrorMutations = []mutation{
 	{"adoption of existing leases", etcdDrivers + "adoption.go", "if ttl != 0 {", "if ttl < 0 {", "lost lease"},
 	{"anchors during an adoption", etcdDrivers + "gateway_lease.go", "epoch.Mode == protocol.ModeTransparent",
 		"!epoch.RequiresAnchors()", "lost lease"},
-	{"end of unanchored leases", etcdDrivers + "adoption.go", "err != nil || lease.GrantedTTL == 0",
-		"err != nil || lease.GrantedTTL <= maxAwaitedSeconds", "two holders"},
-	{"revocation of unanchored leases", etcdDrivers + "adoption.go", "return primary.Revoke(ctx, leaseID)", "return nil",
-		"two holders"},
-	{"renewal by the bridges", etcdDrivers + "bridge.go", "err != nil || state.IsPrimary()",
-		"err != nil || state.Revision > 0", disruption + "|no progress"},
+	{"end of unanchored leases", etcdDrivers + "cleanup.go", "err != nil || lease.GrantedTTL == 0",
+		"err != nil || lease.GrantedTTL <= maxAwaitedSeconds", twoHolders},
+	{"revocation of unanchored leases", etcdDrivers + "cleanup.go", "return errHasTombstones", "return nil", twoHolders},
+	{"term of delayed grants", etcdProtocol + "cleanup.go", "WorkAwaitTerm|", "", twoHolders},
+	{"cleanup after a handover", etcdProtocol + "decision.go", "s.Side.GetOther(), next.Number, true",
+		"s.Side.GetOther(), next.Number, false", twoHolders},
+	{"single grant of a chosen id", etcdDrivers + "gateway_lease.go", "requested.ID != 0 && isOutcomeUnknown(err)",
+		"false", "repeated grant"},
+	{"ballot", etcdProtocol + "ballot.go", "s.Epoch.Ballot < ballot &&", "false &&",
+		wrongHistory + "|" + twoHolders + "|no progress"},
+	{"recovery during an adoption", "orchestrator/core/preparation.go", "isRecovery && t.record", "false && isRecovery && t.record",
+		"no progress"},
+	{"renewal by the bridges", etcdDrivers + "bridge.go", "if state.IsPrimary() {",
+		"if state.Revision > 0 {", disruption + "|no progress"},
 }

@@ -181,6 +181,8 @@ func (a *Adapter) Execute(ctx context.Context, side protocol.Side, command *repl
 		if running.err != nil {
 			return nil, running.err
 		}
+	} else if err := a.director.AcceptBallot(ctx, side, command.Ballot); err != nil {
+		return nil, err
 	}
 	if err := a.monitor.Refresh(ctx, side); err != nil {
 		return nil, err
@@ -188,11 +190,11 @@ func (a *Adapter) Execute(ctx context.Context, side protocol.Side, command *repl
 	return new(a.monitor.DescribeCluster(side)), nil
 }
 
-// GetEffect returns command without what etcd does not store, or nil if it then asks only for a linearizable status.
+// GetEffect returns command without what etcd does not store, or nil if it then has only a ballot.
 func GetEffect(command *replication.Command) *replication.Command {
 	effect := *command
-	effect.Ballot, effect.LastStep, effect.MinRevision = 0, replication.StepStamp{}, 0
-	if effect == (replication.Command{}) {
+	effect.LastStep, effect.MinRevision = replication.StepStamp{}, 0
+	if effect == (replication.Command{Ballot: command.Ballot}) {
 		return nil
 	}
 	return &effect

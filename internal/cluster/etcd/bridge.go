@@ -3,7 +3,6 @@ package etcd
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -21,37 +20,17 @@ const (
 	takeoverDelay = 150 * time.Millisecond
 )
 
-// Transport sends replays to a standby. Only the cursor says whether they were applied.
+// Transport sends a bridge's proposals to one cluster. Only a later read says whether one was applied. However late it
+// arrives, it takes effect only in the given protocol.State.Term.
 type Transport interface {
-	Send(ctx context.Context, batch []protocol.Replay) error
-}
-
-// APITransport sends one replay for each round trip through etcd's public API. It needs no peer address, but
-// follows only about 500 writes/s, so no command uses it. journal/etcd-mirror-transports.md compares it with
-// ProposalTransport.
-type APITransport struct{ Cluster Cluster }
-
-// Send stops at the first replay that the standby refuses.
-func (t APITransport) Send(ctx context.Context, batch []protocol.Replay) error {
-	for _, replay := range batch {
-		for _, lease := range replay.Grants {
-			if _, err := t.Cluster.Grant(ctx, lease); err != nil && !errors.Is(err, rpctypes.ErrGRPCLeaseExist) {
-				return fmt.Errorf("grant lease %x: %w", lease.ID, err)
-			}
-		}
-		response, err := t.Cluster.Txn(ctx, replay.Transaction)
-		if err != nil {
-			return fmt.Errorf("replay revision %d: %w", replay.Cursor.Revision, err)
-		}
-		if !response.Succeeded {
-			break
-		}
-	}
-	return nil
+	Send(ctx context.Context, term uint64, batch []protocol.Replay) error
+	Revoke(ctx context.Context, term uint64, leaseIDs []int64) error
+	// RaiseTerm makes the cluster enter a later term.
+	RaiseTerm(ctx context.Context, term uint64) error
 }
 
 // Bridge mirrors in whichever direction the epochs say. It keeps no state and takes no orders.
-// It needs a task of Mirror and one of RenewLeases for each side.
+// It needs a task of Mirror and one of MaintainLeases for each side.
 type Bridge struct {
 	Site
 	// Transports is indexed by the receiving side.
@@ -133,13 +112,24 @@ func (b *Bridge) isCursorCompacted(ctx context.Context, standby protocol.Side, p
 	return err == nil && mirror.GetPosition() == position
 }
 
-func (b *Bridge) sendReplays(ctx context.Context, standby protocol.Side, mirror *protocol.Mirror) (err error) {
+func (b *Bridge) sendReplays(ctx context.Context, standby protocol.Side, mirror *protocol.Mirror) error {
 	primary := b.Clusters[standby.GetOther()]
 	reader := primary.OpenReader(ctx, mirror.GetPosition())
 	defer reader.Close()
 	countKeys := newKeyCounter(ctx, primary)
 	var unadded []protocol.Revision
 	for {
+		to, err := b.ReadState(ctx, standby, 0)
+		if err != nil {
+			return err
+		}
+		if err := mirror.Observe(to, b.Clock.GetTime()); err != nil {
+			return err
+		}
+		if b.Rank > 0 && mirror.IsOvertaken() {
+			b.isSending.Store(false)
+			return nil
+		}
 		timeout := pollInterval
 		if mirror.IsIdle() {
 			timeout = idleInterval
@@ -156,20 +146,9 @@ func (b *Bridge) sendReplays(ctx context.Context, standby protocol.Side, mirror 
 			return err
 		}
 		if batch := mirror.TakeBatch(b.Clock.GetTime()); len(batch) > 0 {
-			if err := b.Transports[standby].Send(ctx, batch); err != nil {
+			if err := b.Transports[standby].Send(ctx, mirror.GetTerm(), batch); err != nil {
 				return err
 			}
-		}
-		to, err := b.ReadState(ctx, standby, 0)
-		if err != nil {
-			return err
-		}
-		if err := mirror.Observe(to, b.Clock.GetTime()); err != nil {
-			return err
-		}
-		if b.Rank > 0 && mirror.IsOvertaken() {
-			b.isSending.Store(false)
-			return nil
 		}
 	}
 }
@@ -186,14 +165,17 @@ func newKeyCounter(ctx context.Context, primary Cluster) protocol.KeyCounter {
 	}
 }
 
-// RenewLeases keeps the anchored leases of standby from expiring whenever it is not the primary, until ctx ends.
-// It needs nothing from the other cluster.
-func (b *Bridge) RenewLeases(ctx context.Context, standby protocol.Side) {
+// MaintainLeases keeps the anchored leases of standby from expiring whenever it is not the primary, until ctx ends.
+// It needs nothing from the other cluster. On a primary it does the bridge's part of a cleanup.
+func (b *Bridge) MaintainLeases(ctx context.Context, standby protocol.Side) {
 	var schedule protocol.RenewalSchedule
 	b.repeatTask(ctx, standby, renewalInterval, func() error {
 		state, err := b.ReadState(ctx, standby, 0)
-		if err != nil || state.IsPrimary() {
+		if err != nil {
 			return err
+		}
+		if state.IsPrimary() {
+			return b.advanceCleanup(ctx, state)
 		}
 		leases, err := b.listLeases(ctx, standby)
 		if err != nil {

@@ -36,7 +36,7 @@ func (c *Connections) RunBridge(ctx context.Context, rank int, logger *slog.Logg
 	var group sync.WaitGroup
 	for _, side := range sides {
 		group.Go(func() { bridge.Mirror(ctx, side) })
-		group.Go(func() { bridge.RenewLeases(ctx, side) })
+		group.Go(func() { bridge.MaintainLeases(ctx, side) })
 	}
 	group.Wait()
 	return nil

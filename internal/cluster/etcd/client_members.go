@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
@@ -18,7 +19,7 @@ import (
 const (
 	// probeInterval separates two linearizable reads on each member.
 	probeInterval = 200 * time.Millisecond
-	// failedProbeDelay replaces it after an error, such as the one with which an election ends.
+	// failedProbeDelay replaces it after an error.
 	failedProbeDelay = 20 * time.Millisecond
 	// A member that has answered no call for stallTimeout gets no new one.
 	stallTimeout = 300 * time.Millisecond
@@ -46,6 +47,8 @@ type member struct {
 	confirmedTime time.Time
 	// status is nil before the first successful probe.
 	status *pb.StatusResponse
+	// leaderHeader is nil unless the member has led in that header's term or a later one.
+	leaderHeader *pb.ResponseHeader
 	// probeErr is the result of the last probe.
 	probeErr error
 	// callContext is that of the calls since the last abandonCalls.
@@ -140,6 +143,8 @@ func (s *memberSet) Close() {
 
 func (s *memberSet) runProbes(ctx context.Context, probed *member) {
 	var status *pb.StatusResponse
+	// statusHeader was read before status.
+	var statusHeader *pb.ResponseHeader
 	var statusTime time.Time
 	for delay := time.Duration(0); wakeup.Sleep(ctx, delay); {
 		start := time.Now()
@@ -149,20 +154,25 @@ func (s *memberSet) runProbes(ctx context.Context, probed *member) {
 		s.mutex.Unlock()
 		probeContext, cancel := context.WithTimeout(ctx, callTimeout)
 		header, err := probed.readHeader(probeContext)
-		if err == nil && (header.RaftTerm != status.GetHeader().GetRaftTerm() || start.Sub(statusTime) > statusInterval) {
+		if errors.Is(err, rpctypes.ErrGRPCLeaderChanged) {
+			header, err = probed.readHeader(probeContext) // The new term decides whether its calls are lost.
+		}
+		if err == nil && (status == nil || header.RaftTerm != statusHeader.RaftTerm || start.Sub(statusTime) > statusInterval) {
 			status, err = pb.NewMaintenanceClient(probed).Status(probeContext, &pb.StatusRequest{})
-			statusTime = start
+			statusHeader, statusTime = header, start
 		}
 		cancel()
 		delay = probeInterval
 		if err != nil {
 			status, delay = nil, failedProbeDelay
 		}
-		s.recordProbe(probed, start, status, err)
+		s.recordProbe(probed, start, statusHeader, status, err)
 	}
 }
 
-func (s *memberSet) recordProbe(probed *member, start time.Time, status *pb.StatusResponse, err error) {
+func (s *memberSet) recordProbe(probed *member, start time.Time, header *pb.ResponseHeader,
+	status *pb.StatusResponse, err error,
+) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	probed.isProbing, probed.isProbed, probed.probeErr = false, true, err
@@ -177,10 +187,15 @@ func (s *memberSet) recordProbe(probed *member, start time.Time, status *pb.Stat
 	}
 	probed.recordAnswer()
 	probed.confirmedTime = start
-	if probed.isHealthy && status.Header.RaftTerm != probed.status.Header.RaftTerm {
+	if status.Leader != header.MemberId {
+		header = nil
+	}
+	isReelected := probed.leaderHeader != nil && header != nil
+	if probed.isHealthy && status.Header.RaftTerm != probed.status.Header.RaftTerm && !isReelected {
 		// etcd answers a proposal that an election has dropped only after 7 s.
 		probed.abandonCalls()
 	}
+	probed.leaderHeader = header
 	probed.isHealthy, probed.status, s.contactTime = true, status, time.Now()
 	for _, other := range s.members {
 		if other.isSilent(start, silenceTimeout-probeInterval) {

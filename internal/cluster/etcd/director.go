@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,8 @@ const (
 	drainDuration = 2 * idleInterval
 	// maxDrainAge is for how long the renewals before a drain cover a handover. etcd's shortest TTL is 2 s by default.
 	maxDrainAge = 500 * time.Millisecond
+	// ballotTimeout outlasts the restart of a bridge, or an election.
+	ballotTimeout = 5 * time.Second
 )
 
 // Director executes the orchestrator's commands. Any number can run at once, and any command may follow an error.
@@ -24,6 +27,13 @@ type Director struct {
 	Site
 	// lastDrain only saves work: a handover after another director's drain renews and waits again.
 	lastDrain atomic.Pointer[drain]
+	// ballotWait outlasts the calls of AcceptBallot, which the orchestrator repeats.
+	ballotWait atomic.Pointer[ballotWait]
+}
+
+type ballotWait struct {
+	ballot replication.Ballot
+	start  time.Duration
 }
 
 type drain struct {
@@ -60,18 +70,53 @@ func (d *Director) Execute(ctx context.Context, side protocol.Side, command *rep
 			return state.PlanDiscard(standby, int64(command.Discard.Revision))
 		}
 	}
-	return d.executeSteps(ctx, side, plan)
+	return d.executeSteps(ctx, side, command.Ballot, plan)
+}
+
+// AcceptBallot returns once side can execute no decision from before ballot. A source in sync mode gets the ballot
+// through the mirror, or else after ballotTimeout by a write of its own, which costs a seed.
+func (d *Director) AcceptBallot(ctx context.Context, side protocol.Side, ballot replication.Ballot) error {
+	for {
+		start := d.Clock.GetTime()
+		state, err := d.ReadState(ctx, side, 0)
+		if err = cmp.Or(err, state.CheckBallot(ballot)); err != nil || !state.LacksBallot(ballot) {
+			return err
+		}
+		wait := d.ballotWait.Load()
+		isWaiting := wait != nil && wait.ballot == ballot
+		if state.IsPrimary() || isWaiting && start-wait.start >= ballotTimeout {
+			return d.executeStep(ctx, state.PlanBallot(ballot))
+		}
+		other, err := d.ReadState(ctx, side.GetOther(), 0)
+		if err == nil && other.LacksBallot(ballot) {
+			err = d.executeStep(ctx, other.PlanBallot(ballot))
+		}
+		if err == nil && !isWaiting {
+			d.ballotWait.Store(&ballotWait{ballot, d.Clock.GetTime()})
+		}
+		if err = cmp.Or(err, d.Clock.Sleep(ctx, idleInterval)); err != nil {
+			return err
+		}
+	}
 }
 
 // executeSteps gives up if another process changes the epoch, so two commands that undo each other cannot alternate.
-func (d *Director) executeSteps(ctx context.Context, side protocol.Side, plan planner) error {
+func (d *Director) executeSteps(ctx context.Context, side protocol.Side, ballot replication.Ballot, plan planner) error {
 	state, err := d.ReadState(ctx, side, 0)
 	for err == nil {
 		var step *protocol.Step
-		if step, err = plan(state); step == nil || err != nil {
+		step, err = plan(state)
+		if err = cmp.Or(state.CheckBallot(ballot), err); step == nil || err != nil {
 			break
 		}
-		if err = d.executeStep(ctx, step); err == nil {
+		step.Next.Ballot = max(step.Next.Ballot, ballot)
+		if err = d.executeStep(ctx, step); errors.Is(err, errHasTombstones) {
+			if state, err = d.ReadState(ctx, side, 0); err == nil {
+				step = step.Previous.PlanRevocation(state.Term)
+				err = d.executeStep(ctx, step)
+			}
+		}
+		if err == nil {
 			state, err = d.ReadState(ctx, side, 0)
 		}
 		if err == nil && state.Epoch != step.Next {
@@ -110,10 +155,14 @@ func (d *Director) doWork(ctx context.Context, work protocol.Work, epoch protoco
 		return d.renewPrimary(ctx, epoch)
 	case protocol.WorkAwaitDrain:
 		return d.awaitDrain(ctx, epoch)
+	case protocol.WorkAwaitTerm:
+		return d.waitForBridge(ctx, epoch, nil)
 	case protocol.WorkEndUnanchoredLeases:
-		return d.EndUnanchoredLeases(ctx, epoch)
+		return d.endUnanchoredLeases(ctx, epoch)
+	case protocol.WorkAwaitRevocations:
+		return d.waitForRevocations(ctx, epoch)
 	case protocol.WorkDeleteAnchors:
-		return d.DeleteAnchors(ctx, epoch)
+		return d.deleteAnchors(ctx, epoch)
 	}
 	return nil
 }

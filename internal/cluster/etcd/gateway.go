@@ -159,6 +159,11 @@ func isRefusal(err error) bool {
 		code == codes.PermissionDenied || code == codes.ResourceExhausted || errors.Is(err, rpctypes.ErrGRPCLeaseExist)
 }
 
+// isOutcomeUnknown reports whether a call that ended with err may have been applied, or may be applied later.
+func isOutcomeUnknown(err error) bool {
+	return err != nil && !isRefusal(err) && !errors.Is(err, ErrNotSent)
+}
+
 // executeFenced sends a transaction that is fenced on epoch, and returns its response once that may be released.
 func (g *Gateway) executeFenced(ctx context.Context, epoch protocol.Epoch,
 	fenced *pb.TxnRequest,

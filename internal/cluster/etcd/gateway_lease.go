@@ -1,8 +1,10 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -17,30 +19,21 @@ func (g *Gateway) Grant(ctx context.Context, requested protocol.Lease) (protocol
 		return protocol.Lease{}, rpctypes.ErrGRPCLeaseExist
 	}
 	var lease protocol.Lease
-	// isGranted is indexed by side. After a change of epoch, a second grant of a chosen id would fail.
-	var isGranted [2]bool
-	// mayBeAdopted means that Site.AnchorLeases may anchor the lease first.
-	var mayBeAdopted bool
-	err := g.repeatAttempt(ctx, func(epoch protocol.Epoch, primary Cluster) error {
-		if !isGranted[epoch.Primary] {
-			granted, err := primary.Grant(ctx, requested)
-			if err != nil {
-				return g.confirmResult(ctx, epoch, err)
+	// grantEpoch is the one in which lease was granted, or nil. After a change of epoch, a second grant of a chosen id on
+	// the same cluster would fail.
+	var grantEpoch *protocol.Epoch
+	err := g.repeatAttempt(ctx, func(epoch protocol.Epoch, _ Cluster) (err error) {
+		if grantEpoch == nil || grantEpoch.Primary != epoch.Primary {
+			grantEpoch = nil
+			if lease, err = g.sendGrant(ctx, epoch, requested); err != nil {
+				return err
 			}
-			lease, isGranted, mayBeAdopted = granted, [2]bool{}, !epoch.RequiresAnchors()
-			isGranted[epoch.Primary] = true
+			grantEpoch = &epoch
 		}
-		if epoch.Mode == protocol.ModeTransparent {
-			return g.confirmResult(ctx, epoch, nil)
-		}
-		response, err := g.executeFenced(ctx, epoch, protocol.NewAnchorRequest(epoch, lease))
-		hadAnchor := err == nil && !response.Responses[0].GetResponseTxn().Succeeded && !mayBeAdopted
-		if errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) || hadAnchor && requested.ID == 0 {
-			isGranted[epoch.Primary] = false
+		err = g.completeGrant(ctx, *grantEpoch, epoch, lease)
+		if errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) || errors.Is(err, rpctypes.ErrGRPCLeaseExist) && requested.ID == 0 {
+			grantEpoch = nil
 			return errRetry
-		}
-		if hadAnchor {
-			return rpctypes.ErrGRPCLeaseExist
 		}
 		return err
 	})
@@ -59,6 +52,50 @@ func (g *Gateway) Grant(ctx context.Context, requested protocol.Lease) (protocol
 		return protocol.Lease{}, rpctypes.ErrGRPCLeaseNotFound
 	}
 	return lease, nil
+}
+
+// sendGrant grants a lease on the primary of epoch. It never repeats a chosen id after an unknown outcome: the first
+// grant could arrive after the lease has ended, and a client that saw no error could not allow for that.
+func (g *Gateway) sendGrant(ctx context.Context, epoch protocol.Epoch, requested protocol.Lease) (protocol.Lease, error) {
+	if requested.ID != 0 && epoch.FencedTerm != 0 {
+		// A client that repeats its grant would keep the cleanup revoking.
+		state, err := g.confirmEpoch(ctx, epoch, requested.ID)
+		if err != nil || state.HasTombstone {
+			return protocol.Lease{}, cmp.Or(err, rpctypes.ErrGRPCLeaseExist)
+		}
+	}
+	lease, err := g.Clusters[epoch.Primary].Grant(ctx, requested)
+	switch {
+	case err == nil:
+		return lease, nil
+	case requested.ID != 0 && isOutcomeUnknown(err):
+		return lease, fmt.Errorf("%w: %w", ErrUnknownOutcome, err)
+	}
+	return lease, g.confirmResult(ctx, epoch, err)
+}
+
+// completeGrant returns nil once lease, which was granted in grantEpoch, exists for clients in epoch.
+func (g *Gateway) completeGrant(ctx context.Context, grantEpoch, epoch protocol.Epoch, lease protocol.Lease) error {
+	if epoch.Mode == protocol.ModeTransparent {
+		if epoch == grantEpoch {
+			return g.confirmResult(ctx, epoch, nil)
+		}
+		// A cleanup may have ended the lease, which had no anchor.
+		if exists, err := g.checkLease(ctx, epoch, lease.ID); exists || err != nil {
+			return err
+		}
+		return rpctypes.ErrGRPCLeaseNotFound
+	}
+	response, err := g.executeFenced(ctx, epoch, protocol.NewAnchorRequest(epoch, lease))
+	if err != nil {
+		return err
+	}
+	// An adoption may have anchored the lease first.
+	hadAnchor, hadTombstone := protocol.ParseAnchorResponse(response)
+	if hadTombstone || hadAnchor && grantEpoch.RequiresAnchors() {
+		return rpctypes.ErrGRPCLeaseExist
+	}
+	return nil
 }
 
 // Renew returns for each lease the seconds from the start of the call for which it now lasts, or 0 if it has ended.
@@ -134,8 +171,11 @@ func (g *Gateway) Revoke(ctx context.Context, leaseID int64) error {
 			return errRetry
 		}
 		hasExisted = true
-		if primary.Revoke(ctx, leaseID) != nil {
-			return errRetry // The next attempt reads the outcome.
+		switch err := primary.Revoke(ctx, leaseID); {
+		case isOutcomeUnknown(err):
+			return fmt.Errorf("%w: %w", ErrUnknownOutcome, err) // It may still arrive, and end a later lease with this id.
+		case err != nil:
+			return errRetry
 		}
 		return g.confirmResult(ctx, epoch, nil)
 	})

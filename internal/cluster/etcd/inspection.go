@@ -227,6 +227,16 @@ func (i *inspection) checkReservedKeys(ctx context.Context, side protocol.Side) 
 // checkPeers uses this process's peer_tls files and route, which the bridges are assumed to share.
 func (i *inspection) checkPeers(ctx context.Context, side protocol.Side) error {
 	planned := i.planned[side]
+	for _, inspected := range i.members[side] {
+		err := verifyPeer(ctx, inspected.member, inspected.status.Header.MemberId, planned.Peers[inspected.index])
+		if errors.Is(err, errWrongPeer) {
+			i.fail("peers", "correct the plan", "cluster %s: %v", planned.Name, err)
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
 	transport, err := i.NewProposalTransport(side)
 	if err != nil {
 		i.warn("peers", "cannot check the peer addresses of cluster %s from here: %v", planned.Name, err)

@@ -3,11 +3,14 @@ package etcd
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
+	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/raft/v3/raftpb"
@@ -19,13 +22,18 @@ import (
 // proposalID is the request id of every proposed entry. A member's own ids hold a timestamp, so none equals it.
 const proposalID = 1
 
-// ProposalTransport sends a batch as one Raft proposal to a member's peer address, which keeps the replays in order.
+// ProposalTransport sends a batch as one Raft proposal to the leader's peer address, which keeps the replays in order.
 // That is not a public interface of etcd. It checks nothing, and reports no error of an entry.
+//
+// Each proposal names a term, so Raft drops it in a later one. Only the leader of that term may get it, because a
+// follower panics when it forwards a proposal with a term. A member that has led in a term never follows in it.
 type ProposalTransport struct {
 	members *Client
 	// peers holds the peer address of each member.
 	peers  []string
 	client httpClient
+	// verifiedID is the last member that was found to advertise its address in peers.
+	verifiedID atomic.Uint64
 }
 
 // NewProposalTransport returns the transport to side. It reads the plan's peer_tls files.
@@ -39,20 +47,93 @@ func (c *Connections) NewProposalTransport(side protocol.Side) (*ProposalTranspo
 	return &ProposalTransport{members: c.Clients[side], peers: planned.Peers, client: client}, nil
 }
 
-// Send returns once the member's Raft node has taken the proposal. A follower forwards it to its leader.
-func (t *ProposalTransport) Send(ctx context.Context, batch []protocol.Replay) error {
-	err := t.members.callMember(ctx, func(ctx context.Context, selected *member) error {
-		t.members.mutex.Lock()
-		header := selected.status.Header
-		t.members.mutex.Unlock()
-		body, err := encodeProposal(header.MemberId, batch)
+// Send returns once the leader's Raft node has taken the proposal.
+func (t *ProposalTransport) Send(ctx context.Context, term uint64, batch []protocol.Replay) error {
+	var requests []*pb.InternalRaftRequest
+	for _, replay := range batch {
+		for _, lease := range replay.Grants {
+			requests = append(requests,
+				&pb.InternalRaftRequest{LeaseGrant: &pb.LeaseGrantRequest{ID: lease.ID, TTL: lease.TTL}})
+		}
+		requests = append(requests, &pb.InternalRaftRequest{Txn: replay.Transaction})
+	}
+	if err := t.proposeRequests(ctx, term, requests); err != nil {
+		return fmt.Errorf("propose revisions from %d: %w", batch[0].Cursor.Revision, err)
+	}
+	return nil
+}
+
+// Revoke implements Transport.
+func (t *ProposalTransport) Revoke(ctx context.Context, term uint64, leaseIDs []int64) error {
+	var requests []*pb.InternalRaftRequest
+	for _, leaseID := range leaseIDs {
+		requests = append(requests, &pb.InternalRaftRequest{LeaseRevoke: &pb.LeaseRevokeRequest{ID: leaseID}})
+	}
+	return t.proposeRequests(ctx, term, requests)
+}
+
+// RaiseTerm makes the leader of term campaign at once, as after a transfer of the leadership. It has the longest log,
+// so it wins in one round trip and no write is dropped. That works for a single member too.
+func (t *ProposalTransport) RaiseTerm(ctx context.Context, term uint64) error {
+	return t.sendToLeader(ctx, term, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), Term: new(term + 1)})
+}
+
+func (t *ProposalTransport) proposeRequests(ctx context.Context, term uint64, requests []*pb.InternalRaftRequest) error {
+	message := &raftpb.Message{Type: raftpb.MsgProp.Enum(), Term: &term}
+	for _, request := range requests {
+		request.Header = &pb.RequestHeader{ID: proposalID}
+		data, err := proto.Marshal(request)
 		if err != nil {
 			return err
 		}
-		return t.postMessage(ctx, slices.Index(t.members.members, selected), header.ClusterId, body)
+		message.Entries = append(message.Entries, &raftpb.Entry{Data: data})
+	}
+	return t.sendToLeader(ctx, term, message)
+}
+
+func (t *ProposalTransport) sendToLeader(ctx context.Context, term uint64, message *raftpb.Message) error {
+	return t.members.callMember(ctx, func(ctx context.Context, selected *member) error {
+		t.members.mutex.Lock()
+		header := selected.leaderHeader
+		t.members.mutex.Unlock()
+		if term == 0 || header.GetRaftTerm() != term {
+			return fmt.Errorf("the leader of term %d does not answer", term)
+		}
+		index := slices.Index(t.members.members, selected)
+		if t.verifiedID.Load() != header.MemberId {
+			if err := verifyPeer(ctx, selected, header.MemberId, t.peers[index]); err != nil {
+				return err
+			}
+			t.verifiedID.Store(header.MemberId)
+		}
+		message.To = &header.MemberId
+		body, err := proto.Marshal(message)
+		if err != nil {
+			return err
+		}
+		return t.postMessage(ctx, index, header.ClusterId, body)
 	})
+}
+
+// errWrongPeer means that the plan's peer address of a member may be that of another.
+var errWrongPeer = errors.New("the plan's peers must be the advertised addresses, in the order of its endpoints")
+
+// verifyPeer returns nil if the member advertises its planned peer address. etcd 3.4 ignores a message's recipient.
+func verifyPeer(ctx context.Context, selected *member, memberID uint64, planned string) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	list, err := pb.NewClusterClient(selected).MemberList(ctx, &pb.MemberListRequest{})
 	if err != nil {
-		return fmt.Errorf("propose revisions from %d: %w", batch[0].Cursor.Revision, err)
+		return err
+	}
+	var advertised []string
+	for _, listed := range list.Members {
+		if listed.ID == memberID {
+			advertised = listed.PeerURLs
+		}
+	}
+	if !slices.ContainsFunc(advertised, func(url string) bool { return strings.HasSuffix(url, "://"+planned) }) {
+		return fmt.Errorf("%w: %s advertises %q, expected %s", errWrongPeer, selected.address, advertised, planned)
 	}
 	return nil
 }
@@ -86,25 +167,4 @@ func (t *ProposalTransport) postMessage(ctx context.Context, memberIndex int, cl
 		return fmt.Errorf("%s answered %s: %q", request.URL, response.Status, reason)
 	}
 	return nil
-}
-
-func encodeProposal(memberID uint64, batch []protocol.Replay) ([]byte, error) {
-	var requests []*pb.InternalRaftRequest
-	for _, replay := range batch {
-		for _, lease := range replay.Grants {
-			requests = append(requests,
-				&pb.InternalRaftRequest{LeaseGrant: &pb.LeaseGrantRequest{ID: lease.ID, TTL: lease.TTL}})
-		}
-		requests = append(requests, &pb.InternalRaftRequest{Txn: replay.Transaction})
-	}
-	message := &raftpb.Message{Type: raftpb.MsgProp.Enum(), To: &memberID}
-	for _, request := range requests {
-		request.Header = &pb.RequestHeader{ID: proposalID}
-		data, err := proto.Marshal(request)
-		if err != nil {
-			return nil, err
-		}
-		message.Entries = append(message.Entries, &raftpb.Entry{Data: data})
-	}
-	return proto.Marshal(message)
 }

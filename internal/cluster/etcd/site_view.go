@@ -150,7 +150,8 @@ func (v *siteView) describeControl(side protocol.Side) replication.Control {
 	epoch := state.Epoch
 	// The cluster's id names its keyspace until a seed stores that name.
 	keyspace := cmp.Or(epoch.Keyspace, kv.KeyspaceID(state.ClusterID>>1|1))
-	control := replication.Control{Phase: replication.PhaseReady, Link: replication.Link{Keyspace: keyspace}}
+	control := replication.Control{Phase: replication.PhaseReady, Link: replication.Link{Keyspace: keyspace},
+		Ballot: epoch.Ballot}
 	isUnclaimed := state.IsUnclaimedSource() && (other.Epoch.Number == 0 || epoch.Number != 0)
 	switch {
 	case isUnclaimed:

@@ -33,7 +33,7 @@ func (c *Connections) NewTransport(side protocol.Side) (Transport, error) {
 }
 
 // Send returns once the batch has been applied, or with ErrReplayTooLarge if no v2 cluster would accept a replay.
-func (t *v2Transport) Send(ctx context.Context, batch []protocol.Replay) error {
+func (t *v2Transport) Send(ctx context.Context, _ uint64, batch []protocol.Replay) error {
 	for len(batch) > 0 {
 		writes, replayCount, err := t.encodeCall(batch)
 		if err == nil {

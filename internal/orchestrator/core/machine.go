@@ -151,8 +151,8 @@ func (m *Machine) Tick(input Input) Output {
 	}
 	t := m.beginTick(input)
 	stages := []func(){
-		t.adoptClusters, t.confirmTransition, t.recoverWrites, t.sendDecided, t.maintainSnapshotLink, t.maintainLink,
-		t.advanceOperation, t.undoPreparation,
+		t.adoptClusters, t.resumeRecovery, t.confirmTransition, t.recoverWrites, t.sendDecided, t.maintainSnapshotLink,
+		t.maintainLink, t.advanceOperation, t.undoPreparation,
 	}
 	if t.capabilities.TracksHistory {
 		t.advanceWatermark()

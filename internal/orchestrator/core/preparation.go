@@ -59,6 +59,16 @@ func (t *tick) undoPreparation() {
 	}
 }
 
+// resumeRecovery sends a decided recovery while the cluster that it gives up prevents the adoption. The command has the
+// log's old ballot, so it does only what a delayed copy of it could. Without an override nothing else would end this.
+func (t *tick) resumeRecovery() {
+	kind := t.record.Transition.Kind
+	isRecovery := kind == replication.ForcedRollback || kind == replication.Detach
+	if isRecovery && t.record.IsUnproven && !t.record.Applied && t.checkAdoption() != nil {
+		t.sendTransition()
+	}
+}
+
 // isSettled reports whether the primary has no preparation to undo, and no cleanup left from its last transition.
 func (f *siteFacts) isSettled() bool {
 	return f.primary.latest.Adapter.Preparation == replication.PreparationNone
@@ -72,7 +82,8 @@ func (t *tick) waitForCleanup() bool {
 	case failed != nil:
 		t.blockTask(failed)
 	default:
-		t.reportActivity("removing the migration's keys from cluster %s, after the leases that have ended%s",
+		t.reportActivity("removing the migration's keys from cluster %s, after the leases that have ended; after a "+
+			"promote that needs a running bridge%s",
 			t.primary.Name, t.preparationSender.describeError())
 	}
 	return true

@@ -30,7 +30,12 @@ const (
 	WorkRenewPrimary
 	// WorkAwaitDrain lets the gateways' revocations arrive, and the standby catch up.
 	WorkAwaitDrain
+	// WorkAwaitTerm waits until the primary has left Epoch.FencedTerm.
+	WorkAwaitTerm
+	// WorkEndUnanchoredLeases leads to PlanRevocation's step instead while a lease with a tombstone exists.
 	WorkEndUnanchoredLeases
+	// WorkAwaitRevocations waits until no lease has a tombstone, or the primary has left Epoch.FencedTerm.
+	WorkAwaitRevocations
 	WorkDeleteAnchors
 
 	WorkNone Work = 0
@@ -44,16 +49,12 @@ type Step struct {
 	Next     Epoch
 	// cursorOperation is nil if the cursor stays.
 	cursorOperation *pb.RequestOp
-	isTakeover      bool
 }
 
 // NewRequest returns the step's transaction. It succeeds at most once.
 func (s *Step) NewRequest() *pb.TxnRequest {
 	guard := compareValue(epochKey, pb.Compare_EQUAL, s.Previous.Epoch)
-	switch {
-	case s.isTakeover:
-		guard = compareValue(epochKey, pb.Compare_LESS, s.Next.Number) // The mirror may still change the key.
-	case s.Previous.Epoch.Number == 0:
+	if s.Previous.Epoch.Number == 0 {
 		guard = compareModRevision(epochKey, 0)
 	}
 	operations := []*pb.RequestOp{newPut(epochKey, encodeValue(s.Next), 0)}
@@ -145,7 +146,10 @@ func (s State) PlanTransition(transition replication.Transition) (*Step, error) 
 	}
 	switch kind := transition.Kind; {
 	case kind == replication.Attach && epoch.DecidedMode == replication.ModeStandalone:
-		step := newDecidedStep(s, WorkNone, max(epoch.Mode, ModeAdopting), to)
+		if epoch.GetPreparation() != replication.PreparationNone {
+			return s.planCleanup(), nil
+		}
+		step := newDecidedStep(s, WorkNone, ModeAdopting, to)
 		step.Next.MayHaveAnchors = true
 		if s.IsUnclaimedSource() {
 			step.Next.Primary, step.Next.Tenure, step.Next.Fork = Source, step.Next.Number, Fork{}
@@ -157,7 +161,7 @@ func (s State) PlanTransition(transition replication.Transition) (*Step, error) 
 		}
 		step := newDecidedStep(s, WorkAwaitDrain, ModeSync, to)
 		next := &step.Next
-		next.Primary, next.Tenure = s.Side.GetOther(), next.Number
+		next.Primary, next.Tenure, next.MayHaveEndedLeases = s.Side.GetOther(), next.Number, true
 		next.Link, next.Base, next.Fork = next.Number, 0, Fork{}
 		return step.startCursor(), nil
 	case kind == replication.Reattach && !epoch.IsStandbyReady:
@@ -176,6 +180,10 @@ func (s State) PlanTransition(transition replication.Transition) (*Step, error) 
 
 // planForcedRollback keeps the link if the source is the primary, as before the seal of a promote.
 func (s State) planForcedRollback(transition replication.Transition) (*Step, error) {
+	if s.Side != Source {
+		// The source leaves a prepared handover without a decision, which nothing could order against this.
+		return nil, s.refuse("a takeover by the target")
+	}
 	if s.IsPrimary() {
 		return newDecidedStep(s, WorkNone, min(s.Epoch.Mode, ModeAsync), transition.To), nil
 	}
@@ -184,7 +192,7 @@ func (s State) planForcedRollback(transition replication.Transition) (*Step, err
 			s.Side, transition.From)
 	}
 	step := newDecidedStep(s, WorkNone, ModeStandalone, transition.To).replaceLink()
-	step.isTakeover, step.Next.Primary, step.Next.Tenure = true, s.Side, step.Next.Number
+	step.Next.Primary, step.Next.Tenure = s.Side, step.Next.Number
 	step.Next.Fork = Fork{Link: s.Cursor.Link, Revision: s.getReplayedRevision()}
 	if s.Cursor.Revision == 0 {
 		step.Next.Fork.Revision = s.CursorModRevision
@@ -206,12 +214,8 @@ func (s State) PlanPreparation(command replication.PrepareCommand) (*Step, error
 		return newStep(s, WorkNone, ModeSync), nil
 	case epoch.DecidedMode == replication.ModeAsync:
 		return newStep(s, WorkNone, ModeAsync), nil
-	case epoch.Mode == ModeStandalone:
-		return newStep(s, WorkEndUnanchoredLeases, ModeTransparent), nil
 	}
-	step := newStep(s, WorkDeleteAnchors, ModeTransparent)
-	step.Next.MayHaveAnchors = false
-	return step, nil
+	return s.planCleanup(), nil
 }
 
 func (s State) planPreparation(level replication.Preparation) (*Step, error) {

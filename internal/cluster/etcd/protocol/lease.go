@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -12,7 +13,8 @@ import (
 
 // An anchor is a reserved key that is attached to a lease and holds its TTL. A lease exists for clients exactly while
 // its anchor does, so its grant and its end are ordinary revisions. A lease without an anchor has no keys, and expires
-// without a revision. An anchor with TTL 0 is a tombstone: its lease has ended, and cannot be anchored.
+// without a revision. An anchor with TTL 0 is a tombstone: its id cannot be anchored. It is attached to no lease, so it
+// outlasts every revocation of that id by a bridge.
 const (
 	anchorPrefix = ReservedStart + "lease/"
 	anchorEnd    = ReservedStart + "lease0"
@@ -28,14 +30,24 @@ func getAnchorKey(leaseID int64) string { return fmt.Sprintf("%s%016x", anchorPr
 
 func isAnchor(key []byte) bool { return string(key) >= anchorPrefix && string(key) < anchorEnd }
 
-// NewAnchorRequest returns the fenced write that anchors lease, which the primary has just granted. Its only response
-// is a transaction's, which has not succeeded if the lease already has an anchor.
+// NewAnchorRequest returns the fenced write that anchors lease, which the primary has just granted.
 func NewAnchorRequest(epoch Epoch, lease Lease) *pb.TxnRequest {
 	key := getAnchorKey(lease.ID)
 	return addFence(epoch, &pb.TxnRequest{
 		Compare: []*pb.Compare{compareModRevision(key, 0)},
 		Success: []*pb.RequestOp{newPut(key, encodeValue(lease.TTL), lease.ID)},
+		Failure: []*pb.RequestOp{newRange(key, "")},
 	})
+}
+
+// ParseAnchorResponse reports what kept NewAnchorRequest's transaction, which has passed its fence, from anchoring.
+func ParseAnchorResponse(fenced *pb.TxnResponse) (hadAnchor, hadTombstone bool) {
+	response := fenced.Responses[0].GetResponseTxn()
+	if response.Succeeded {
+		return false, false
+	}
+	hadTombstone = response.Responses[0].GetResponseRange().Kvs[0].Lease == 0
+	return !hadTombstone, hadTombstone
 }
 
 // MaxAnchorCount is the most leases in one request. etcd's default limit is 128 operations.
@@ -46,6 +58,19 @@ func NewAdoptionRequest(epoch Epoch, leases []Lease) *pb.TxnRequest {
 	request := &pb.TxnRequest{}
 	for _, lease := range leases {
 		request.Success = append(request.Success, newPut(getAnchorKey(lease.ID), encodeValue(lease.TTL), lease.ID))
+	}
+	return addFence(epoch, request)
+}
+
+// NewTombstoneRequest returns the fenced write that puts a tombstone for each of leaseIDs that has no anchor.
+func NewTombstoneRequest(epoch Epoch, leaseIDs []int64) *pb.TxnRequest {
+	request := &pb.TxnRequest{}
+	for _, leaseID := range leaseIDs {
+		key := getAnchorKey(leaseID)
+		request.Success = append(request.Success, newNested(&pb.TxnRequest{
+			Compare: []*pb.Compare{compareModRevision(key, 0)},
+			Success: []*pb.RequestOp{newPut(key, encodeValue(int64(0)), 0)},
+		}))
 	}
 	return addFence(epoch, request)
 }
@@ -91,7 +116,11 @@ func ParseLeases(response *pb.TxnResponse) ([]Lease, error) {
 	pairs := response.Responses[0].GetResponseRange().Kvs
 	leases := make([]Lease, len(pairs))
 	for index, pair := range pairs {
-		leases[index].ID = pair.Lease
+		leaseID, err := strconv.ParseUint(string(pair.Key[len(anchorPrefix):]), 16, 64)
+		if err != nil {
+			return nil, fmt.Errorf("reserved key %q names no lease: %w", pair.Key, err)
+		}
+		leases[index].ID = int64(leaseID)
 		if err := decodeValue(pair.Key, pair.Value, &leases[index].TTL); err != nil {
 			return nil, err
 		}

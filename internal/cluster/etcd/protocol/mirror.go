@@ -37,6 +37,9 @@ type Mirror struct {
 	windowBytes  int
 	sentCount    int
 	isOvertaken  bool
+	// term is 0, or one that the standby had reached while it still followed the link. lastTerm is that of the last
+	// state, which only the next one can confirm.
+	term, lastTerm uint64
 	// progressTime is the time of the last advance of position, or of the last send of the window's first replay.
 	progressTime time.Duration
 }
@@ -55,11 +58,14 @@ func NewMirror(from, to State) (*Mirror, error) {
 		return nil, err
 	}
 	return &Mirror{epoch: epoch, standby: to.Side, position: position, lastRevision: position,
-		lastCursor: to.Cursor}, nil
+		lastCursor: to.Cursor, lastTerm: to.Term}, nil
 }
 
 // GetPosition returns the last revision that the standby is known to hold.
 func (m *Mirror) GetPosition() int64 { return m.position }
+
+// GetTerm returns the standby's Raft term in which a batch may take effect, or 0 before the first Observe.
+func (m *Mirror) GetTerm() uint64 { return m.term }
 
 // IsIdle reports whether the standby holds every added revision.
 func (m *Mirror) IsIdle() bool { return len(m.window) == 0 }
@@ -102,11 +108,18 @@ func (m *Mirror) TakeBatch(now time.Duration) []Replay {
 	return batch
 }
 
-// Observe takes a state of the standby that is no older than the previous one. An error ends the mirror.
+// Observe takes a state of the standby whose read began after the previous one had ended. An error ends the mirror.
 func (m *Mirror) Observe(standby State, now time.Duration) error {
 	position, err := standby.CheckStandby(m.epoch)
-	if err != nil || position <= m.position {
+	if err != nil {
 		return err
+	}
+	if m.term != m.lastTerm {
+		m.sentCount = 0 // The standby drops the proposals of an earlier term.
+	}
+	m.term, m.lastTerm = m.lastTerm, standby.Term
+	if position <= m.position {
+		return nil
 	}
 	appliedCount := min(int(position-m.position), len(m.window))
 	for _, replay := range m.window[:appliedCount] {

@@ -30,7 +30,8 @@ type KeyCounter func(start, end []byte, revision int64) (int64, error)
 
 // Replay reproduces one revision on the standby. It is safe to lose, repeat, reorder or delay any part of it.
 type Replay struct {
-	// Grants precede Transaction. They have no guard, but a lease without an anchor is invisible to clients.
+	// Grants precede Transaction. They have no guard but the proposal's term. A lease without an anchor is invisible to
+	// clients until a retire, which ends that term first.
 	Grants      []Lease
 	Transaction *pb.TxnRequest
 	// Cursor is the one that Transaction writes.

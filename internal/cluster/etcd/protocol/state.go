@@ -73,11 +73,20 @@ type Epoch struct {
 	Base int64
 	// DecidedMode is the mode in the orchestrator's log. Mode departs from it while a handover is prepared.
 	DecidedMode replication.Mode
+	// Ballot is the highest of the commands that have written the key.
+	Ballot replication.Ballot
 	// IsStandbyReady means that both clusters hold every released revision, and every lease until its acknowledged
 	// deadline. It stays true until the primary leaves sync mode, without any timer.
 	IsStandbyReady bool
 	// MayHaveAnchors is true from an adoption until a retire has deleted the anchors.
 	MayHaveAnchors bool
+	// MayHaveEndedLeases is true from a change of the primary until a retire has removed the leases that ended while it
+	// was the standby, and has fenced the proposals that could bring one back.
+	MayHaveEndedLeases bool
+	// FencedTerm is 0 except in that cleanup. No bridge proposes in a later Raft term of the primary.
+	FencedTerm uint64
+	// IsRevoking lets the bridges revoke the leases with a tombstone, in FencedTerm.
+	IsRevoking bool
 	// Keyspace and Seed are those of the latest seed. A handover keeps them.
 	Keyspace kv.KeyspaceID
 	Seed     replication.SeedID
@@ -107,12 +116,16 @@ type State struct {
 	Side      Side
 	ClusterID uint64
 	Revision  int64
+	// Term is the cluster's Raft term when the member answered, which may be later than the read itself.
+	Term uint64
 	// Epoch and Cursor are zero if their keys are absent.
 	Epoch             Epoch
 	Cursor            Cursor
 	CursorModRevision int64
 	// AnchorTTL is the TTL of the lease that NewStateRequest named, or 0 if that lease has no anchor.
 	AnchorTTL int64
+	// HasTombstone is true if that lease has a tombstone instead.
+	HasTombstone bool
 }
 
 // isCursorMisplaced reports whether a stray revision made the last replayed transaction take another revision.
@@ -169,7 +182,8 @@ var stateRequest = &pb.TxnRequest{Success: []*pb.RequestOp{newRange(epochKey, ""
 
 // ParseState decodes side's response to NewStateRequest.
 func ParseState(side Side, response *pb.TxnResponse) (State, error) {
-	state := State{Side: side, ClusterID: response.Header.ClusterId, Revision: response.Header.Revision}
+	header := response.Header
+	state := State{Side: side, ClusterID: header.ClusterId, Revision: header.Revision, Term: header.RaftTerm}
 	for index, value := range []any{&state.Epoch, &state.Cursor, &state.AnchorTTL}[:len(response.Responses)] {
 		for _, pair := range response.Responses[index].GetResponseRange().Kvs {
 			if err := decodeValue(pair.Key, pair.Value, value); err != nil {
@@ -178,6 +192,7 @@ func ParseState(side Side, response *pb.TxnResponse) (State, error) {
 			if string(pair.Key) == cursorKey {
 				state.CursorModRevision = pair.ModRevision
 			}
+			state.HasTombstone = isAnchor(pair.Key) && state.AnchorTTL == 0
 		}
 	}
 	return state, nil

@@ -1,0 +1,142 @@
+package etcd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+)
+
+const (
+	// maxAwaitedSeconds is the longest TTL of an unanchored lease that a cleanup waits for. It has the others revoked.
+	maxAwaitedSeconds = 60
+	// maxRevocationCount bounds one proposal.
+	maxRevocationCount = 2000
+)
+
+// errHasTombstones means that the bridges must revoke leases before the cleanup can continue.
+var errHasTombstones = errors.New("a lease with a tombstone exists")
+
+// waitForBridge polls until the primary has left the fenced term of epoch, or isDone, unless it is nil, returns true.
+func (s Site) waitForBridge(ctx context.Context, epoch protocol.Epoch, isDone func() (bool, error)) error {
+	for {
+		state, err := s.ReadState(ctx, epoch.Primary, 0)
+		if errors.Is(err, rpctypes.ErrGRPCLeaderChanged) {
+			continue
+		}
+		if err == nil && state.Epoch != epoch {
+			err = fmt.Errorf("%w: the %s has left epoch %d", protocol.ErrRefused, epoch.Primary, epoch.Number)
+		}
+		if err != nil || !state.IsInFencedTerm() {
+			return err
+		}
+		if isDone != nil {
+			if done, err := isDone(); done || err != nil {
+				return err
+			}
+		}
+		if err := s.Clock.Sleep(ctx, idleInterval); err != nil {
+			return err
+		}
+	}
+}
+
+func (s Site) waitForRevocations(ctx context.Context, epoch protocol.Epoch) error {
+	return s.waitForBridge(ctx, epoch, func() (bool, error) {
+		leaseIDs, err := s.listTombstonedLeases(ctx, epoch.Primary)
+		return len(leaseIDs) == 0, err
+	})
+}
+
+// endUnanchoredLeases returns nil once the primary has none of the leases that ended while it was the standby. It
+// returns errHasTombstones if only their revocation is left. It is safe to repeat.
+func (s Site) endUnanchoredLeases(ctx context.Context, epoch protocol.Epoch) error {
+	leaseIDs, err := s.listUnanchoredLeases(ctx, epoch.Primary)
+	if err != nil {
+		return err
+	}
+	var longLeaseIDs []int64
+	for _, leaseID := range leaseIDs {
+		isLong, err := s.waitForLeaseEnd(ctx, epoch.Primary, leaseID)
+		if err != nil {
+			return fmt.Errorf("end lease %x, which has no anchor: %w", leaseID, err)
+		}
+		if isLong {
+			longLeaseIDs = append(longLeaseIDs, leaseID)
+		}
+	}
+	for chunk := range slices.Chunk(longLeaseIDs, protocol.MaxAnchorCount) {
+		if err := s.executeInEpoch(ctx, epoch, protocol.NewTombstoneRequest(epoch, chunk)); err != nil {
+			return err
+		}
+	}
+	if leaseIDs, err = s.listTombstonedLeases(ctx, epoch.Primary); err == nil && len(leaseIDs) > 0 {
+		return errHasTombstones
+	}
+	return err
+}
+
+// waitForLeaseEnd returns once the lease has ended or has a key, or at once if its TTL is too long to wait for.
+func (s Site) waitForLeaseEnd(ctx context.Context, side protocol.Side, leaseID int64) (isLong bool, err error) {
+	for {
+		// The key is the anchor of a grant that was in progress, or belongs to a client that bypasses the gateways.
+		lease, err := s.Clusters[side].InspectLease(ctx, leaseID, true)
+		if err != nil || lease.GrantedTTL == 0 || len(lease.Keys) > 0 {
+			return false, err
+		}
+		if lease.GrantedTTL > maxAwaitedSeconds {
+			return true, nil
+		}
+		if err := s.Clock.Sleep(ctx, idleInterval); err != nil {
+			return false, err
+		}
+	}
+}
+
+// listTombstonedLeases returns the leases that exist although their id has a tombstone.
+func (s Site) listTombstonedLeases(ctx context.Context, side protocol.Side) ([]int64, error) {
+	anchors, err := s.listLeases(ctx, side)
+	if err != nil {
+		return nil, err
+	}
+	hasTombstone := map[int64]bool{}
+	for _, anchor := range anchors {
+		hasTombstone[anchor.ID] = anchor.TTL == 0
+	}
+	leaseIDs, err := s.Clusters[side].ListLeaseIDs(ctx)
+	return slices.DeleteFunc(leaseIDs, func(leaseID int64) bool { return !hasTombstone[leaseID] }), err
+}
+
+// advanceCleanup makes the proposal that the cleanup of primary waits for, if any.
+func (b *Bridge) advanceCleanup(ctx context.Context, primary protocol.State) error {
+	transport, term := b.Transports[primary.Side], primary.Epoch.FencedTerm
+	switch {
+	case !primary.IsInFencedTerm():
+		return nil
+	case !primary.Epoch.IsRevoking:
+		return transport.RaiseTerm(ctx, term)
+	}
+	leaseIDs, err := b.listTombstonedLeases(ctx, primary.Side)
+	if err != nil || len(leaseIDs) == 0 {
+		return err
+	}
+	return transport.Revoke(ctx, term, leaseIDs[:min(len(leaseIDs), maxRevocationCount)])
+}
+
+// deleteAnchors leaves only the epoch key. epoch is in protocol.ModeTransparent. It is safe to repeat.
+func (s Site) deleteAnchors(ctx context.Context, epoch protocol.Epoch) error {
+	leases, err := s.listLeases(ctx, epoch.Primary)
+	if err != nil {
+		return err
+	}
+	for chunk := range slices.Chunk(leases, protocol.MaxAnchorCount) {
+		if err := s.executeInEpoch(ctx, epoch, protocol.NewAnchorDeletionRequest(epoch, chunk)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
