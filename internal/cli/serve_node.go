@@ -137,9 +137,12 @@ func serveNode(ctx context.Context, options nodeOptions) error {
 	if err != nil {
 		return err
 	}
+	latency := metrics.NewNodeLatency(kv.ClusterName(options.cluster))
+	node.SetLogSyncObserver(latency.ObserveLogSync)
+	measured := measuredNode{node, latency}
 	var etcdClients etcdconn.Table
 	backend := wireserver.Backend{
-		Service: node, Endpoint: node, GetRequiredVersion: diskStore.GetRequiredVersion, OlderGatewayCount: &node.OlderGatewayCount,
+		Service: measured, Endpoint: node, GetRequiredVersion: diskStore.GetRequiredVersion, OlderGatewayCount: &node.OlderGatewayCount,
 		EtcdClients: &etcdClients, Logger: logger,
 		Status: func(request *replication.StatusRequest) *replication.Status {
 			status, _ := node.GetStatus(ctx, request) // A local call cannot fail.
@@ -148,13 +151,15 @@ func serveNode(ctx context.Context, options nodeOptions) error {
 	}
 	tasks := []func(context.Context) error{node.Run}
 	if options.version == codec.V1 {
-		frontend, err := newV1Frontend(options, listener, node, diskStore, logger)
+		frontend, err := newV1Frontend(options, listener, measured, diskStore, logger)
 		if err != nil {
 			return err
 		}
 		tasks = append(tasks, frontend.extendBackend(&backend)...)
 	}
-	exporter.SetSource(func() metrics.Snapshot { return metrics.Node{Status: backend.Status(&replication.StatusRequest{})} })
+	exporter.SetSource(func() metrics.Snapshot {
+		return metrics.Node{Status: backend.Status(&replication.StatusRequest{}), Latency: latency}
+	})
 	tasks = append(tasks, func(ctx context.Context) error { return wireserver.Serve(ctx, options.version, listener, backend) })
 	serveContext, stopServing := etcdClients.NewServeContext(ctx)
 	defer stopServing()

@@ -20,7 +20,6 @@ import (
 	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/plan/certs"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/store"
 	"github.com/zorvanne/cutover/internal/wire/etcdapi"
 	"github.com/zorvanne/cutover/internal/wire/etcdconn"
 	"github.com/zorvanne/cutover/internal/wire/wireserver"
@@ -31,13 +30,13 @@ import (
 type v1Frontend struct {
 	options         nodeOptions
 	listener        net.Listener
-	node            *store.Node
+	node            measuredNode
 	service         *forwarding.Service
 	etcdClients     *etcdconn.Table
 	memberNameByURL sync.Map
 }
 
-func newV1Frontend(options nodeOptions, listener net.Listener, node *store.Node, diskStore *disk.Store, logger *slog.Logger) (*v1Frontend, error) {
+func newV1Frontend(options nodeOptions, listener net.Listener, node measuredNode, diskStore *disk.Store, logger *slog.Logger) (*v1Frontend, error) {
 	stored, err := os.ReadFile(filepath.Join(options.dataDirectory, forwarding.FileName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err

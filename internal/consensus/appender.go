@@ -162,7 +162,7 @@ func (a *appender) write() error {
 			hook()
 		}
 		state := a.node.getStateToWrite(a.state)
-		if err := a.node.disk.AppendLog(state, a.entries, true); err != nil {
+		if err := a.node.appendAndSync(state, a.entries); err != nil {
 			return err
 		}
 		a.node.storage.setVote(state.GetTerm(), state.GetVote())

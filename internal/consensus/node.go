@@ -74,6 +74,8 @@ type Node struct {
 	logWriteStart atomic.Pointer[time.Time]
 	// logWriteDuration is the time.Duration of the last log write.
 	logWriteDuration atomic.Int64
+	// observeLogSync may be nil.
+	observeLogSync func(time.Duration)
 	// lateCheckCount counts the calls of sendKeepalives since the loop's last tick.
 	lateCheckCount atomic.Int64
 	stopped        chan struct{}

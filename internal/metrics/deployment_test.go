@@ -73,6 +73,9 @@ func TestProcessesExportWhatTheRulesAndTheManualName(t *testing.T) {
 		return err
 	}))
 
+	put := exec.CommandContext(t.Context(), os.Args[0], "kv", "put", "--plan", filepath.Join(directory, testbed.PlanFile), "key", "value")
+	testsupport.RequireNoError(t, put.Run())
+
 	// The gateways' own connections give a node sessions.
 	exported := waitForText(t, addresses["site-1-source-1"], metrics.MetricsPath, `cutover_node_is_primary{cluster="source"} 1`, `link="following"`, "cutover_node_sessions") +
 		waitForText(t, addresses["site-1-bridge-1"], metrics.MetricsPath, `cutover_bridge_reachable_nodes{cluster="target",site="site-1"} 5`) +
@@ -80,6 +83,15 @@ func TestProcessesExportWhatTheRulesAndTheManualName(t *testing.T) {
 	for _, replica := range bed.Select(0, testbed.RoleOrchestrator) {
 		exported += waitForText(t, addresses[replica.Name], metrics.MetricsPath,
 			`cutover_site_is_verified{site="site-1"} 1`, `cutover_site_writes_blocked{site="site-1"} 0`, `cutover_site_rollback_available{site="site-1"} 1`)
+	}
+	// The nodes have synced the seed's entries, and one of them has served the put.
+	observed := regexp.MustCompile(`cutover_node_(request|log_sync)_duration_seconds_count\S+ [1-9]`)
+	var sourceMetrics string
+	for _, node := range bed.Select(0, testbed.RoleSource) {
+		sourceMetrics += waitForText(t, addresses[node.Name], metrics.MetricsPath)
+	}
+	if counts := strings.Join(observed.FindAllString(sourceMetrics, -1), " "); !strings.Contains(counts, "log_sync") || !strings.Contains(counts, `kind="write"`) {
+		t.Errorf("the histograms with samples are %s; expected those of the log and of writes", counts)
 	}
 	// This site has no gateway in front of etcd.
 	var exporter metrics.Exporter

@@ -1,5 +1,5 @@
 // Package metrics serves a process's Prometheus metrics and health endpoints. Every value but the
-// mirror's lag is read from the process's status when it is requested, so serving clients costs nothing extra.
+// histograms is read from the process's status when it is requested.
 package metrics
 
 import (

@@ -9,7 +9,11 @@ import (
 )
 
 // Node is the Snapshot of a cluster's node.
-type Node struct{ *replication.Status }
+type Node struct {
+	*replication.Status
+	// Latency may be nil.
+	Latency *NodeLatency
+}
 
 // checkReady does not require Serving: an empty standby serves no client, and is ready to be seeded.
 func (n Node) checkReady() error {
@@ -61,6 +65,7 @@ func (n Node) writeMetrics(output sampleWriter) {
 	w.writeGauge("node_last_backup_timestamp_seconds", "Unix time of the last backup that this process wrote, or 0.", float64(n.LastBackupUnixMicroseconds)/1e6)
 	w.writeCounter("node_expired_leases_total", "Leases that expired.", n.ExpiredLeaseCount)
 	w.writeCounter("node_failed_requests_total", "Requests that ended as unavailable.", n.FailedRequestCount)
+	n.Latency.writeMetrics(w)
 	var etcdConnectionCount int64
 	for _, clients := range n.UnmanagedHosts {
 		etcdConnectionCount += clients.ConnectionCount
