@@ -58,6 +58,9 @@ func newBenchCommand() *cobra.Command {
 				if options.Plan, err = plan.Load(planPath); err != nil {
 					return err
 				}
+				if err := requireSources(options.Plan.Sites...); err != nil {
+					return err
+				}
 			}
 			if matchPath != "" {
 				if options.ControlReport, err = bench.LoadReport(matchPath); err != nil {

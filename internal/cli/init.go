@@ -69,6 +69,9 @@ func (o *initOptions) runInit(command *cobra.Command) error {
 	if err == nil {
 		err = refuseEtcdSite(sites[0], "its source needs no init")
 	}
+	if err == nil {
+		err = requireSources(sites...)
+	}
 	if err != nil {
 		return err
 	}

@@ -84,7 +84,7 @@ func (f *kvFlags) buildConfig(command *cobra.Command) (client.Config, error) {
 	if err != nil {
 		return config, err
 	}
-	for _, cluster := range []plan.Cluster{site.Source, site.Target} {
+	for _, cluster := range site.ListClusters() {
 		config.Clusters = append(config.Clusters, client.Cluster{Protocol: cluster.Version.String(), Endpoints: cluster.Endpoints, Name: cluster.Name})
 	}
 	if !f.direct {

@@ -71,8 +71,7 @@ the backup lacks, or is named in --destroyed. An interrupted restore can be repe
 	flags := command.Flags()
 	flags.StringVar(&options.directory, "from-data-dir", "", "load this data `directory` of a stopped node, instead of FILE")
 	flags.DurationVar(&options.LongestTTL, "longest-ttl", replication.DefaultLongestTTL, "the longest TTL of any lease, in the backup or since")
-	flags.BoolVar(&options.isSoleCluster, "sole-cluster", false, "with --endpoints, state that no other cluster of this keyspace runs or will return")
-	command.MarkFlagsRequiredTogether("endpoints", "sole-cluster")
+	flags.BoolVar(&options.isSoleCluster, "sole-cluster", false, "with --endpoints or a plan without a source, state that no other cluster of this keyspace runs or will return")
 	return command
 }
 
@@ -147,7 +146,12 @@ func (o *restoreOptions) chooseClusters(site plan.Site) (own, other plan.Cluster
 	}
 	switch {
 	case site.Name == "" && !o.isSoleCluster:
-		return own, other, errors.New("--endpoints needs --sole-cluster; with another cluster, use --plan")
+		return own, other, withExitCode(exitCodeMisuse, errors.New("--endpoints needs --sole-cluster; with another cluster, use --plan"))
+	case site.Name != "" && site.HasSource() && o.isSoleCluster:
+		return own, other, withExitCode(exitCodeMisuse, errors.New("--sole-cluster needs --endpoints, or a plan without a source"))
+	case !site.HasSource() && (!o.IsTarget || !o.isSoleCluster):
+		return own, other, fmt.Errorf("the plan has no source, so pass --cluster %s --sole-cluster, "+
+			"which states that no other cluster holds the site's data", site.Target.Name)
 	case o.cluster != string(own.Name):
 		return own, other, fmt.Errorf("--cluster is %q, but the site's clusters are %s and %s", o.cluster, own.Name, other.Name)
 	case o.destroyed != "" && o.destroyed != string(other.Name):

@@ -86,6 +86,11 @@ It reads the clusters directly, so it answers while the orchestrator or a cluste
 		client := orchestrator.NewClient(migration, dial)
 		defer client.Close()
 		for {
+			for index, site := range sites {
+				if err := core.CheckDroppedSource(site, observers[index].GetObservation()); err != nil {
+					return withExitCode(exitCodeMisuse, err)
+				}
+			}
 			report := collectStatus(ctx, client, migration, sites, observers)
 			report.ExpiringCertificates = listExpiring(credentials.ListValidities(), report.Time, 0)
 			switch {
@@ -249,7 +254,8 @@ func writeOrchestration(table io.Writer, orchestration *core.Orchestration, step
 
 func writeClusterTable(table io.Writer, site core.SiteStatus) {
 	fmt.Fprintln(table, "\n  CLUSTER\tVERSION\tPHASE\tNODES\tLEADER\tREVISION\tKEYS\tLEASES")
-	clusters := []core.ClusterStatus{site.Source, site.Target}
+	isDropped := func(cluster core.ClusterStatus) bool { return cluster.Name == "" }
+	clusters := slices.DeleteFunc([]core.ClusterStatus{site.Source, site.Target}, isDropped)
 	for _, cluster := range clusters {
 		var revision, keyCount, leaseCount any = "-", "-", "-"
 		if cluster.HasAnswered() {

@@ -140,6 +140,9 @@ func (s *server) readSubmission(writer http.ResponseWriter, request *http.Reques
 	if err == nil {
 		err = submission.Validate()
 	}
+	if err == nil {
+		submission, err = s.log.getSnapshot().RestoreSources(submission)
+	}
 	if err != nil {
 		writeError(writer, http.StatusBadRequest, "invalid submission: %v", err)
 		return origin, submission, false

@@ -35,9 +35,10 @@ type Site struct {
 	Name string `yaml:"name" json:"name"`
 	// Keyspace, unless 0, is the only one that gateways and the kv commands use. It is no part of the running plan.
 	Keyspace kv.KeyspaceID `yaml:"keyspace,omitempty" json:"-"`
-	Source   Cluster       `yaml:"source" json:"source"`
-	Target   Cluster       `yaml:"target" json:"target"`
-	Bridges  []Bridge      `yaml:"bridges" json:"bridges"`
+	// Source, and Bridges with it, may be omitted after a retire.
+	Source  Cluster  `yaml:"source,omitempty" json:"source,omitzero"`
+	Target  Cluster  `yaml:"target" json:"target"`
+	Bridges []Bridge `yaml:"bridges,omitempty" json:"bridges"`
 	// Gateways lists the dedicated gateways.
 	Gateways []Gateway `yaml:"gateways,omitempty" json:"gateways,omitempty"`
 	// GatewayTLS is for the gateways' listeners in front of etcd clusters. With a CA they require client certificates.
@@ -87,6 +88,17 @@ func (p *Plan) GetSite(name string) (Site, error) {
 		return Site{}, fmt.Errorf("the plan has %d sites; select one with --site: %s", len(names), strings.Join(names, ", "))
 	}
 	return Site{}, fmt.Errorf("the plan has no site %q; its sites are: %s", name, strings.Join(names, ", "))
+}
+
+// HasSource is false if the plan has dropped the site's retired source.
+func (s Site) HasSource() bool { return !s.Source.Equal(Cluster{}) }
+
+// ListClusters returns the source, if any, and the target.
+func (s Site) ListClusters() []Cluster {
+	if !s.HasSource() {
+		return []Cluster{s.Target}
+	}
+	return []Cluster{s.Source, s.Target}
 }
 
 // GetBridge returns the bridge named name.

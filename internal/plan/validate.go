@@ -102,11 +102,17 @@ func (v *validator) checkCluster(path fieldPath, cluster Cluster, names map[stri
 
 func (v *validator) checkSite(path fieldPath, site Site) {
 	clusterNames := map[string]bool{}
-	v.checkCluster(path.appendKey("source"), site.Source, clusterNames)
+	if site.HasSource() {
+		v.checkCluster(path.appendKey("source"), site.Source, clusterNames)
+	} else {
+		v.require(site.Target.Version != codec.Etcd, path.appendKey("source"), "it is required with a target of version etcd")
+		v.require(len(site.Bridges) == 0, path.appendKey("source"),
+			"it is required with bridges; after a retire omit both, and list the bridges' gateways under gateways")
+	}
 	v.checkCluster(path.appendKey("target"), site.Target, clusterNames)
 	v.checkEtcdSite(path, site)
 
-	v.require(len(site.Bridges) > 0, path.appendKey("bridges"), "at least one bridge is required")
+	v.require(len(site.Bridges) > 0 || !site.HasSource(), path.appendKey("bridges"), "at least one bridge is required")
 	bridgeNames := map[string]bool{}
 	for index, bridge := range site.Bridges {
 		bridgePath := path.appendKey("bridges").appendIndex(index)

@@ -141,7 +141,9 @@ func (f *statusFacts) checkPlan() *refusal {
 	if running.Running == nil && f.isStandalone() && !isOtherSiteMigrating {
 		return nil
 	}
-	return checkPlanIsRunning(plan.SitePlan{Site: running.Site, Settings: running.Settings}, f.givenPlan)
+	given := f.givenPlan
+	given.Site, _ = SiteState{Site: running.Site, Record: running.Record}.restoreSource(given.Site)
+	return checkPlanIsRunning(plan.SitePlan{Site: running.Site, Settings: running.Settings}, given)
 }
 
 func (f *statusFacts) checkCopyMatches() *refusal {

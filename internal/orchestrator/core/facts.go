@@ -41,7 +41,7 @@ func newSiteFacts(site plan.Site, settings plan.Settings, record Record, observa
 		f.configuration = f.getObservedConfiguration()
 	}
 	f.primary, f.standby = f.source, f.target
-	if f.configuration.Primary == f.target.Name {
+	if f.configuration.Primary == f.target.Name || !site.HasSource() {
 		f.primary, f.standby = f.target, f.source
 	}
 	return f
@@ -73,7 +73,7 @@ func (f *siteFacts) getKeyspace() kv.KeyspaceID {
 		}
 		keyspace = cmp.Or(f.record.Keyspace, keyspace)
 	}
-	if link := f.target.getLink(); keyspace == 0 && link.GetMember(f.source.Name).Name != "" {
+	if link := f.target.getLink(); keyspace == 0 && (link.GetMember(f.source.Name).Name != "" || !f.site.HasSource()) {
 		return link.Keyspace
 	}
 	return keyspace

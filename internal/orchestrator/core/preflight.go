@@ -93,6 +93,10 @@ func (f *siteFacts) listChecks() (checks []Check, firstFailure *refusal) {
 	addKeyspaceGate := func() {
 		addGate("keyspace", f.checkSingleKeyspace(), "the site has one keyspace, and one cluster that assigns its revisions")
 	}
+	if failed := f.checkDroppedSource(); failed != nil {
+		addGate("plan", failed, "")
+		return list.checks, failed
+	}
 	if f.isRetired() {
 		addGate("primary", f.checkPrimary(), "cluster %s is standalone: the migration is finished", f.target.Name)
 		addKeyspaceGate()

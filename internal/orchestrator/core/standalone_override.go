@@ -35,6 +35,9 @@ func (o *StandaloneTakeover) CheckFenced(status *replication.Status) error {
 func NewStandaloneTakeover(
 	now time.Time, site plan.Site, observation Observation, step Step,
 ) (*StandaloneTakeover, error) {
+	if !site.HasSource() {
+		return nil, fmt.Errorf("the plan has no source, which may hold newer data than cluster %s; use the plan that has it", step.Primary)
+	}
 	f := newSiteFacts(site, plan.Settings{}, Record{}, observation)
 	cluster, failed := f.findCluster(step.Primary)
 	failed = cmp.Or(failed, cluster.checkHealth(), f.checkOverridePlan(cluster))

@@ -53,7 +53,7 @@ func ListGatewayPatterns(site string) []security.Identity {
 func ListRequests(migration *plan.Plan) []Request {
 	requests := []Request{{Identity: Orchestrator, Hosts: listHosts(migration.Orchestrators...)}, {Identity: DefaultOperator}, {Identity: defaultMonitor}}
 	for _, site := range migration.Sites {
-		for _, cluster := range []plan.Cluster{site.Source, site.Target} {
+		for _, cluster := range site.ListClusters() {
 			requests = append(requests, Request{Identity: GetNode(site.Name, cluster), Hosts: listHosts(cluster.Endpoints...)})
 		}
 		for _, bridge := range site.Bridges {

@@ -1,0 +1,56 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/internal/replication"
+)
+
+// A plan may drop a retired source. The orchestrator keeps it, in order to fence it if it is restored, so a
+// Machine always has both clusters. Only the facts of status, preflight and clients can lack the source.
+
+const droppedSourceRemedy = "use a plan with the source and the bridges"
+
+// RestoreSources returns submission with the stored source in each selected site that has none.
+func (s State) RestoreSources(submission Submission) (Submission, error) {
+	submission.Plan = new(*submission.Plan)
+	submission.Plan.Sites = slices.Clone(submission.Plan.Sites)
+	for index, planned := range submission.Plan.Sites {
+		restored, hasSource := s.Sites[planned.Name].restoreSource(planned)
+		if !hasSource && slices.Contains(submission.Sites, planned.Name) {
+			return submission, fmt.Errorf("site %s has no source, and the orchestrator has recorded no retire in favor of cluster %s; "+
+				"nothing changed; next: %s; after a retire, one cutover resume with it suffices", planned.Name, planned.Target.Name, droppedSourceRemedy)
+		}
+		submission.Plan.Sites[index] = restored
+	}
+	return submission, nil
+}
+
+// restoreSource adds the source of s to planned, if planned has dropped it and s was retired to planned's target.
+func (s SiteState) restoreSource(planned plan.Site) (_ plan.Site, hasSource bool) {
+	decided := s.Record.Transition.To
+	isRetired := s.Record.Applied && decided.Mode == replication.ModeStandalone && decided.Primary == s.Site.Target.Name
+	if !planned.HasSource() && isRetired && planned.Target.Name == s.Site.Target.Name && !s.Site.IsEtcd() {
+		planned.Source = s.Site.Source
+	}
+	return planned, planned.HasSource()
+}
+
+// CheckDroppedSource fails if site has no source although it needs one. Its status would then be misleading.
+func CheckDroppedSource(site plan.Site, observation Observation) error {
+	if failed := newSiteFacts(site, plan.Settings{}, Record{}, observation).checkDroppedSource(); failed != nil {
+		return fmt.Errorf("site %s: %s", site.Name, failed)
+	}
+	return nil
+}
+
+func (f *siteFacts) checkDroppedSource() *refusal {
+	control := &f.target.latest.Control
+	isStandalone := control.Configuration.Primary == f.target.Name && control.Configuration.Mode == replication.ModeStandalone
+	if f.site.HasSource() || !f.target.isHealthy() || !control.HoldsCopy() || isStandalone {
+		return nil
+	}
+	return refusePermanently(droppedSourceRemedy, "the plan has no source, and cluster %s is no standalone primary", f.target.Name)
+}
