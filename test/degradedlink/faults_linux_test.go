@@ -1,0 +1,102 @@
+//go:build faults
+
+package degradedlink_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+const maxWait = 2 * time.Second
+
+var (
+	faultDelay    = flag.Duration("fault-delay", 2*time.Second, "duration of the load before the fault")
+	faultDuration = flag.Duration("fault-duration", 15*time.Second, "duration of the load with the fault")
+)
+
+// fault is a token bucket at the sending end of the link, or a classic BPF program that drops packets at its receiving end.
+type fault struct{ name, tokenBucket, filter string }
+
+// newDropFilter returns a program that drops a packet if the value that loadInstruction yields exceeds limit.
+func newDropFilter(loadInstruction string, limit uint32) string {
+	return fmt.Sprintf("4,%s,37 0 1 %d,6 0 0 2,6 0 0 0", loadInstruction, limit)
+}
+
+func newLossFilter(percent uint32) string {
+	const loadRandomNumber = "32 0 0 4294963256"
+	return newDropFilter(loadRandomNumber, (100-percent)*(1<<32/100))
+}
+
+var faults = []fault{
+	{name: "slow", tokenBucket: "rate 1mbit burst 32k latency 50ms"},
+	{name: "buffered", tokenBucket: "rate 500kbit burst 32k latency 300ms"},
+	{name: "loss5", filter: newLossFilter(5)},
+	{name: "loss20", filter: newLossFilter(20)},
+	{name: "mtu", filter: newDropFilter("128 0 0 0", 1400)},
+}
+
+func (f fault) inject(t *testing.T, n *node, isInbound bool) {
+	prefix, device := n.namespacePrefix, "eth0"
+	if isInbound == (f.tokenBucket != "") {
+		prefix, device = nil, n.routerDevice
+	}
+	if f.tokenBucket != "" {
+		runCommand(t, prefix, strings.Fields("tc qdisc add dev "+device+" root tbf "+f.tokenBucket)...)
+		return
+	}
+	runCommand(t, prefix, "tc", "qdisc", "add", "dev", device, "clsact")
+	runCommand(t, prefix, "tc", "filter", "add", "dev", device, "ingress", "bpf", "direct-action", "bytecode", f.filter)
+}
+
+func TestDegradedLinkDelaysNoRequestByTwoSeconds(t *testing.T) {
+	for _, f := range faults {
+		for offset, role := range []string{"leader", "follower"} {
+			for _, direction := range []string{"inbound", "outbound"} {
+				t.Run(f.name+"_"+role+"_"+direction, func(t *testing.T) {
+					t.Parallel()
+					c := startCluster(t)
+					c.measureWaits(func() {
+						n := c.nodes[(c.waitForLeader()+offset)%nodeCount]
+						f.inject(t, n, direction == "inbound")
+						t.Logf("the fault of %s began at %s", n.name, time.Now().Format(time.StampMilli))
+					})
+				})
+			}
+		}
+	}
+}
+
+func (c *cluster) measureWaits(injectFault func()) {
+	sets := []*clientSet{newClientSet("clientv3", 10, c.openStockClient)}
+	if *etcdPath == "" {
+		sets = append(sets, newClientSet("library", 20, c.openLibraryClient))
+	} else {
+		sets[0] = newClientSet("clientv3", 30, c.openStockClient)
+	}
+	func() {
+		var group sync.WaitGroup
+		defer group.Wait()
+		ctx, cancel := context.WithCancel(c.t.Context())
+		defer cancel()
+		for _, set := range sets {
+			set.startLoad(ctx, &group)
+		}
+		time.Sleep(*faultDelay)
+		injectFault()
+		time.Sleep(*faultDuration)
+	}()
+	for _, set := range sets {
+		lostCount := set.countLostLeases()
+		c.t.Logf("%s %s: longest write %v, read %v, %d leases lost, %d terms", c.t.Name(), set.name, &set.writes, &set.reads, lostCount, c.countElections())
+		// clientv3 does not repeat a write with an unknown outcome.
+		hasFailure := set.reads.failureCount > 0 || set.name == "library" && set.writes.failureCount > 0
+		if max(set.writes.longestWait, set.reads.longestWait) > maxWait || lostCount > 0 || hasFailure {
+			c.t.Errorf("%s: expected no wait over %v, no failed request and no lost lease", set.name, maxWait)
+		}
+	}
+}
