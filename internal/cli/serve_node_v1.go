@@ -68,6 +68,7 @@ func (f *v1Frontend) extendBackend(backend *wireserver.Backend) []func(context.C
 	}
 	health := etcdconn.Health{
 		Service: f.service, IsServing: f.service.IsServing, GetUnusableReason: f.getUnusableReason, GetRules: f.service.GetRules,
+		IsDegraded: f.node.IsDegraded,
 	}
 	return []func(context.Context) error{f.service.Run, func(ctx context.Context) error {
 		f.etcdClients.Run(ctx, health)

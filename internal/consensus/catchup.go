@@ -114,14 +114,14 @@ func (l *loop) sendAppends(peer nodeID) {
 	}
 }
 
-// recordLagIndex takes the leader's envelope.LagIndex. Only a short log starts State.IsLagging: a quorum never
+// recordLagIndex takes the leader's envelope.LagIndex. Only a short log sets lagIndex: a quorum never
 // has one, so an overload or a long command, which delays every applier, does not send all clients to the leader.
 func (l *loop) recordLagIndex(received *envelope) {
 	message := received.Message
-	if message.Type != raftpb.MsgApp && message.Type != raftpb.MsgHeartbeat || message.Term < l.term || received.Stamp.Echo != l.replica.own.Generation {
+	if !message.isFromLeader() || message.Term < l.term || received.Stamp.Echo != l.replica.own.Generation {
 		return
 	}
-	if lastIndex, _ := l.node.storage.LastIndex(); lastIndex < received.LagIndex || l.node.isLagging() {
+	if lastIndex, _ := l.node.storage.LastIndex(); lastIndex < received.LagIndex || l.node.lacksCommittedEntries() {
 		l.node.lagIndex.Store(received.LagIndex)
 	}
 }
@@ -139,4 +139,8 @@ func (l *loop) assumeLagAfterAbsence() {
 	l.leaderlessTickCount = 0
 }
 
-func (n *Node) isLagging() bool { return n.reads.appliedIndex.Load() < n.lagIndex.Load() }
+func (n *Node) lacksCommittedEntries() bool { return n.reads.appliedIndex.Load() < n.lagIndex.Load() }
+
+func (n *Node) isLagging() bool {
+	return n.lacksCommittedEntries() || n.reads.appliedIndex.Load() < n.quorumLagIndex.Load()
+}

@@ -28,12 +28,17 @@ type socketSet struct {
 
 func (s *socketSet) add(conn net.Conn) net.Conn { return s.gate.Wrap(conn) }
 
+// getPort returns 0 unless address is one of IPv4.
+func getPort(address unix.Sockaddr, _ error) int {
+	if inet, isInet := address.(*unix.SockaddrInet4); isInet {
+		return inet.Port
+	}
+	return 0
+}
+
 // visitSockets calls visit with each of this process's connected sockets that has an end at one of s.ports.
 func (s *socketSet) visitSockets(visit func(descriptor int)) {
-	hasPort := func(address unix.Sockaddr, _ error) bool {
-		inet, isInet := address.(*unix.SockaddrInet4)
-		return isInet && slices.Contains(s.ports, inet.Port)
-	}
+	hasPort := func(address unix.Sockaddr, err error) bool { return slices.Contains(s.ports, getPort(address, err)) }
 	entries, _ := os.ReadDir("/proc/self/fd") // the count of packets shows a failure
 	// A socket may have several descriptors.
 	isVisited := map[string]bool{}

@@ -106,12 +106,13 @@ type State struct {
 	Recovering bool
 	Wait       JoinWait
 	// IsLagging is true from when the log lacks an entry that was committed a second ago, as after a
-	// partition, until the node has applied all such entries. Its reads and writes wait meanwhile.
+	// partition, until the node has applied all such entries. It is also true while the node has not applied
+	// an entry that a quorum had applied a second ago. Its reads and writes wait meanwhile.
 	IsLagging bool
 	// IsDiskStalled means that a quorum has overtaken a stalled write of this node, which will soon stop applying.
 	IsDiskStalled bool
-	// IsForwardingStalled means that the connection for this follower's commands has just failed, although the one for its heartbeats has not.
-	IsForwardingStalled bool
+	// IsDegraded means that data between this node and a quorum, or its leader, is late, and that a quorum of other nodes has no such fault.
+	IsDegraded bool
 	// SharedSlowness is the second highest of the connected members' SetDelay, as the leader last reported it.
 	SharedSlowness  time.Duration
 	Term            uint64

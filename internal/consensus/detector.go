@@ -87,7 +87,6 @@ func (v *liveness) recordKeepalive(peer nodeID, term uint64) {
 func (r *replica) tick(isElectionTick bool) {
 	status := r.raft.BasicStatus()
 	r.liveness.observe(nodeID(status.Lead), status.GetTerm())
-	r.backoffTickCount = max(r.backoffTickCount-1, 0)
 	trustedCount := 1
 	for id := range r.liveness.detectors {
 		r.liveness.detectors[id].tick()

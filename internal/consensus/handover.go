@@ -52,14 +52,13 @@ func (l *loop) transferLeadership(successor nodeID) nodeID {
 		return 0
 	}
 	if successor == 0 {
-		// Among followers that held the entries committed a tick ago, the lowest delay decides.
+		// Among followers that held the entries committed a tick ago, one that can lead comes first, and then the lowest delay.
+		var best *peerProgress
 		var bestMatch uint64
-		delays := l.delays.delays
 		l.replica.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			peer, match := nodeID(id), min(progress.Match, max(l.throttle.getRecentIndex(), 1))
-			isBetter := match > bestMatch || match == bestMatch && successor != 0 && delays[peer] < delays[successor]
-			if isBetter && peer != l.replica.self && l.node.transport.isConnected(peer) {
-				successor, bestMatch = peer, match
+			record, match := l.progress.records[nodeID(id)], min(progress.Match, max(l.throttle.getRecentIndex(), 1))
+			if record != nil && !progress.IsLearner && (match > bestMatch || match == bestMatch && best != nil && record.isBetterSuccessor(best)) {
+				successor, best, bestMatch = nodeID(id), record, match
 			}
 		})
 	}
@@ -69,15 +68,21 @@ func (l *loop) transferLeadership(successor nodeID) nodeID {
 	return successor
 }
 
-// resignIfUnfit hands over the leadership of a node that cannot apply, whose disk a quorum has left behind, or whose machine is far slower than most.
+// resignIfUnfit ends the term of a leader that cannot apply, whose disk a quorum has left behind, or that l.progress finds unfit.
 func (l *loop) resignIfUnfit(now time.Time) {
-	isFetching := l.applier.isFetching.Load()
-	if !l.stall.isOutpaced && !isFetching && !l.delays.mustResign() || now.Sub(l.resignTime) < resignInterval {
+	isFetching, isUnfit := l.applier.isFetching.Load(), l.progress.hasSuccessor && l.progress.isUnfit(l.node.reads.appliedIndex.Load())
+	if !l.stall.isOutpaced && !isFetching && !isUnfit || now.Sub(l.resignTime) < resignInterval {
 		return
 	}
 	l.resignTime = now
-	if successor := l.transferLeadership(0); successor != 0 {
-		l.node.logger.Warn("giving up leadership", "disk_stalled", l.stall.isOutpaced, "fetching_checkpoint", isFetching,
-			"delay", l.delays.delays[l.replica.self], "successor", l.node.getMembers().getPeer(successor).Name)
+	if l.progress.isDegraded {
+		l.stepDownAsDegraded()
+	} else if l.transferLeadership(0) == 0 {
+		return
+	}
+	l.node.logger.Warn("giving up leadership", "links_late", l.progress.isDegraded, "disk_stalled", l.stall.isOutpaced,
+		"fetching_checkpoint", isFetching, "lagging", l.node.isLagging(), "delay", time.Duration(l.node.delay.Load()))
+	if isUnfit {
+		l.progress.recordResignation()
 	}
 }

@@ -3,18 +3,21 @@ package consensus
 import (
 	"context"
 	"time"
+
+	"github.com/zorvanne/cutover/internal/network/socket"
 )
 
 const (
-	// keepaliveInterval is the period of the check for idle links. It exceeds the interval of heartbeats.
+	// keepaliveInterval is the period of the keepalives on a control link. It exceeds the interval of heartbeats.
 	keepaliveInterval = 75 * time.Millisecond
-	// Links that no failure detector observes are checked once in unobservedCheckDivisor checks.
-	unobservedCheckDivisor = 3
-	// The control links carry the wall clock once in clockCheckDivisor checks, so that the peers learn of a step.
-	clockCheckDivisor = 12
+	// A data link gets one in dataKeepaliveDivisor of them.
+	dataKeepaliveDivisor = 2
 	// A loop that has not ticked during maxLateCheckCount checks is blocked, not late, and keepalives no longer stand in for it.
 	maxLateCheckCount = int64(3 * time.Second / keepaliveInterval)
 )
+
+// padding fills a jumbo frame.
+var padding [9000]byte
 
 // sendKeepalives shows the peers that this process runs, although its loop may be late, and schedules itself until ctx ends.
 //
@@ -30,18 +33,20 @@ func (t *transport) sendKeepalives(ctx context.Context, checkCount int) {
 	}
 	current := t.node.leadership.Load()
 	for key, link := range t.getLinks() {
-		var term uint64
-		if key.purpose == purposeControl && (current.leader == t.node.getMembers().self || current.leader == key.peer) {
-			term = current.term
+		c, sent := link.current.Load(), new(keepalive)
+		hasLeader := current.leader == t.node.getMembers().self || current.leader == key.peer
+		switch {
+		case c == nil || key.purpose == purposeData && checkCount%dataKeepaliveDivisor != 0:
+			continue
+		case key.purpose == purposeControl:
+			sent.Clock, sent.Report = t.node.clocks.readOwn().UnixMicro(), link.report.Load()
+			if hasLeader {
+				sent.Term = current.term
+			}
+		case hasLeader:
+			sent.Padding = padding[:min(socket.GetDelivery(c.socket).MaxSegmentBytes, len(padding))]
 		}
-		var clock int64
-		if key.purpose == purposeControl && checkCount%clockCheckDivisor == 0 {
-			clock = t.node.clocks.readOwn().UnixMicro()
-		}
-		if clock != 0 || (term != 0 || checkCount%unobservedCheckDivisor == 0) && !link.hasSent.Swap(false) {
-			link.enqueue(envelope{Keepalive: &keepalive{Term: term, Clock: clock}})
-			link.flush()
-			link.hasSent.Store(false)
-		}
+		link.enqueue(envelope{Keepalive: sent})
+		link.flush()
 	}
 }

@@ -28,6 +28,7 @@ const (
 
 var (
 	errSilent   = errors.New("the peer has sent nothing within the longest failure timeout")
+	errResigned = errors.New("this node has stepped down, because its links are late")
 	errReplaced = errors.New("the peer has opened a newer connection")
 )
 
@@ -46,8 +47,10 @@ type link struct {
 	// isRefused means that the last attempt to connect failed, and not by a timeout.
 	isRefused atomic.Bool
 
-	// isUnflushed means that envelopes have been queued since the last flush, and hasSent that there was a flush since the last keepalive check.
-	isUnflushed, hasSent atomic.Bool
+	// isUnflushed means that envelopes have been queued since the last flush.
+	isUnflushed atomic.Bool
+	// report is the next keepalive.Report of a control link.
+	report atomic.Pointer[progressReport]
 }
 
 // linkConnection is one connection of a link.
@@ -55,8 +58,6 @@ type linkConnection struct {
 	*connection
 	peerVersion version.Number
 	cancel      context.CancelCauseFunc
-	// hasTimedOut means that this node has closed the connection for its silence. It belongs to the loop.
-	hasTimedOut bool
 	// writeMutex guards connection.pending and spare, and keeps the queue's envelopes in order.
 	writeMutex sync.Mutex
 	spare      []envelope
@@ -154,7 +155,6 @@ func (l *link) flush() {
 	if !l.isUnflushed.Swap(false) || c == nil {
 		return
 	}
-	l.hasSent.Store(true)
 	if l.queuedBytes.Load() > maxInlineBytes || !l.tryWrite(c) {
 		wakeup.SendSignal(l.queue.wake)
 	}
@@ -178,18 +178,14 @@ func (l *link) tryWrite(c *linkConnection) bool {
 }
 
 // tick closes the connection if the peer has fallen silent, or its build has become too old since the handshake. Only the loop calls it.
-// It reports whether the connection has timed out.
-func (l *link) tick() bool {
+func (l *link) tick() {
 	switch c, node := l.current.Load(), l.transport.node; {
 	case c == nil:
 	case c.silentTickCount.Add(1) > maxTimeoutTicks:
-		c.hasTimedOut = true
 		c.cancel(errSilent)
-		return true
 	case c.peerVersion < node.disk.GetRequiredVersion():
 		c.cancel(node.checkPeerVersion(l.key.peer, c.peerVersion))
 	}
-	return false
 }
 
 // writeEnvelopes writes what flush has left.

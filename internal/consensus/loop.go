@@ -55,9 +55,7 @@ type loop struct {
 	// electionCount counts the changes of term since the commit index last advanced.
 	electionCount int
 	stall         stallDetector
-	commitStall   commitStallDetector
-	forwardStall  forwardStallDetector
-	delays        delayTable
+	progress      progressTable
 	tickCount     uint64
 	readRounds    readRounds
 	snapshots     snapshotReceiver
@@ -99,8 +97,7 @@ func newLoop(n *Node, decision joinDecision, appender *appender, applier *applie
 		applier:       applier,
 		readRounds:    newReadRounds(),
 		leaderRounds:  leaderRounds{window: pacing.Window{Quantum: roundQuantum, MaxDelay: tickInterval}},
-		delays:        newDelayTable(n.getMembers().getTableSize()),
-		commitStall:   newCommitStallDetector(),
+		progress:      progressTable{records: map[nodeID]*peerProgress{}},
 		roundTimer:    time.NewTimer(0),
 		retention:     logRetention{tailBytes: n.tuning.tailBytes, maxBytes: n.retentionLimit, resumeIndexes: make([]uint64, n.getMembers().getTableSize())},
 		throttle:      newCatchUpThrottle(n.getMembers().getTableSize()),
@@ -123,7 +120,9 @@ func (l *loop) run(ctx context.Context) error {
 	for isTick, previous := true, time.Now(); ; {
 		now := time.Now()
 		l.slowSteps.recordDuration(now.Sub(previous) - tickInterval)
-		l.delays.recordStep(now.Sub(previous))
+		if l.isLeader() {
+			l.progress.recordStep(now.Sub(previous), time.Duration(l.node.machineDelay.Load()))
+		}
 		previous = now
 		// Messages come before the tick, so that a delayed loop does not take a
 		// live leader or quorum for dead.
@@ -235,7 +234,7 @@ func (l *loop) checkTermStep(term uint64) {
 
 func (l *loop) handleEnvelope(from nodeID, received *envelope) {
 	if received.Keepalive != nil {
-		l.replica.liveness.recordKeepalive(from, received.Keepalive.Term)
+		l.recordKeepalive(from, received.Keepalive)
 		return
 	}
 	if !l.node.incarnations.admit(from, received.Incarnations) {
@@ -264,14 +263,15 @@ func (l *loop) handleEnvelope(from nodeID, received *envelope) {
 	if received.ReadReply != 0 {
 		l.acceptReadIndex(received.ReadReply, received.ReadIndex)
 	}
-	if received.Message == nil {
+	// The backlog of a leader that has stepped down would end the failover.
+	if received.Message == nil || received.Message.isFromLeader() && received.Message.Term == l.progress.getRecord(from).report.ResignedTerm {
 		return
 	}
 	l.recordLagIndex(received)
 	l.replica.recordFinalCommit(received.FinalCommit)
 	if received.Message.Type == raftpb.MsgHeartbeatResp {
-		l.delays.delays[from] = received.Delay
-		l.commitStall.recordReport(from, received.CanLead)
+		record := l.progress.getRecord(from)
+		record.delay, record.report.CanLead = received.Delay, received.CanLead
 	} else if received.Message.Type == raftpb.MsgHeartbeat && from == l.leader {
 		l.node.sharedSlowness.Store(int64(received.Delay))
 	}
@@ -298,7 +298,6 @@ func (l *loop) startGeneration() {
 func (l *loop) tick(now time.Time) {
 	lastIndex, _ := l.node.storage.LastIndex() // MemoryStorage never fails here
 	l.stall.update(now, l.node.logWriteStart.Load(), lastIndex, l.node.commitIndex.Load())
-	l.replica.isStalled = l.stall.isStalled()
 	l.replica.isDiskSlow = max(l.node.GetLogWriteAge(), time.Duration(l.node.logWriteDuration.Load())) >= slowThreshold
 	l.node.lateCheckCount.Store(0)
 	l.node.isDiskStalled.Store(l.stall.isOutpaced)
@@ -308,12 +307,7 @@ func (l *loop) tick(now time.Time) {
 	for peer := range l.sent {
 		l.sent[peer].acknowledgement = acknowledgementPosition{}
 	}
-	for key, link := range l.node.transport.getLinks() {
-		if hasTimedOut := link.tick(); hasTimedOut && key.purpose == purposeData {
-			l.commitStall.recordDataTimeout(key.peer)
-		}
-	}
-	l.detectForwardStall()
+	l.tickProgress()
 	l.replica.tick(l.tickCount%getTickDivisor(l.electionCount) == 0)
 	if l.leader == 0 {
 		l.leaderlessTickCount++
@@ -333,8 +327,7 @@ func (l *loop) tick(now time.Time) {
 			}
 			l.replica.stepLocal(raftpb.MsgBeat)
 		}
-		l.node.sharedSlowness.Store(int64(l.delays.tick(l.replica.self, time.Duration(l.node.delay.Load()), time.Duration(l.node.machineDelay.Load()), l.node.transport.isConnected)))
-		l.resignIfUnfit(now)
+		l.node.sharedSlowness.Store(int64(l.progress.sharedDelay))
 		l.node.lagIndex.Store(0)
 		for _, peer := range l.replica.peers {
 			l.sendAppends(peer)
@@ -346,7 +339,7 @@ func (l *loop) tick(now time.Time) {
 				l.replica.raft.ReportSnapshot(uint64(peer), raft.SnapshotFailure)
 			}
 		}
-		l.stepDownIfStalled(lastIndex, status.GetCommit())
+		l.resignIfUnfit(now)
 	}
 	if count := l.node.proposals.dropExpired(now); count > 0 {
 		l.node.logger.Warn("dropped proposals that no leader accepted", "count", count, "timeout", proposalTimeout)
@@ -470,8 +463,7 @@ func (l *loop) publishLeadership(ready raft.Ready) {
 	}
 	l.leader, l.term, l.isLeaderBusy = leader, term, false
 	l.readRounds.restart()
-	l.leaderRounds.inFlight, l.answer, l.delays = nil, followerAnswer{}, newDelayTable(l.node.getMembers().getTableSize())
-	l.commitStall = newCommitStallDetector()
+	l.leaderRounds.inFlight, l.answer, l.progress.outlierTime = nil, followerAnswer{}, 0
 	l.throttle.dropAll()
 	l.assumeLagAfterAbsence()
 	close(l.node.leadership.Swap(&leadership{leader: leader, term: term, changed: make(chan struct{})}).changed)

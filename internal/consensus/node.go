@@ -64,12 +64,11 @@ type Node struct {
 	recovery            *recoveryState
 	wait                atomic.Pointer[JoinWait]
 	isDiskStalled       atomic.Bool
-	// isForwardingStalled is State.IsForwardingStalled.
-	isForwardingStalled atomic.Bool
+	isDegraded          atomic.Bool
 	// delay and machineDelay are the arguments of SetDelay, and sharedSlowness is State.SharedSlowness.
 	delay, machineDelay, sharedSlowness atomic.Int64
-	// lagIndex is the index that a lagging node must apply to stop being so.
-	lagIndex atomic.Uint64
+	// A node is lagging until it has applied lagIndex, which follows a short log, and quorumLagIndex, which is progressVerdict.lagIndex.
+	lagIndex, quorumLagIndex atomic.Uint64
 	// logWriteStart is when the log write in progress began, or nil.
 	logWriteStart atomic.Pointer[time.Time]
 	// logWriteDuration is the time.Duration of the last log write.
@@ -239,18 +238,18 @@ func (n *Node) ReadBarrier(ctx context.Context) error {
 func (n *Node) GetState() State {
 	current := n.leadership.Load()
 	state := State{
-		IsLeader:            current.leader == n.getMembers().self,
-		Recovering:          n.recovery.isActive(),
-		Wait:                *n.wait.Load(),
-		IsLagging:           n.isLagging(),
-		IsDiskStalled:       n.isDiskStalled.Load(),
-		IsForwardingStalled: n.isForwardingStalled.Load(),
-		SharedSlowness:      time.Duration(n.sharedSlowness.Load()),
-		Term:                current.term,
-		AppliedIndex:        n.reads.appliedIndex.Load(),
-		CommitIndex:         n.commitIndex.Load(),
-		CheckpointIndex:     n.checkpoints.getID().Index,
-		LeaderChanged:       current.changed,
+		IsLeader:        current.leader == n.getMembers().self,
+		Recovering:      n.recovery.isActive(),
+		Wait:            *n.wait.Load(),
+		IsLagging:       n.isLagging(),
+		IsDiskStalled:   n.isDiskStalled.Load(),
+		IsDegraded:      n.isDegraded.Load(),
+		SharedSlowness:  time.Duration(n.sharedSlowness.Load()),
+		Term:            current.term,
+		AppliedIndex:    n.reads.appliedIndex.Load(),
+		CommitIndex:     n.commitIndex.Load(),
+		CheckpointIndex: n.checkpoints.getID().Index,
+		LeaderChanged:   current.changed,
 	}
 	if current.leader != 0 {
 		state.Leader = n.getMembers().getPeer(current.leader).Name

@@ -91,7 +91,7 @@ type envelope struct {
 	Keepalive *keepalive `field:"13"`
 	// FinalCommit, in the messages of an election, is the last entry that the sender committed in a term that it has stopped leading.
 	FinalCommit *entryID `field:"14"`
-	// CanLead, in a heartbeat's response, means that the follower is current, and that neither its disk nor its machine is slow.
+	// CanLead, in a heartbeat's response, is progressReport.CanLead, which release v0.2.0 sends and reads only here.
 	CanLead      bool             `field:"15"`
 	Declarations declarationTable `field:"16"`
 }
@@ -102,6 +102,10 @@ type keepalive struct {
 	Term uint64 `field:"1"`
 	// Clock is as in hello, or 0.
 	Clock int64 `field:"2"`
+	// Report is nil on a data connection, and from release v0.2.0.
+	Report *progressReport `field:"3"`
+	// Padding fills a packet between the leader and a follower, so that a wrong MTU shows under any load.
+	Padding []byte `field:"4"`
 }
 
 // peerMessage is the part of raftpb.Message that crosses the network.
@@ -150,6 +154,10 @@ func (e *envelope) getSize() int {
 		}
 	}
 	return size
+}
+
+func (m *peerMessage) isFromLeader() bool {
+	return m.Type == raftpb.MsgApp || m.Type == raftpb.MsgHeartbeat
 }
 
 // validate refuses messages that Raft assumes never to arrive from a peer.

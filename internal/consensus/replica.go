@@ -71,12 +71,10 @@ type replica struct {
 	isBehind bool
 	// isIncomplete means that the disk is known to have been emptied.
 	isIncomplete bool
-	// isStalled means that the disk is too slow for this node to lead.
-	isStalled bool
+	// isAbstaining means that this node is too slow to lead.
+	isAbstaining bool
 	// isDiskSlow means that this node's own vote would delay an election.
 	isDiskSlow bool
-	// backoffTickCount is the number of ticks until this node may campaign again.
-	backoffTickCount int
 	// unsavedSnapshotCount counts the accepted snapshots whose writes have not finished.
 	unsavedSnapshotCount int
 
@@ -161,7 +159,7 @@ func (r *replica) replaceFloor(decision joinDecision) (becameUnproven bool) {
 	return becameUnproven
 }
 
-func (r *replica) canCampaign() bool { return !r.isBehind && !r.isStalled && r.backoffTickCount == 0 }
+func (r *replica) canCampaign() bool { return !r.isBehind && !r.isAbstaining }
 
 // getStamp returns the stamp for a message to peer. pollCount must be read
 // after the state that the message acknowledges became visible to polls.

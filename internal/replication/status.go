@@ -45,7 +45,7 @@ type Status struct {
 	MissingMembers []string `field:"33" json:"missing_members,omitempty"`
 	// NeedsRestore means that this node cannot join, because most data directories are copies, empty or corrupt.
 	NeedsRestore bool `field:"34" json:"needs_restore,omitempty"`
-	// IsLagging means that the node is catching up from more than a second behind its leader.
+	// IsLagging means that the node is catching up from more than a second behind its cluster, or that its network delays its data.
 	IsLagging bool `field:"59" json:"is_lagging,omitempty"`
 	// Serving is kv.Notice.Serving.
 	Serving bool `field:"8" json:"serving"`

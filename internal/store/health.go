@@ -18,6 +18,7 @@ type healthState struct {
 	// disconnected is kv.Notice.Disconnected.
 	disconnected   atomic.Bool
 	canStandbyRead atomic.Bool
+	degraded       atomic.Bool
 	// roundTrip measures Confirm. Its writer holds mutex.
 	roundTrip roundTripTracker
 
@@ -63,8 +64,9 @@ func (n *Node) checkHealth(v *view, now time.Time) {
 	_, bulkAge := n.bulk.getAges(now)
 	verdict := h.judge.Check(now, v.View, serving.Condition{
 		HasLeader: raft.Leader != "", IsBehind: raft.Recovering || raft.IsLagging, IsDiskStalled: raft.IsDiskStalled, BulkAge: bulkAge,
-		IsForwardingStalled: raft.IsForwardingStalled,
+		IsDegraded: raft.IsDegraded,
 	})
+	h.degraded.Store(raft.IsDegraded)
 	h.serving.Store(verdict.IsServing)
 	h.disconnected.Store(verdict.IsDisconnected)
 	h.canStandbyRead.Store(verdict.CanStandbyRead)
@@ -91,3 +93,6 @@ func (h *healthState) fillStatus(v *view, status *replication.Status) {
 
 // IsServing reports what the node tells library clients in kv.Notice.Serving.
 func (n *Node) IsServing() bool { return n.getNoticeInputs(n.current.Load()).IsServing }
+
+// IsDegraded reports whether the node does not serve because of its own network, so that clients should leave it at once.
+func (n *Node) IsDegraded() bool { return n.health.degraded.Load() }

@@ -40,6 +40,7 @@ func (s *session) GetFlow(previous kv.Flow, demand admission.SessionLoad) kv.Flo
 		return kv.Flow{Delay: load.Delay.Truncate(loadInterval)}
 	}
 	flow := admission.GetFlow(s.hello.Client, previous, demand, s.node.admission.RecordSession(s.hello.Group, demand), *load)
+	flow.ShouldLeave = flow.ShouldLeave || s.node.IsDegraded()
 	if s.hello.IsMultiplexed {
 		// The gateway has its own, and a change would cost an update in each session.
 		flow.HeartbeatInterval = previous.HeartbeatInterval

@@ -193,10 +193,10 @@ func (n *Node) Forward(ctx context.Context, request *replication.ForwardRequest)
 	return n.dispatch(ctx, request.Request, request.Epoch)
 }
 
-// checkRecovered keeps a restarted or lagging node from refusing or holding a bridge's call
+// checkRecovered keeps a restarted, lagging or degraded node from refusing or holding a bridge's call
 // because of state that it has not replayed yet. The bridge then tries another node.
 func (n *Node) checkRecovered() error {
-	if raft := n.raft.GetState(); raft.Recovering || raft.IsLagging {
+	if raft := n.raft.GetState(); raft.Recovering || raft.IsLagging || raft.IsDegraded {
 		return n.newCatchingUpError()
 	}
 	return nil

@@ -30,6 +30,7 @@ const (
 
 var (
 	binaryPath = flag.String("cutover", os.Args[0], "path of the cutover binary to test, instead of this tree")
+	showsLogs  = flag.Bool("node-logs", false, "print the logs of the nodes also if the test passes")
 	etcdPath   = flag.String("etcd", "", "path of an etcd binary to measure instead, with clientv3 alone")
 
 	lastClusterNumber atomic.Int32
@@ -117,7 +118,7 @@ func startCluster(t *testing.T, commandPrefix ...string) *cluster {
 		testsupport.RequireNoError(t, logFile.Close())
 	}
 	t.Cleanup(func() {
-		if t.Failed() && *etcdPath == "" {
+		if (t.Failed() || *showsLogs) && *etcdPath == "" {
 			for _, n := range c.nodes {
 				t.Logf("log of %s:\n%s", n.name, n.readLog())
 			}

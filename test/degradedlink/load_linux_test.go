@@ -136,7 +136,9 @@ func (s *clientSet) startLoad(ctx context.Context, group *sync.WaitGroup) {
 			wakeup.RunEvery(ctx, requestInterval, func() {
 				requestCount++
 				value := strings.Repeat("v", 10+requestCount%2*largeValueBytes)
-				group.Go(func() { s.writes.measureRequest(func(ctx context.Context) error { return opened.put(ctx, key, value) }) })
+				group.Go(func() {
+					s.writes.measureRequest(func(ctx context.Context) error { return opened.put(ctx, key, value) })
+				})
 				group.Go(func() { s.reads.measureRequest(func(ctx context.Context) error { return opened.get(ctx, key) }) })
 			})
 		})

@@ -76,7 +76,7 @@ const (
 	healthSilent
 	// healthSuspect has not answered a probe or a ping.
 	healthSuspect
-	// healthNotServing has been not Serving for longer than an election takes, or has a fallback.
+	// healthNotServing has been not Serving for longer than an election takes, has a fallback, or is asked to leave.
 	healthNotServing
 	// healthElecting has been not Serving for a shorter time.
 	healthElecting
@@ -93,7 +93,7 @@ func (r *Router) getHealth(s *Session) health {
 		return healthSuspect
 	case s.Notice.Serving:
 		return healthServing
-	case s.hasFallback || r.hasPassed(s.servingChangedAt.Add(r.electionTimeout)):
+	case s.hasFallback || s.flow.ShouldLeave || r.hasPassed(s.servingChangedAt.Add(r.electionTimeout)):
 		return healthNotServing
 	}
 	return healthElecting

@@ -39,6 +39,13 @@ func DisableKeepAlive(conn net.Conn) {
 	})
 }
 
+// ResetOnClose makes Close discard the bytes of conn and send a reset, which unlike a FIN does not wait behind undelivered bytes. conn may be wrapped as for MarkClient.
+func ResetOnClose(conn net.Conn) {
+	controlSocket(conn, func(descriptor uintptr) {
+		_ = unix.SetsockoptLinger(int(descriptor), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	})
+}
+
 // InputGate is a wrapper of a connection that emulates a faulty path.
 type InputGate interface {
 	// IsHoldingInput reports whether the bytes in the socket count as still in transit.

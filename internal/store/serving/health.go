@@ -31,8 +31,8 @@ type Condition struct {
 	// IsBehind is true while the node is recovering or lagging.
 	IsBehind      bool
 	IsDiskStalled bool
-	// IsForwardingStalled is true while the node's commands may not reach its leader.
-	IsForwardingStalled bool
+	// IsDegraded is true while the node's network is far worse than its peers'.
+	IsDegraded bool
 	// BulkAge is the time since either cluster was seen to advance within a bulk write.
 	BulkAge time.Duration
 }
@@ -93,7 +93,7 @@ func (h *Health) Check(now time.Time, v *state.View, node Condition) Verdict {
 		lagLimit, stall, contactAge = stallLimit, min(stall, node.BulkAge), min(contactAge, node.BulkAge)
 	}
 	isCurrent := v.IsAuthoritative() || v.SharesStream(&v.Peer.Confirmation) && stall < lagLimit && contactAge < contactLimit
-	h.isServing = v.IsReady() && !v.Control.IsOutdated() && isCurrent && !node.IsBehind && !node.IsDiskStalled && !node.IsForwardingStalled && now.Sub(h.leaderSeenAt) < maxLeaderlessTime
+	h.isServing = v.IsReady() && !v.Control.IsOutdated() && isCurrent && !node.IsBehind && !node.IsDiskStalled && !node.IsDegraded && now.Sub(h.leaderSeenAt) < maxLeaderlessTime
 	return Verdict{
 		IsServing:      h.isServing,
 		IsDisconnected: !isCurrent && (h.noContactCheckCount >= disconnectedCheckCount || node.HasLeader && !node.IsBehind && stall >= stallLimit),

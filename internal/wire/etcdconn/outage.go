@@ -31,6 +31,8 @@ type Health struct {
 	IsServing func() bool
 	// GetUnusableReason, if set, returns why the server is certain to serve no call, or "".
 	GetUnusableReason func() string
+	// IsDegraded, if set, reports whether the server's own network is at fault while a quorum of its cluster works.
+	IsDegraded func() bool
 	// GetRules, if set, returns the groups of the clients.
 	GetRules func() *Rules
 }
@@ -80,10 +82,16 @@ func (t *Table) readHealth(health Health) {
 	if health.GetRules != nil {
 		t.rules.Store(health.GetRules())
 	}
-	if health.GetUnusableReason == nil {
-		return
+	if health.IsDegraded != nil {
+		t.setDegraded(health.IsDegraded())
 	}
-	if reason := health.GetUnusableReason(); reason != "" {
+	var reason string
+	if t.isDegraded.Load() {
+		reason = degradedReason
+	} else if health.GetUnusableReason != nil {
+		reason = health.GetUnusableReason()
+	}
+	if reason != "" {
 		t.unusableReason.Store(&reason)
 	} else {
 		t.unusableReason.Store(nil)
@@ -102,7 +110,7 @@ func (t *Table) probeService(ctx context.Context, service kv.Service) {
 }
 
 func (t *Table) endOutage() {
-	if t.outageCheckCount.Load() != 0 {
+	if t.outageCheckCount.Load() != 0 && !t.isDegraded.Load() {
 		t.outageCheckCount.Store(0)
 	}
 }

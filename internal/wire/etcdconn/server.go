@@ -13,6 +13,7 @@ import (
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/flow/budget"
 	"github.com/zorvanne/cutover/internal/network/security"
+	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wire/grpcserver"
 	"github.com/zorvanne/cutover/internal/wire/wirev1"
@@ -36,6 +37,10 @@ func (t *Table) ServeConnection(ctx context.Context, server *grpcserver.Server, 
 		Unary: t.newUnaryInterceptor(c), Stream: t.newStreamInterceptor(c), ConvertError: convertOverloadError,
 	})
 	c.requestClose = served.CloseGracefully
+	c.abort = func() {
+		socket.ResetOnClose(conn)
+		_ = conn.Close() // it may be closed already
+	}
 	t.delayHandshake(ctx)
 	// The connection is refused before the HTTP/2 handshake, so the client sends no call on it.
 	if !t.addConnection(c) {
@@ -50,6 +55,9 @@ func (t *Table) ServeConnection(ctx context.Context, server *grpcserver.Server, 
 func (t *Table) beginCall(ctx context.Context, c *connection, method string) (context.Context, error) {
 	call := &Call{Library: IdentifyLibrary(ctx), table: t, connection: c}
 	c.library.CompareAndSwap(nil, &call.Library)
+	if call.Library != replication.LibraryClientv3 {
+		c.hasOtherLibrary.Store(true)
+	}
 	needsStore := strings.HasPrefix(method, etcdMethodPrefix) && !strings.HasPrefix(method, maintenanceMethodPrefix)
 	if needsStore && t.isUnusable() {
 		if call.Library == replication.LibraryClientv3 {

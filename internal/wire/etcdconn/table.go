@@ -45,6 +45,7 @@ type Table struct {
 	rules        atomic.Pointer[Rules]
 	// unusableReason is nil unless the server can serve no call.
 	unusableReason atomic.Pointer[string]
+	isDegraded     atomic.Bool
 	// outageCheckCount counts the checks since the server last served or completed a request.
 	outageCheckCount atomic.Int64
 
@@ -62,6 +63,10 @@ type connection struct {
 	host   string
 	// library is that of the first call. A proxy may carry several on one connection, so it selects no answer.
 	library atomic.Pointer[replication.EtcdLibrary]
+	// hasOtherLibrary means that some call was not of clientv3.
+	hasOtherLibrary atomic.Bool
+	// abort resets the connection.
+	abort func()
 	// requestClose sends GOAWAY, and closes the connection when its calls have ended. It does not block.
 	requestClose     func()
 	isCloseScheduled atomic.Bool
@@ -80,7 +85,7 @@ func (c *connection) getLibrary() replication.EtcdLibrary {
 func (t *Table) addConnection(c *connection) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.isStopping {
+	if t.isStopping || t.isDegraded.Load() {
 		return false
 	}
 	if t.connections == nil {

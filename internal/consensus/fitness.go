@@ -1,0 +1,70 @@
+package consensus
+
+import (
+	"maps"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/network/socket"
+)
+
+// SetDelay reports how much this node delays its clients' work, and how much its machine delays Raft's. The members share the first
+// value as State.SharedSlowness. A leader hands over if the second is far above the median of the first.
+func (n *Node) SetDelay(delay, machineDelay time.Duration) {
+	n.delay.Store(int64(delay))
+	n.machineDelay.Store(int64(machineDelay))
+}
+
+// tickProgress samples the connections for l.progress, and publishes its verdict and its reports.
+func (l *loop) tickProgress() {
+	node, table := l.node, &l.progress
+	for key, link := range node.transport.getLinks() {
+		if link.tick(); key.purpose == purposeData {
+			var sample socket.Delivery
+			if c := link.current.Load(); c != nil {
+				sample = socket.GetDelivery(c.socket)
+			}
+			table.getRecord(key.peer).recordDelivery(sample)
+		}
+	}
+	// A peer that is cut off or removed is absent, not late.
+	maps.DeleteFunc(table.records, func(peer nodeID, _ *peerProgress) bool { return !node.transport.isConnected(peer) })
+	table.tick(l.replica.others, l.leader, time.Duration(node.delay.Load()))
+	for peer := range table.records {
+		node.transport.getLink(peer, purposeControl).report.Store(new(l.getProgressReport(peer)))
+	}
+	node.quorumLagIndex.Store(table.lagIndex)
+	l.replica.isAbstaining = l.stall.isStalled() || table.mustAbstain(node.reads.appliedIndex.Load())
+	if node.isDegraded.Swap(table.isDegraded) != table.isDegraded && table.isDegraded {
+		node.logger.Warn("not serving, because data between this node and its peers is late; check its network and its MTU")
+	}
+}
+
+func (l *loop) getProgressReport(peer nodeID) progressReport {
+	isBehind := l.replica.isBehind || l.node.recovery.isActive() || l.node.lacksCommittedEntries() || l.snapshots.isFetching
+	isSlow := l.replica.isDiskSlow || time.Duration(l.node.delay.Load()) >= outlierMargin
+	return l.progress.getReport(peer, l.node.reads.appliedIndex.Load(), !isBehind && !isSlow)
+}
+
+// stepDownAsDegraded replaces a transfer, which would need the entries to arrive. It discards their backlog, to free the network for the report.
+func (l *loop) stepDownAsDegraded() {
+	l.progress.resignedTerm = l.term
+	l.replica.stepDown()
+	for key, link := range l.node.transport.getLinks() {
+		if c := link.current.Load(); c != nil && key.purpose == purposeData {
+			socket.ResetOnClose(c.socket)
+			c.cancel(errResigned)
+		}
+	}
+}
+
+// recordKeepalive starts the failover from a leader that has stepped down.
+func (l *loop) recordKeepalive(peer nodeID, received *keepalive) {
+	l.replica.liveness.recordKeepalive(peer, received.Term)
+	if received.Report == nil {
+		return
+	}
+	l.progress.getRecord(peer).report = *received.Report
+	if status := l.replica.raft.BasicStatus(); nodeID(status.Lead) == peer && status.GetTerm() == received.Report.ResignedTerm {
+		l.replica.startFailover()
+	}
+}

@@ -1,0 +1,201 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/network/socket"
+)
+
+// See journal/raft-progress-record.md.
+const (
+	// Sent bytes are overdue after acknowledgementDelay and two round trips, which covers a delayed ACK and a fast retransmit.
+	acknowledgementDelay = 60 * time.Millisecond
+	// Each acknowledged byte offsets the time that it takes at minLinkBytesPerSecond, so a backlog that drains is not late.
+	minLinkBytesPerSecond = 1 << 20
+	// A link is lossy once it has lost more than one segment in lossDivisor during about lossyTickCount ticks more than not.
+	lossDivisor    = 10
+	lossyTickCount = 5
+	// A link is late above maxLinkLateness. Its lateness falls by one tick in recoveryDivisor, so the
+	// node of a brief fault returns at once, and that of a lasting one after holdTime.
+	maxLinkLateness = electionTicks * tickInterval
+	recoveryDivisor = 8
+	// holdTime is also for how long a node that has resigned leaves the leadership to the others.
+	holdTime         = 10 * time.Second
+	heldLinkLateness = maxLinkLateness + holdTime/recoveryDivisor
+
+	// A delay is an outlier above twice the members' median plus outlierMargin.
+	outlierMargin = 100 * time.Millisecond
+	// A leader resigns once it has been an outlier for maxOutlierTime longer than not. One pause counts as a third of that at most.
+	maxOutlierTime = 2 * time.Second
+)
+
+// progressReport is what a node tells one peer in each keepalive of their control connection.
+type progressReport struct {
+	// CanLead means that the sender is current and has not just resigned, and that its disk, its machine and most of its links are fast.
+	CanLead bool `field:"1"`
+	// Lateness is the sender's peerProgress.lateness of the receiver.
+	Lateness time.Duration `field:"2"`
+	// IsOnlyLate means that the sender's link to the receiver is late, and that those to the rest of a quorum are far from it.
+	IsOnlyLate   bool   `field:"3"`
+	AppliedIndex uint64 `field:"4"`
+	// ResignedTerm is the last term in which the sender has stepped down as degraded.
+	ResignedTerm uint64 `field:"5"`
+}
+
+// peerProgress is a node's record of one connected peer.
+type peerProgress struct {
+	report progressReport
+	// delay is the peer's SetDelay, as of its last response to a heartbeat.
+	delay time.Duration
+
+	// previous is the last sample of the data connection, whose bytes up to awaitedBytes have been unacknowledged for awaitedAge.
+	previous     socket.Delivery
+	awaitedBytes uint64
+	awaitedAge   time.Duration
+	// lossExcess grows by lossDivisor for each lost segment, and falls by 1 for each sent one.
+	lossExcess int32
+	// lateness is the time for which bytes were overdue or the link was lossy, less the offsets.
+	lateness time.Duration
+}
+
+// recordDelivery takes each tick's sample of the data connection, which is zero while there is none.
+// The peer's kernel acknowledges bytes whether or not its process runs, so a lack of CPU makes no link late.
+func (p *peerProgress) recordDelivery(sample socket.Delivery) {
+	previous := p.previous
+	if sample.AcknowledgedBytes < previous.AcknowledgedBytes {
+		previous, p.awaitedBytes = sample, 0
+	}
+	isReceiverFull := !sample.IsInFlight && sample.ReceiverLimitedTime > previous.ReceiverLimitedTime
+	if p.awaitedAge += tickInterval; isReceiverFull || sample.AcknowledgedBytes >= p.awaitedBytes {
+		p.awaitedBytes, p.awaitedAge = sample.WrittenBytes, 0
+	}
+	// A burst of losses counts as one, and an idle tick as a delivered segment.
+	lossChange := lossDivisor*int32(sample.LostCount-previous.LostCount) - max(int32(sample.SentCount-previous.SentCount), 1)
+	p.lossExcess = min(max(p.lossExcess+min(lossChange, lossDivisor), 0), 2*lossDivisor*lossyTickCount)
+	change := -tickInterval / recoveryDivisor
+	if p.awaitedAge > acknowledgementDelay+2*sample.MinRoundTrip || p.lossExcess > lossDivisor*lossyTickCount {
+		change = tickInterval - time.Duration(sample.AcknowledgedBytes-previous.AcknowledgedBytes)*time.Second/minLinkBytesPerSecond
+	}
+	p.previous, p.lateness = sample, min(max(p.lateness+change, 0), heldLinkLateness)
+}
+
+// getLateness returns that of the link's worse direction.
+func (p *peerProgress) getLateness() time.Duration { return max(p.lateness, p.report.Lateness) }
+
+func (p *peerProgress) isLinkLate() bool { return p.getLateness() > maxLinkLateness }
+
+func (p *peerProgress) isBetterSuccessor(other *peerProgress) bool {
+	return p.report.CanLead && !other.report.CanLead || p.report.CanLead == other.report.CanLead && p.delay < other.delay
+}
+
+// progressTable compares this node with its peers. It does no I/O, and counts ticks, so a pause of this process is no lateness.
+// Each verdict against this node needs a quorum without it, so a fault or an overload that all nodes share causes none.
+type progressTable struct {
+	records map[nodeID]*peerProgress
+	// quorumIndexes is a ring with the index that a quorum of the peers had applied at each of the last ticks.
+	quorumIndexes [lagTicks]uint64
+	tickCount     int
+	// outlierTime is by how much the time in which this node led as an outlier exceeds the rest.
+	outlierTime time.Duration
+	// remainingHoldTime is the part of holdTime that is left after a resignation.
+	remainingHoldTime time.Duration
+	resignedTerm      uint64
+
+	progressVerdict
+}
+
+// progressVerdict is the result of the last tick.
+type progressVerdict struct {
+	// hasSuccessor means that a quorum of the peers can lead.
+	hasSuccessor bool
+	// hasTimelyQuorum leaves a margin, because a fault of this node makes its links late one after another.
+	hasTimelyQuorum bool
+	// isLateToQuorum means that the links to a quorum are late.
+	isLateToQuorum bool
+	// isDegraded is State.IsDegraded.
+	isDegraded bool
+	// lagIndex is the index that a quorum of the peers had applied lagTicks ago.
+	lagIndex uint64
+	// medianDelay and sharedDelay are the median and the second highest of the connected voters' delays, on a leader.
+	medianDelay, sharedDelay time.Duration
+}
+
+// getRecord returns the record of peer, and creates it if necessary.
+func (t *progressTable) getRecord(peer nodeID) *peerProgress {
+	if t.records[peer] == nil {
+		t.records[peer] = new(peerProgress)
+	}
+	return t.records[peer]
+}
+
+// tick follows each peer's recordDelivery. otherVoters includes those that are disconnected.
+func (t *progressTable) tick(otherVoters []nodeID, leader nodeID, ownDelay time.Duration) {
+	quorumSize := getQuorumSize(len(otherVoters) + 1)
+	var successorCount, lateCount, timelyCount int
+	delays, appliedIndexes := []time.Duration{ownDelay}, make([]uint64, quorumSize)
+	for _, peer := range otherVoters {
+		if record := t.records[peer]; record != nil {
+			delays, appliedIndexes = append(delays, record.delay), append(appliedIndexes, record.report.AppliedIndex)
+			if record.report.CanLead {
+				successorCount++
+			}
+			if record.isLinkLate() {
+				lateCount++
+			} else if record.getLateness() <= acknowledgementDelay {
+				timelyCount++
+			}
+		}
+	}
+	slices.Sort(delays)
+	slices.Sort(appliedIndexes)
+	oldest := &t.quorumIndexes[t.tickCount%lagTicks]
+	t.progressVerdict = progressVerdict{
+		hasSuccessor: successorCount >= quorumSize, hasTimelyQuorum: timelyCount+1 >= quorumSize, isLateToQuorum: lateCount >= quorumSize,
+		lagIndex: *oldest, medianDelay: delays[(len(delays)-1)/2], sharedDelay: delays[max(len(delays)-2, 0)],
+	}
+	leaderRecord := t.records[leader]
+	t.isDegraded = t.isLateToQuorum && t.hasSuccessor || leaderRecord != nil && leaderRecord.report.IsOnlyLate
+	*oldest = appliedIndexes[len(appliedIndexes)-quorumSize]
+	t.tickCount++
+	t.remainingHoldTime = max(t.remainingHoldTime-tickInterval, 0)
+}
+
+// recordStep takes the interval between two steps of a leader's loop, and the delay of its machine.
+// A process that rarely runs has too few samples for the latter.
+func (t *progressTable) recordStep(interval, machineDelay time.Duration) {
+	if max(interval, machineDelay) > 2*t.medianDelay+outlierMargin {
+		t.outlierTime = min(t.outlierTime, maxOutlierTime) + min(interval, maxOutlierTime/3)
+	} else {
+		t.outlierTime = max(t.outlierTime-interval, 0)
+	}
+}
+
+// recordResignation keeps the late links late, although they recover as soon as their load has moved.
+func (t *progressTable) recordResignation() {
+	t.remainingHoldTime, t.outlierTime = holdTime, 0
+	for _, record := range t.records {
+		if record.isLinkLate() {
+			record.lateness = heldLinkLateness
+		}
+	}
+}
+
+// isUnfit reports whether this node, which has applied appliedIndex, would be a worse leader than a peer that can lead.
+func (t *progressTable) isUnfit(appliedIndex uint64) bool {
+	return t.isLateToQuorum || appliedIndex < t.lagIndex || t.outlierTime >= maxOutlierTime
+}
+
+// getReport returns the report for peer. isReady means that only this table could keep the node from leading.
+func (t *progressTable) getReport(peer nodeID, appliedIndex uint64, isReady bool) progressReport {
+	record := t.getRecord(peer)
+	return progressReport{
+		CanLead: isReady && !t.isUnfit(appliedIndex) && t.remainingHoldTime == 0, Lateness: record.lateness,
+		IsOnlyLate: record.isLinkLate() && t.hasTimelyQuorum, AppliedIndex: appliedIndex, ResignedTerm: t.resignedTerm,
+	}
+}
+
+// mustAbstain reports whether this node must not campaign.
+func (t *progressTable) mustAbstain(appliedIndex uint64) bool {
+	return t.hasSuccessor && (t.isUnfit(appliedIndex) || t.isDegraded || t.remainingHoldTime > 0)
+}
