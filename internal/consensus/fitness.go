@@ -28,43 +28,30 @@ func (l *loop) tickProgress() {
 	}
 	// A peer that is cut off or removed is absent, not late.
 	maps.DeleteFunc(table.records, func(peer nodeID, _ *peerProgress) bool { return !node.transport.isConnected(peer) })
-	table.tick(l.replica.others, l.leader, time.Duration(node.delay.Load()))
+	own := ownProgress{leader: l.replica.liveness.leader, appliedIndex: node.reads.appliedIndex.Load(), delay: time.Duration(node.delay.Load())}
+	isBehind := l.replica.isBehind || node.recovery.isActive() || node.lacksCommittedEntries() || l.snapshots.isFetching
+	own.isReady = !isBehind && !l.replica.isDiskSlow && own.delay < outlierMargin
+	table.tick(l.replica.others, own)
 	for peer := range table.records {
-		node.transport.getLink(peer, purposeControl).report.Store(new(l.getProgressReport(peer)))
+		node.transport.getLink(peer, purposeControl).report.Store(new(table.getReport(peer)))
 	}
 	node.quorumLagIndex.Store(table.lagIndex)
-	l.replica.isAbstaining = l.stall.isStalled() || table.mustAbstain(node.reads.appliedIndex.Load())
+	l.replica.isAbstaining = l.stall.isStalled() || table.mustAbstain()
+	if l.leader == table.rejectedLeader {
+		l.replica.startFailover()
+	}
 	if node.isDegraded.Swap(table.isDegraded) != table.isDegraded && table.isDegraded {
 		node.logger.Warn("not serving, because data between this node and its peers is late; check its network and its MTU")
 	}
 }
 
-func (l *loop) getProgressReport(peer nodeID) progressReport {
-	isBehind := l.replica.isBehind || l.node.recovery.isActive() || l.node.lacksCommittedEntries() || l.snapshots.isFetching
-	isSlow := l.replica.isDiskSlow || time.Duration(l.node.delay.Load()) >= outlierMargin
-	return l.progress.getReport(peer, l.node.reads.appliedIndex.Load(), !isBehind && !isSlow)
-}
-
-// stepDownAsDegraded replaces a transfer, which would need the entries to arrive. It discards their backlog, to free the network for the report.
+// stepDownAsDegraded replaces a transfer, which would need the entries to arrive. It discards their backlog, to free the network for the clients' notices.
 func (l *loop) stepDownAsDegraded() {
-	l.progress.resignedTerm = l.term
 	l.replica.stepDown()
 	for key, link := range l.node.transport.getLinks() {
 		if c := link.current.Load(); c != nil && key.purpose == purposeData {
 			socket.ResetOnClose(c.socket)
 			c.cancel(errResigned)
 		}
-	}
-}
-
-// recordKeepalive starts the failover from a leader that has stepped down.
-func (l *loop) recordKeepalive(peer nodeID, received *keepalive) {
-	l.replica.liveness.recordKeepalive(peer, received.Term)
-	if received.Report == nil {
-		return
-	}
-	l.progress.getRecord(peer).report = *received.Report
-	if status := l.replica.raft.BasicStatus(); nodeID(status.Lead) == peer && status.GetTerm() == received.Report.ResignedTerm {
-		l.replica.startFailover()
 	}
 }

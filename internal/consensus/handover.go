@@ -70,7 +70,7 @@ func (l *loop) transferLeadership(successor nodeID) nodeID {
 
 // resignIfUnfit ends the term of a leader that cannot apply, whose disk a quorum has left behind, or that l.progress finds unfit.
 func (l *loop) resignIfUnfit(now time.Time) {
-	isFetching, isUnfit := l.applier.isFetching.Load(), l.progress.hasSuccessor && l.progress.isUnfit(l.node.reads.appliedIndex.Load())
+	isFetching, isUnfit := l.applier.isFetching.Load(), l.progress.hasSuccessor && l.progress.isUnfit()
 	if !l.stall.isOutpaced && !isFetching && !isUnfit || now.Sub(l.resignTime) < resignInterval {
 		return
 	}

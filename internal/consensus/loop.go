@@ -234,7 +234,10 @@ func (l *loop) checkTermStep(term uint64) {
 
 func (l *loop) handleEnvelope(from nodeID, received *envelope) {
 	if received.Keepalive != nil {
-		l.recordKeepalive(from, received.Keepalive)
+		l.replica.liveness.recordKeepalive(from, received.Keepalive.Term)
+		if report := received.Keepalive.Report; report != nil {
+			l.progress.getRecord(from).report = *report
+		}
 		return
 	}
 	if !l.node.incarnations.admit(from, received.Incarnations) {
@@ -263,8 +266,8 @@ func (l *loop) handleEnvelope(from nodeID, received *envelope) {
 	if received.ReadReply != 0 {
 		l.acceptReadIndex(received.ReadReply, received.ReadIndex)
 	}
-	// The backlog of a leader that has stepped down would end the failover.
-	if received.Message == nil || received.Message.isFromLeader() && received.Message.Term == l.progress.getRecord(from).report.ResignedTerm {
+	// The backlog of a late leader would end the failover.
+	if received.Message == nil || received.Message.isFromLeader() && from == l.progress.rejectedLeader {
 		return
 	}
 	l.recordLagIndex(received)

@@ -60,7 +60,7 @@ func (l *loop) sendMessage(message *raftpb.Message) {
 	}
 	outgoing := envelope{Message: convertFromRaft(message), FinalCommit: l.replica.getFinalCommit(message.GetType())}
 	if message.GetType() == raftpb.MsgHeartbeatResp {
-		outgoing.Delay, outgoing.CanLead = time.Duration(l.node.delay.Load()), l.getProgressReport(peer).CanLead
+		outgoing.Delay, outgoing.CanLead = time.Duration(l.node.delay.Load()), l.progress.canLead()
 	} else if message.GetType() == raftpb.MsgHeartbeat {
 		outgoing.LagIndex, outgoing.Delay = l.throttle.getLagIndex(), time.Duration(l.node.sharedSlowness.Load())
 		if lane == purposeControl {

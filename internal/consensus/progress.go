@@ -39,8 +39,8 @@ type progressReport struct {
 	// IsOnlyLate means that the sender's link to the receiver is late, and that those to the rest of a quorum are far from it.
 	IsOnlyLate   bool   `field:"3"`
 	AppliedIndex uint64 `field:"4"`
-	// ResignedTerm is the last term in which the sender has stepped down as degraded.
-	ResignedTerm uint64 `field:"5"`
+	// LateLeader is the sender's latest leader if that link is late and the sender can lead, and otherwise 0.
+	LateLeader nodeID `field:"5"`
 }
 
 // peerProgress is a node's record of one connected peer.
@@ -100,9 +100,19 @@ type progressTable struct {
 	outlierTime time.Duration
 	// remainingHoldTime is the part of holdTime that is left after a resignation.
 	remainingHoldTime time.Duration
-	resignedTerm      uint64
 
+	own ownProgress
 	progressVerdict
+}
+
+// ownProgress is the state of this node at a tick.
+type ownProgress struct {
+	// leader is the latest one, also during an election.
+	leader       nodeID
+	appliedIndex uint64
+	delay        time.Duration
+	// isReady means that only the progressTable could keep the node from leading.
+	isReady bool
 }
 
 // progressVerdict is the result of the last tick.
@@ -115,6 +125,8 @@ type progressVerdict struct {
 	isLateToQuorum bool
 	// isDegraded is State.IsDegraded.
 	isDegraded bool
+	// rejectedLeader is the LateLeader of a quorum that includes this node, or 0. That leader may be unable to say that it has stepped down.
+	rejectedLeader nodeID
 	// lagIndex is the index that a quorum of the peers had applied lagTicks ago.
 	lagIndex uint64
 	// medianDelay and sharedDelay are the median and the second highest of the connected voters' delays, on a leader.
@@ -130,15 +142,19 @@ func (t *progressTable) getRecord(peer nodeID) *peerProgress {
 }
 
 // tick follows each peer's recordDelivery. otherVoters includes those that are disconnected.
-func (t *progressTable) tick(otherVoters []nodeID, leader nodeID, ownDelay time.Duration) {
+func (t *progressTable) tick(otherVoters []nodeID, own ownProgress) {
+	t.own = own
 	quorumSize := getQuorumSize(len(otherVoters) + 1)
-	var successorCount, lateCount, timelyCount int
-	delays, appliedIndexes := []time.Duration{ownDelay}, make([]uint64, quorumSize)
+	var successorCount, lateCount, timelyCount, rejectingCount int
+	delays, appliedIndexes := []time.Duration{own.delay}, make([]uint64, quorumSize)
 	for _, peer := range otherVoters {
 		if record := t.records[peer]; record != nil {
 			delays, appliedIndexes = append(delays, record.delay), append(appliedIndexes, record.report.AppliedIndex)
 			if record.report.CanLead {
 				successorCount++
+			}
+			if record.report.LateLeader == own.leader {
+				rejectingCount++
 			}
 			if record.isLinkLate() {
 				lateCount++
@@ -154,8 +170,11 @@ func (t *progressTable) tick(otherVoters []nodeID, leader nodeID, ownDelay time.
 		hasSuccessor: successorCount >= quorumSize, hasTimelyQuorum: timelyCount+1 >= quorumSize, isLateToQuorum: lateCount >= quorumSize,
 		lagIndex: *oldest, medianDelay: delays[(len(delays)-1)/2], sharedDelay: delays[max(len(delays)-2, 0)],
 	}
-	leaderRecord := t.records[leader]
+	leaderRecord := t.records[own.leader]
 	t.isDegraded = t.isLateToQuorum && t.hasSuccessor || leaderRecord != nil && leaderRecord.report.IsOnlyLate
+	if rejectingCount+1 >= quorumSize {
+		t.rejectedLeader = t.getLateLeader()
+	}
 	*oldest = appliedIndexes[len(appliedIndexes)-quorumSize]
 	t.tickCount++
 	t.remainingHoldTime = max(t.remainingHoldTime-tickInterval, 0)
@@ -181,21 +200,32 @@ func (t *progressTable) recordResignation() {
 	}
 }
 
-// isUnfit reports whether this node, which has applied appliedIndex, would be a worse leader than a peer that can lead.
-func (t *progressTable) isUnfit(appliedIndex uint64) bool {
-	return t.isLateToQuorum || appliedIndex < t.lagIndex || t.outlierTime >= maxOutlierTime
+// isUnfit reports whether this node would be a worse leader than a peer that can lead.
+func (t *progressTable) isUnfit() bool {
+	return t.isLateToQuorum || t.own.appliedIndex < t.lagIndex || t.outlierTime >= maxOutlierTime
 }
 
-// getReport returns the report for peer. isReady means that only this table could keep the node from leading.
-func (t *progressTable) getReport(peer nodeID, appliedIndex uint64, isReady bool) progressReport {
-	record := t.getRecord(peer)
-	return progressReport{
-		CanLead: isReady && !t.isUnfit(appliedIndex) && t.remainingHoldTime == 0, Lateness: record.lateness,
-		IsOnlyLate: record.isLinkLate() && t.hasTimelyQuorum, AppliedIndex: appliedIndex, ResignedTerm: t.resignedTerm,
-	}
+func (t *progressTable) canLead() bool {
+	return t.own.isReady && !t.isUnfit() && t.remainingHoldTime == 0
 }
 
 // mustAbstain reports whether this node must not campaign.
-func (t *progressTable) mustAbstain(appliedIndex uint64) bool {
-	return t.hasSuccessor && (t.isUnfit(appliedIndex) || t.isDegraded || t.remainingHoldTime > 0)
+func (t *progressTable) mustAbstain() bool {
+	return t.hasSuccessor && (t.isUnfit() || t.isDegraded || t.remainingHoldTime > 0)
+}
+
+func (t *progressTable) getLateLeader() nodeID {
+	if record := t.records[t.own.leader]; record != nil && record.isLinkLate() && t.canLead() {
+		return t.own.leader
+	}
+	return 0
+}
+
+// getReport returns the report for peer, which must have a record.
+func (t *progressTable) getReport(peer nodeID) progressReport {
+	record := t.records[peer]
+	return progressReport{
+		CanLead: t.canLead(), Lateness: record.lateness, IsOnlyLate: record.isLinkLate() && t.hasTimelyQuorum,
+		AppliedIndex: t.own.appliedIndex, LateLeader: t.getLateLeader(),
+	}
 }

@@ -121,15 +121,17 @@ func (m *progressModel) runTicks(tickCount int) {
 					sample.WrittenBytes = 1
 				}
 				record.recordDelivery(sample)
-				record.report, record.delay = m.tables[peer].getReport(id, m.appliedIndexes[peer], m.delays[peer] < outlierMargin), m.delays[peer]
+				m.tables[peer].getRecord(id)
+				record.report, record.delay = m.tables[peer].getReport(id), m.delays[peer]
 			}
-			m.tables[id].tick(excludeID(voters, id), 1, m.delays[id])
+			own := ownProgress{leader: 1, appliedIndex: m.appliedIndexes[id], delay: m.delays[id], isReady: m.delays[id] < outlierMargin}
+			m.tables[id].tick(excludeID(voters, id), own)
 		}
 	}
 }
 
-func (m *progressModel) listVoters(condition func(table *progressTable, appliedIndex uint64) bool) []nodeID {
-	return slices.DeleteFunc(listIDs(5), func(id nodeID) bool { return !condition(&m.tables[id], m.appliedIndexes[id]) })
+func (m *progressModel) listVoters(condition func(*progressTable) bool) []nodeID {
+	return slices.DeleteFunc(listIDs(5), func(id nodeID) bool { return !condition(&m.tables[id]) })
 }
 
 func TestOnlyTheNodeAtFaultIsDegraded(t *testing.T) {
@@ -151,9 +153,13 @@ func TestOnlyTheNodeAtFaultIsDegraded(t *testing.T) {
 		m := newProgressModel(test.isBlocked)
 		m.absent = test.absent
 		m.runTicks(ticksPerSecond / 2)
-		degraded := m.listVoters(func(table *progressTable, _ uint64) bool { return table.isDegraded })
+		degraded := m.listVoters(func(table *progressTable) bool { return table.isDegraded })
 		if abstaining := m.listVoters((*progressTable).mustAbstain); !slices.Equal(degraded, test.expected) || !slices.Equal(abstaining, test.expected) {
 			t.Errorf("%s: voters %v are degraded and %v abstain, expected %v", name, degraded, abstaining, test.expected)
+		}
+		rejecting := m.listVoters(func(table *progressTable) bool { return table.rejectedLeader == 1 })
+		if isLeaderFaulty := slices.Contains(test.expected, 1); isLeaderFaulty && len(rejecting) < 3 || !isLeaderFaulty && len(rejecting) > 0 {
+			t.Errorf("%s: voters %v reject the leader", name, rejecting)
 		}
 	}
 }
@@ -167,7 +173,7 @@ func TestOnlyAMinorityLagsInApplying(t *testing.T) {
 		if m.runTicks(lagTicks); len(m.listVoters((*progressTable).isUnfit)) > 0 {
 			t.Errorf("with %d current voters one lags within %d ticks", currentCount, lagTicks)
 		}
-		m.runTicks(1)
+		m.runTicks(2)
 		if actual := m.listVoters((*progressTable).mustAbstain); !slices.Equal(actual, expected) {
 			t.Errorf("with %d current voters %v abstain, expected %v", currentCount, actual, expected)
 		}
@@ -178,13 +184,13 @@ func TestResignedNodeAbstainsOnlyWhileAQuorumCanLead(t *testing.T) {
 	m := newProgressModel(nil)
 	for id, expected := range [][]nodeID{{1}, {1, 2}, nil} {
 		m.tables[id+1].recordResignation()
-		m.runTicks(1)
+		m.runTicks(2)
 		if actual := m.listVoters((*progressTable).mustAbstain); !slices.Equal(actual, expected) {
 			t.Errorf("after %d resignations voters %v abstain, expected %v", id+1, actual, expected)
 		}
 	}
 	m.runTicks(int(holdTime/tickInterval) + 2)
-	if actual := m.listVoters(func(table *progressTable, _ uint64) bool { return table.hasSuccessor }); len(actual) != 5 {
+	if actual := m.listVoters(func(table *progressTable) bool { return table.hasSuccessor }); len(actual) != 5 {
 		t.Errorf("after holdTime voters %v have a successor, expected all", actual)
 	}
 }
@@ -192,11 +198,11 @@ func TestResignedNodeAbstainsOnlyWhileAQuorumCanLead(t *testing.T) {
 // mustResign reports whether the leader resigns within repeatCount pauses, each followed by runTime.
 func (m *progressModel) mustResign(pause, runTime time.Duration, repeatCount int) bool {
 	leader := &m.tables[1]
-	m.runTicks(1)
+	m.runTicks(2)
 	for range repeatCount {
 		leader.recordStep(pause, m.delays[1])
 		for range runTime / tickInterval {
-			if m.runTicks(1); leader.hasSuccessor && leader.isUnfit(0) {
+			if m.runTicks(1); leader.hasSuccessor && leader.isUnfit() {
 				return true
 			}
 			leader.recordStep(tickInterval, m.delays[1])

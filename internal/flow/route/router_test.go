@@ -153,6 +153,7 @@ func TestFaultsMeetTheirDeadlines(t *testing.T) {
 		{"node killed", func(s *simulation) { s.getActiveNode().dead = true }, 0, 50 * time.Millisecond, 50 * time.Millisecond},
 		{"node paused", func(s *simulation) { s.getActiveNode().paused = true }, 0, 700 * time.Millisecond, time.Second},
 		{"node not serving", func(s *simulation) { s.getActiveNode().notServing = true }, 0, 1300 * time.Millisecond, time.Second},
+		{"node degraded", func(s *simulation) { *s.getActiveNode() = simulatedNode{notServing: true, flow: leavingFlow} }, 0, 100 * time.Millisecond, 100 * time.Millisecond},
 		{"cluster killed", func(s *simulation) { s.setCluster(0, simulatedNode{dead: true}) }, 1, 100 * time.Millisecond, 100 * time.Millisecond},
 		{"cluster paused", func(s *simulation) { s.setCluster(0, simulatedNode{paused: true}) }, 1, time.Second, 1200 * time.Millisecond},
 		{"cluster not serving", func(s *simulation) { s.setCluster(0, simulatedNode{notServing: true}) }, 1, 1500 * time.Millisecond, 1200 * time.Millisecond},

@@ -187,7 +187,7 @@ func (c *rawConnection) Read(buffer []byte) (int, error) {
 	if count == 0 && err == nil {
 		err = io.EOF
 	}
-	if count > 0 {
+	if count > 0 && !c.isPeer.Load() {
 		c.segments.recordResponse(c)
 	}
 	return count, err

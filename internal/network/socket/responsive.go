@@ -16,6 +16,7 @@ var isCountingSegments atomic.Bool
 
 // GetResponsiveCounts returns the segments that the connections of WrapRaw have sent, and the retransmissions among them that replaced a lost segment.
 // A segment counts once its connection has received data afterwards, so those to a failed host never do.
+// Those of MarkPeer do not count: one peer with a faulty link would cause the losses of a large share of them.
 func GetResponsiveCounts() (sentCount, retransmittedCount uint64) {
 	isCountingSegments.Store(true)
 	return responsiveSentCount.Load(), responsiveRetransmittedCount.Load()
