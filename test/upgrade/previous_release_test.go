@@ -80,7 +80,9 @@ func TestRollingUpgradeFromThePreviousReleaseInSyncMode(t *testing.T) {
 }
 
 func TestRollingUpgradeWithoutALinkWaitsForTheBridges(t *testing.T) {
-	s := startLoadedSite(t, buildPreviousRelease(t))
+	previousBinary := buildPreviousRelease(t)
+	requireLimitedClientIsRefused(t, previousBinary)
+	s := startLoadedSite(t, previousBinary)
 	requireOverrideIsRefused(t, s)
 	migration, err := plan.Load(s.steps.planPath)
 	testsupport.RequireNoError(t, err)
