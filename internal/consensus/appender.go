@@ -161,6 +161,9 @@ func (a *appender) write() error {
 		if hook := a.node.tuning.beforeAppend; hook != nil {
 			hook()
 		}
+		if err := a.node.saveMembers(); err != nil {
+			return err
+		}
 		state := a.node.getStateToWrite(a.state)
 		if err := a.node.appendAndSync(state, a.entries); err != nil {
 			return err

@@ -184,7 +184,7 @@ func (a *applier) applyEntry(ctx context.Context, entry *raftpb.Entry) error {
 }
 
 func (a *applier) executeCommands(entry *raftpb.Entry) error {
-	if len(entry.GetData()) == 0 {
+	if !hasCommands(entry) {
 		return nil
 	}
 	var batch commandBatch
@@ -197,7 +197,7 @@ func (a *applier) executeCommands(entry *raftpb.Entry) error {
 
 // fetchRequired asks the peers in turn until one supplies a checkpoint at or past index.
 func (a *applier) fetchRequired(ctx context.Context, index uint64) (*checkpoint, error) {
-	if a.node.getMembers().getSize() == 1 {
+	if len(a.node.getMembers().listOthers()) == 0 {
 		return nil, fmt.Errorf("apply the entry at index %d in a cluster without peers: %w", index, ErrCheckpointRequired)
 	}
 	a.isFetching.Store(true)

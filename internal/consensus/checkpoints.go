@@ -25,6 +25,8 @@ type savedCheckpoint struct {
 // checkpointStore holds the newest saved checkpoint, and one reference to each of its chunks.
 type checkpointStore struct {
 	disk *disk.Store
+	// saveMembers is Node.saveMembers. A checkpoint replaces the entries that hold memberships.
+	saveMembers func() error
 	// requested is signalled to make the applier take a checkpoint.
 	requested chan struct{}
 	// failureCount counts the checkpoints that did not fit on the disk.
@@ -36,8 +38,8 @@ type checkpointStore struct {
 	referenceMutex sync.Mutex
 }
 
-func newCheckpointStore(store *disk.Store, loaded checkpoint) *checkpointStore {
-	s := &checkpointStore{disk: store, requested: make(chan struct{}, 1)}
+func newCheckpointStore(store *disk.Store, loaded checkpoint, saveMembers func() error) *checkpointStore {
+	s := &checkpointStore{disk: store, saveMembers: saveMembers, requested: make(chan struct{}, 1)}
 	store.Retain(loaded.root.Chunks)
 	s.current.Store(&savedCheckpoint{loaded, store.SumChunkBytes(loaded.root.Chunks)})
 	return s
@@ -64,6 +66,9 @@ func (s *checkpointStore) save(next checkpoint) error {
 	defer s.saveMutex.Unlock()
 	if next.id.Index < s.getID().Index {
 		return nil
+	}
+	if err := s.saveMembers(); err != nil {
+		return err
 	}
 	if err := saveCheckpoint(s.disk, next); err != nil {
 		return err

@@ -45,12 +45,13 @@ func (r report) listAccepted() []entryID {
 	return slices.DeleteFunc(slices.Clone(r.Accepted), func(id entryID) bool { return !r.Identity.CopiedEnd.isBefore(id) })
 }
 
-// findCommittedEntry returns the last entry that reports prove to be committed, in a cluster of size members.
-func findCommittedEntry(size int, reports []report) (committed entryID) {
+// findCommittedEntry returns the last entry that reports prove to be committed, in a cluster that has had the same size
+// voters since the entry membersEntry. Other voters decided the entries before it.
+func findCommittedEntry(size int, membersEntry entryID, reports []report) (committed entryID) {
 	for _, source := range reports {
 		committed = getLaterEntry(committed, source.Checkpoint)
 		for _, candidate := range source.listAccepted() {
-			if countAcceptors(reports, candidate) >= getQuorumSize(size) {
+			if !candidate.isBefore(membersEntry) && countAcceptors(reports, candidate) >= getQuorumSize(size) {
 				committed = getLaterEntry(committed, candidate)
 			}
 		}

@@ -24,9 +24,9 @@ func buildReport(t *testing.T, owner nodeID, writes ...logWrite) report {
 			stored.entries, stored.writeTerms = append(stored.entries, entry), append(stored.writeTerms, write.writeTerm)
 		}
 	}
-	storage := newLogStorage(listIDs(5), func() entryID { return entryID{} })
+	storage := newLogStorage(func() entryID { return entryID{} })
 	testsupport.RequireNoError(t, storage.load(stored))
-	return newReporter(1, identity{Instance: 1, IsComplete: true, Owner: owner}, storage).getReport()
+	return newReporter(1, identity{Instance: 1, IsComplete: true, Owner: owner}, storage, newTestTable(1, 5)).getReport()
 }
 
 func TestCommittedIndexNeedsAQuorumOfDistinctLogsInTheEntrysTerm(t *testing.T) {
@@ -63,7 +63,7 @@ func TestCommittedIndexNeedsAQuorumOfDistinctLogsInTheEntrysTerm(t *testing.T) {
 		{"a late poll or a crash before the restart command", extendQuorum(logWrite{clockTerm, 2, 9}, logWrite{clockTerm, clockTerm, 10}), 7},
 		{"a crash after the restart command", extendQuorum(logWrite{clockTerm, 2, 9}, logWrite{clockTerm, clockTerm, 11}), 11},
 	} {
-		if actual := findCommittedEntry(5, c.reports).Index; actual != c.expected {
+		if actual := findCommittedEntry(5, entryID{}, c.reports).Index; actual != c.expected {
 			t.Errorf("%s: the committed index is %d, expected %d", c.name, actual, c.expected)
 		}
 	}

@@ -1,5 +1,5 @@
-// Package consensus runs one node of a Raft group with a fixed membership. It
-// replicates opaque commands, orders reads, checkpoints the state machine, and
+// Package consensus runs one node of a Raft group. It
+// replicates opaque commands, orders reads, checkpoints the state machine, changes the membership, and
 // recovers a node whose disk is empty, old or corrupt.
 //
 // One goroutine, the loop, owns the Raft state and never waits for a disk, a
@@ -34,7 +34,8 @@ var (
 type Config struct {
 	Cluster string
 	Node    string
-	// Peers lists every member, this node included, in any order.
+	// Peers lists every member, this node included, in any order. Once the membership has changed, the log says who
+	// the members are. Peers then overrides their addresses, and a restart of a quorum also waits for any unknown name in it.
 	Peers []Peer
 	// Listener accepts the peers' connections. Run closes it.
 	Listener net.Listener
@@ -55,6 +56,8 @@ type Config struct {
 	AcceptsCopies bool
 	// OnRecovered, if not nil, is called after State.Recovering has become false.
 	OnRecovered func()
+	// OnLeaving, if not nil, is called on the loop when this node has RoleLeaving. Its removal waits until it stops.
+	OnLeaving func()
 	// MemoryBytes is the memory that the process may use, or 0 if that is unknown. It bounds the log that is retained for other members.
 	MemoryBytes int64
 	// Logger defaults to slog.Default().

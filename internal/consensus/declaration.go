@@ -93,18 +93,22 @@ func (n *Node) DeclareDestroyed(ctx context.Context, request Declaration) error 
 	}
 	result := make(chan error, 1)
 	declared := declaration{number: request.UnixMicroseconds, result: result}
+	members := n.getMembers()
+	remainingCount := len(members.voters)
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(request.Members))) {
-		member, found := n.getMembers().findID(name)
+		member, found := members.findID(name)
 		if !found {
-			return fmt.Errorf("%q is not among the members %q", name, n.getMembers().getNames())
+			return fmt.Errorf("%q is not among the members %q", name, members.getNames())
 		}
 		if n.transport.isConnected(member) {
 			return fmt.Errorf("%w: %s", errMemberAnswers, name)
 		}
-		declared.members = append(declared.members, member)
+		if declared.members = append(declared.members, member); members.isVoter(member) {
+			remainingCount--
+		}
 	}
-	if size := n.getMembers().getSize(); size-len(declared.members) < n.getMembers().getQuorumSize() {
-		return fmt.Errorf("no quorum remains without %d of %d members; use %s", len(declared.members), size, RestoreCommand)
+	if size := len(members.voters); remainingCount < members.getQuorumSize() {
+		return fmt.Errorf("no quorum remains without %d of %d members; use %s", size-remainingCount, size, RestoreCommand)
 	}
 	for requests := n.declarations; ; requests = nil {
 		select {

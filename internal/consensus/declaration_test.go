@@ -162,7 +162,7 @@ func TestDeclarationLowersTheFloor(t *testing.T) {
 	c.nodes[2].isDiskStalled.Store(true)
 	c.startNodes(0, 1, 2)
 	for index := range 2 {
-		testsupport.WaitUntil(t, testTimeout, "the node has joined", c.getProcess(index).transport.isJoined.Load)
+		testsupport.WaitUntil(t, testTimeout, "the node has joined", func() bool { return len(c.getProcess(index).transport.getLinks()) > 0 })
 	}
 	c.stop(2)
 	c.declareDestroyed([]int{0, 1}, "n3")

@@ -62,7 +62,7 @@ func (r *replica) isInFailover() bool {
 
 // getSuccessionRank returns 0 for the member after the lost leader, 1 for the next, and so on.
 func (r *replica) getSuccessionRank(member nodeID) int {
-	voters := r.storage.voters
+	voters := r.members.voters
 	return (slices.Index(voters, member) - slices.Index(voters, r.failover.leader) - 1 + len(voters)) % len(voters)
 }
 

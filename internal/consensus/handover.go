@@ -25,8 +25,8 @@ var ErrNotTransferred = errors.New("no peer has taken over the leadership")
 // a follower. Commands wait meanwhile, for at most one election timeout.
 func (n *Node) TransferLeadership(ctx context.Context, successor string) error {
 	id, _ := n.getMembers().findID(successor)
-	if successor != "" && (id == 0 || id == n.getMembers().self) {
-		return fmt.Errorf("successor %q is not another member of %q", successor, n.getMembers().getNames())
+	if successor != "" && (!n.getMembers().isVoter(id) || id == n.getMembers().self) {
+		return fmt.Errorf("successor %q is not another voter among %q", successor, n.getMembers().getNames())
 	}
 	current := n.leadership.Load()
 	if current.leader != n.getMembers().self {

@@ -151,6 +151,8 @@ type testNode struct {
 	// clockOffset is a time.Duration that is added to the node's wall clock.
 	clockOffset atomic.Int64
 	log         logBuffer
+	// configured, if not nil, replaces testCluster.peers as the node's Config.Peers.
+	configured []Peer
 }
 
 type logBuffer struct {
@@ -337,6 +339,9 @@ func (c *testCluster) start(index int) *testProcess {
 		Cluster: c.name, Node: c.peers[index].Name, Peers: c.peers, Listener: borrowedListener{node.listener},
 		Dial: c.newDialer(node), Disk: store, Machine: process.machine, InitialCommand: node.initialCommand, Logger: logger, tuning: &nodeTuning,
 		AcceptsCopies: c.acceptsCopies,
+	}
+	if node.configured != nil {
+		config.Peers = node.configured
 	}
 	if c.recordsRestarts {
 		config.NewRestartCommand = func(restart Restart) []byte {

@@ -75,7 +75,7 @@ func (n *Node) getHighestCommitIndex() uint64 { return max(n.commitIndex.Load(),
 // getStateToWrite returns the hard state for the next write to the log: the term and vote of changed, or the durable
 // ones if that is nil. Its commit index is within the durable log, and serves only checkHistory after a restart.
 func (n *Node) getStateToWrite(changed *raftpb.HardState) *raftpb.HardState {
-	state, _, _ := n.storage.InitialState() // never fails
+	state := n.storage.getHardState()
 	if changed != nil {
 		state.Term, state.Vote = changed.Term, changed.Vote
 	}

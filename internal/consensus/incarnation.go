@@ -22,11 +22,11 @@ type incarnation uint64
 // polls, which intersect every quorum. So the message that makes a candidate or a leader start a new generation (see stamp)
 // also makes it ignore the older process, or stop if it is that process.
 type incarnationTable struct {
-	self nodeID
 	// superseded is signalled when rival rises.
 	superseded chan struct{}
 
 	mutex sync.Mutex
+	self  nodeID
 	// highest is indexed by nodeID-1, and is replaced, never modified. This node's element is its own incarnation.
 	highest []incarnation
 	// rival is the highest incarnation of this node that a peer has reported.
@@ -39,6 +39,16 @@ func newIncarnationTable(self nodeID, size int, startTime time.Time) *incarnatio
 	return t
 }
 
+// setSelf renumbers a node that has not joined yet, and whose id came from Config.Peers of a changed cluster.
+func (t *incarnationTable) setSelf(self nodeID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if own := t.highest[t.self-1]; self != t.self {
+		t.self, t.highest = self, nil
+		t.setLocked(self, own)
+	}
+}
+
 func (t *incarnationTable) list() []incarnation {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -49,9 +59,10 @@ func (t *incarnationTable) list() []incarnation {
 func (t *incarnationTable) admit(peer nodeID, received []incarnation) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if len(received) != len(t.highest) {
+	if peer == 0 || int(peer) > len(received) || len(received) > int(maxMemberID) {
 		return false
 	}
+	t.highest = growTable(slices.Clip(t.highest), len(received))
 	for index, value := range received {
 		switch {
 		case value <= t.highest[index]:
@@ -71,9 +82,12 @@ func (t *incarnationTable) admitHandshake(peer nodeID, received []incarnation, o
 	if ownInstance != 0 && peerInstance != 0 {
 		return ownInstance != peerInstance || t.admit(peer, received)
 	}
+	t.mutex.Lock()
+	self := t.self
+	t.mutex.Unlock()
 	relevant := make([]incarnation, len(received))
 	for index, value := range received {
-		if member := nodeID(index + 1); member == peer || member == t.self && ownInstance == 0 {
+		if member := nodeID(index + 1); member == peer || member == self && ownInstance == 0 {
 			relevant[index] = value
 		}
 	}
@@ -81,7 +95,7 @@ func (t *incarnationTable) admitHandshake(peer nodeID, received []incarnation, o
 }
 
 func (t *incarnationTable) setLocked(node nodeID, value incarnation) {
-	t.highest = slices.Clone(t.highest)
+	t.highest = growTable(slices.Clone(t.highest), int(node))
 	t.highest[node-1] = value
 }
 

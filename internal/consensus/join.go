@@ -68,6 +68,9 @@ func (n *Node) saveHardState(changed *raftpb.HardState) error {
 
 // prepareDisk saves joined, and leaves a log that can be extended.
 func (n *Node) prepareDisk(joined identity) error {
+	if err := n.saveMembers(); err != nil {
+		return err
+	}
 	if n.lacksLog {
 		// The log exists before the identity does, so a complete disk without one is corrupt.
 		if err := n.disk.ResetLog(); err != nil {

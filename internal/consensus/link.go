@@ -35,8 +35,11 @@ var (
 // link exchanges the envelopes of one purpose with one peer. Both directions share a connection,
 // so that an answer carries TCP's acknowledgement. The member with the lower id opens it.
 type link struct {
-	transport   *transport
-	key         linkKey
+	transport *transport
+	key       linkKey
+	// context ends with the node, or by stop when the peer is removed.
+	context     context.Context
+	stop        context.CancelFunc
 	queue       *mailbox[envelope]
 	queuedBytes atomic.Int64
 	// current is nil while the link is down, and disconnected is signalled when it goes down.
@@ -72,9 +75,9 @@ func (l *link) isConnected() bool { return l.current.Load() != nil }
 func (l *link) isDialer() bool { return l.transport.node.getMembers().self < l.key.peer }
 
 // run dials while the link is down. The member with the higher id does so only to learn whether the peer refuses.
-func (l *link) run(ctx context.Context) error {
+func (l *link) run(ctx context.Context) {
 	if !l.isDialer() && l.key.purpose != purposeControl {
-		return nil
+		return
 	}
 	for interval := minRedialInterval; ; interval = min(2*interval, maxRedialInterval) {
 		c, answer, err := l.transport.connect(ctx, l.key.peer, hello{Purpose: l.key.purpose})
@@ -92,11 +95,11 @@ func (l *link) run(ctx context.Context) error {
 			select {
 			case <-l.disconnected:
 			case <-ctx.Done():
-				return ctx.Err()
+				return
 			}
 		}
 		if !wakeup.Sleep(ctx, interval) {
-			return ctx.Err()
+			return
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -37,6 +38,7 @@ type event struct {
 	isProven bool
 	// successor is the argument of TransferLeadership, with 0 for any peer.
 	successor *nodeID
+	change    *changeMessage
 }
 
 // loop owns the Raft state.
@@ -72,6 +74,9 @@ type loop struct {
 	answer     followerAnswer
 	slowSteps  *slowStage
 
+	// failure ends the loop at its next step.
+	failure error
+
 	entryBuffer []byte
 	// isRefusing is set from when Raft refuses a proposal until the next tick.
 	isRefusing bool
@@ -85,7 +90,7 @@ type loop struct {
 
 func newLoop(n *Node, decision joinDecision, appender *appender, applier *applier) (*loop, error) {
 	own := stamp{Boot: n.reporter.boot, Generation: generateID()}
-	replica, err := newReplica(n.getMembers().self, n.storage, own, decision, n.getClockTerm, n.logger)
+	replica, err := newReplica(n.members, n.storage, own, decision, n.getClockTerm, n.logger)
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +115,7 @@ func newLoop(n *Node, decision joinDecision, appender *appender, applier *applie
 	}
 	n.commitIndex.Store(n.checkpoints.getID().Index)
 	n.acceptedCommitIndex.Store(n.commitIndex.Load())
-	return l, nil
+	return l, l.actOnOwnRole()
 }
 
 func (l *loop) run(ctx context.Context) error {
@@ -128,6 +133,12 @@ func (l *loop) run(ctx context.Context) error {
 		// live leader or quorum for dead.
 		events = l.node.inbox.take(events)
 		for _, event := range events {
+			if err := l.updateMembers(event.envelope); err != nil {
+				return err
+			}
+			if event.envelope != nil && !l.replica.admitsSender(event.from, event.envelope.Stamp) {
+				continue
+			}
 			if err := l.checkDeclarations(event.envelope); err != nil {
 				return err
 			}
@@ -135,6 +146,9 @@ func (l *loop) run(ctx context.Context) error {
 				return err
 			}
 			l.handleEvent(event)
+		}
+		if err := cmp.Or(l.failure, l.updateMembers(nil)); err != nil {
+			return err
 		}
 		if isTick {
 			l.tick(now)
@@ -194,6 +208,8 @@ func (l *loop) handleEvent(event event) {
 		l.replica.recordBarrier()
 	case event.successor != nil:
 		l.transferLeadership(*event.successor)
+	case event.change != nil:
+		l.handleChange(l.replica.self, event.change)
 	}
 	for _, response := range event.responses {
 		if nodeID(response.GetTo()) == l.replica.self {
@@ -260,6 +276,9 @@ func (l *loop) handleEnvelope(from nodeID, received *envelope) {
 		l.answer.recordMessage(received.Message)
 		copy(l.retention.resumeIndexes, received.ResumeIndexes)
 	}
+	if received.Change != nil {
+		l.handleChange(from, received.Change)
+	}
 	if received.ReadRequest != 0 {
 		l.readRounds.waiting[from] = received.ReadRequest
 	}
@@ -316,7 +335,7 @@ func (l *loop) tick(now time.Time) {
 		l.leaderlessTickCount++
 	}
 	status := l.replica.raft.BasicStatus()
-	isNew := l.tickCount < electionTicks && l.replica.self == l.node.storage.voters[0] && !l.hasKnownLeader
+	isNew := l.tickCount < electionTicks && l.replica.self == l.replica.members.voters[0] && !l.hasKnownLeader
 	if isNew && status.Lead == raft.None && status.RaftState != raft.StateCandidate {
 		// A pre-vote disturbs no leader, and saves a new cluster the election timeout.
 		_ = l.replica.raft.Campaign() // fails only for proposals
@@ -349,7 +368,7 @@ func (l *loop) tick(now time.Time) {
 	}
 	l.releaseObsoleteSnapshot(status.GetCommit())
 	if l.tickCount%l.node.tuning.compactionTicks == 0 {
-		l.retention.trim(l.node.storage, status.Applied, l.node.checkpoints.current.Load(), l.node.transport.isConnected)
+		l.retention.trim(l.node.storage, l.replica.members.listIDs(), status.Applied, l.node.checkpoints.current.Load(), l.node.transport.isConnected)
 	}
 	l.tickCount++
 }
@@ -437,6 +456,7 @@ func (l *loop) flush() {
 				l.node.acceptedCommitIndex.Store(l.node.commitIndex.Load())
 				l.appender.enqueue(appendTask{message: message, snapshot: l.takeAcceptedSnapshot(message)})
 			case raft.LocalApplyThread:
+				l.failure = cmp.Or(l.failure, l.node.members.recordCommitted(message.GetEntries()))
 				l.applier.queue.push(applyTask{message: message})
 			default:
 				l.sendMessage(message)

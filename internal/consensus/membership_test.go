@@ -1,8 +1,11 @@
 package consensus
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/zorvanne/cutover/internal/base/codec"
 )
 
 // listIDs returns the ids that size peers get by their names.
@@ -11,6 +14,22 @@ func listIDs(size int) (ids []nodeID) {
 		ids = append(ids, index+1)
 	}
 	return ids
+}
+
+// newTestPeer returns a member whose name and address follow from its id.
+func newTestPeer(id nodeID, role Role) Peer {
+	return Peer{ID: uint64(id), Name: fmt.Sprint("n", id), Address: fmt.Sprint("address", id), Role: role}
+}
+
+// newTestTable returns the table of node self, which is configured with itself and the members up to size.
+func newTestTable(self nodeID, size int) *memberTable {
+	var peers []Peer
+	for _, id := range append(listOthers(self, size), self) {
+		peers = append(peers, newTestPeer(id, RoleVoter))
+	}
+	members, err := newMembership(newTestPeer(self, RoleVoter).Name, peers)
+	checkError(err)
+	return newMemberTable(members, codec.V2, entryID{}, func() {})
 }
 
 func listOthers(self nodeID, size int) []nodeID { return excludeID(listIDs(size), self) }

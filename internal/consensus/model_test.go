@@ -3,6 +3,7 @@ package consensus
 import (
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -25,6 +26,10 @@ const (
 	ruleVouch       rule = "count only running peers as vouching"
 	ruleStamp       rule = "record a restart for an unproven peer"
 	ruleCover       rule = "cover only processes that had started"
+	ruleMajority    rule = "require a majority of vouchers after a change"
+	ruleSaveMembers rule = "store the membership before a vote or an entry"
+	ruleConfigured  rule = "wait for configured peers that the membership lacks"
+	ruleOwnTerm     rule = "commit in the leader's term before a change"
 )
 
 // modelDisk is everything that survives a restart.
@@ -33,6 +38,7 @@ type modelDisk struct {
 	term, vote uint64
 	entries    []*raftpb.Entry
 	accepted   []entryID
+	members    *memberRecord
 }
 
 // modelNode runs the production replica, reporter, logStorage and decideJoin.
@@ -42,6 +48,12 @@ type modelNode struct {
 	backups  []modelDisk
 	storage  *logStorage
 	reporter *reporter
+	table    *memberTable
+	// savedMembers is the record on disk, and configured the members that the node's flags list.
+	savedMembers *memberRecord
+	configured   []nodeID
+	// probed lists the configured peers outside its membership that have answered.
+	probed []nodeID
 	// replica is nil until the node has joined.
 	replica *replica
 	reports map[nodeID]report
@@ -55,6 +67,7 @@ type modelMessage struct {
 	stamp       stamp
 	message     peerMessage
 	finalCommit *entryID
+	members     *memberRecord
 }
 
 // model checks two invariants: one leader per term, and one entry per committed
@@ -69,10 +82,16 @@ type model struct {
 	counter   uint64
 	// commitTimes is set if the model restores majorities. It maps each command that was ever committed to counter at that time.
 	commitTimes map[string]uint64
+	// size is the number of members at the creation, and latest the newest committed membership.
+	size   int
+	latest *Membership
+	// isolated lists the nodes that a script leaves out of its changes.
+	isolated []nodeID
 }
 
 func newModel(size int, seed uint64, omitted rule) *model {
 	m := &model{random: rand.New(rand.NewPCG(seed, 0)), omitted: omitted, leaders: map[uint64]nodeID{}, committed: map[uint64]string{}}
+	m.size, m.latest = size, newTestTable(1, size).current.Load()
 	for index := range size {
 		m.nodes = append(m.nodes, &modelNode{id: nodeID(index + 1)})
 	}
@@ -98,19 +117,24 @@ func checkError(err error) {
 }
 
 func (m *model) boot(node *modelNode, contents modelDisk) {
-	node.storage = newLogStorage(listIDs(len(m.nodes)), func() entryID { return entryID{} })
+	node.storage = newLogStorage(func() entryID { return entryID{} })
 	checkError(node.storage.load(storedState{term: contents.term, vote: contents.vote, entries: contents.entries}))
 	node.storage.accepted = slices.Clone(contents.accepted)
-	node.reporter = newReporter(bootID(m.generateID()), contents.identity, node.storage)
+	node.table, node.savedMembers, node.probed = newTestTable(node.id, m.size), contents.members, nil
+	node.table.adopt(contents.members)
+	node.reporter = newReporter(bootID(m.generateID()), contents.identity, node.storage, node.table)
 	node.syncedEntries = slices.Clone(contents.entries)
 	node.replica, node.writes, node.reports = nil, nil, map[nodeID]report{}
 }
 
 func (node *modelNode) copyDisk() modelDisk {
-	return modelDisk{identity: node.reporter.identity, term: node.storage.term, vote: node.storage.vote, entries: slices.Clone(node.syncedEntries), accepted: node.storage.listAccepted()}
+	return modelDisk{identity: node.reporter.identity, term: node.storage.term, vote: node.storage.vote, entries: slices.Clone(node.syncedEntries), accepted: node.storage.listAccepted(), members: node.savedMembers}
 }
 
 func (m *model) poll(node *modelNode, peer nodeID) {
+	if !m.exchangeMembers(node, m.nodes[peer-1]) {
+		return
+	}
 	answer := m.nodes[peer-1].reporter.answerPoll(node.id, node.reporter.boot)
 	if m.omitted == ruleIncomplete {
 		answer.Identity = identity{Instance: m.getInstance(), IsComplete: true}
@@ -138,11 +162,16 @@ func (m *model) join(node *modelNode, peers ...nodeID) {
 			return hasAnswered
 		})
 	}
-	decision, err := decideJoin(node.id, listIDs(len(m.nodes)), node.reporter.getReport(), node.reports, declared)
+	decision, err := m.decideJoin(node, declared)
 	if err != nil {
 		return
 	}
 	clear(node.reports)
+	node.probed = nil
+	if decision.isCreation {
+		// No disk has an entry, so the terms that none remembers are free again.
+		maps.DeleteFunc(m.leaders, func(term uint64, _ nodeID) bool { return term > decision.term })
+	}
 	if m.omitted == ruleFloor {
 		decision.floor = entryID{}
 	}
@@ -156,12 +185,13 @@ func (m *model) join(node *modelNode, peers ...nodeID) {
 	if decision.identity.Instance == 0 {
 		decision.identity.Instance = instanceID(m.generateID())
 	}
+	m.saveMembers(node)
 	node.reporter.setIdentity(decision.identity)
 	if decision.term > 0 && m.omitted != ruleTerm {
 		node.storage.setVote(decision.term, uint64(node.id))
 	}
 	own := stamp{Boot: node.reporter.boot, Generation: m.generateID()}
-	node.replica, err = newReplica(node.id, node.storage, own, decision, m.generateID, slog.New(slog.DiscardHandler))
+	node.replica, err = newReplica(node.table, node.storage, own, decision, m.generateID, slog.New(slog.DiscardHandler))
 	checkError(err)
 	m.flush(node)
 }
@@ -175,7 +205,7 @@ func (m *model) getPollCount(node *modelNode) uint64 {
 
 func (m *model) send(node *modelNode, message *raftpb.Message) {
 	to := nodeID(message.GetTo())
-	m.network = append(m.network, modelMessage{node.id, to, node.replica.getStamp(to, m.getPollCount(node)), *convertFromRaft(message), node.replica.getFinalCommit(message.GetType())})
+	m.network = append(m.network, modelMessage{node.id, to, node.replica.getStamp(to, m.getPollCount(node)), *convertFromRaft(message), node.replica.getFinalCommit(message.GetType()), node.replica.getRecordFor(to)})
 }
 
 func (m *model) startGeneration(node *modelNode) {
@@ -195,6 +225,10 @@ func (m *model) recordPolls(node *modelNode) {
 func (m *model) deliver(sent modelMessage) {
 	node := m.nodes[sent.to-1]
 	if node.replica == nil {
+		return
+	}
+	node.table.adopt(sent.members)
+	if m.updateMembers(node); !node.replica.admitsSender(sent.from, sent.stamp) {
 		return
 	}
 	m.recordPolls(node)
@@ -222,6 +256,9 @@ func (m *model) completeWrites(node *modelNode, count int) {
 	for ; count > 0 && len(node.writes) > 0; count-- {
 		write := node.writes[0]
 		node.writes = node.writes[1:]
+		if write.Term != nil || len(write.GetEntries()) > 0 {
+			m.saveMembers(node)
+		}
 		if write.Term != nil {
 			node.storage.setVote(write.GetTerm(), write.GetVote())
 		}
@@ -250,6 +287,7 @@ func (m *model) flush(node *modelNode) {
 		node.reporter.canVouch.Store(!node.replica.own.IsUnproven)
 	}
 	m.handleReady(node)
+	m.updateMembers(node)
 	term := node.replica.raft.BasicStatus().GetTerm()
 	switch {
 	case !node.isLeader() || !node.replica.isRestartDue(term):
@@ -271,6 +309,7 @@ func (m *model) handleReady(node *modelNode) {
 				node.writes = append(node.writes, message)
 			case raft.LocalApplyThread:
 				m.checkCommitted(node, message.GetEntries())
+				checkError(node.table.recordCommitted(message.GetEntries()))
 				node.replica.step(message.GetResponses()[0])
 			default:
 				if node.replica.admitOutgoing(message) {
@@ -302,6 +341,9 @@ func (m *model) checkCommitted(node *modelNode, entries []*raftpb.Entry) {
 			panic(fmt.Sprintf("node %d applied %s at index %d, another applied %s", node.id, value, entry.GetIndex(), expected))
 		}
 		m.committed[entry.GetIndex()] = value
+		if isMemberEntry(entry) && m.latest.Entry.isBefore(getEntryID(entry)) {
+			m.recordLatest(entry)
+		}
 	}
 }
 
@@ -358,6 +400,8 @@ func (m *model) advanceLeader(node *modelNode) string {
 	data := fmt.Sprint(m.generateID())
 	if node.isLeader() {
 		m.recordPolls(node)
+	}
+	if node.isLeader() {
 		checkError(node.replica.raft.Propose([]byte(data)))
 		for tick := 0; tick < heartbeatTicks && node.isLeader(); tick++ {
 			node.replica.raft.Tick()

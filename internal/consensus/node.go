@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,18 +21,25 @@ import (
 // Node is one member of a Raft group. Its methods are safe for concurrent use.
 type Node struct {
 	format  codec.Format
-	members atomic.Pointer[Membership]
-	group   raftGroup
-	tuning  tuning
-	logger  *slog.Logger
-	disk    *disk.Store
-	machine StateMachine
+	members *memberTable
+	// configured is Config.Peers.
+	configured *Membership
+	group      raftGroup
+	tuning     tuning
+	logger     *slog.Logger
+	disk       *disk.Store
+	machine    StateMachine
 	// newRestartCommand is Config.NewRestartCommand.
 	newRestartCommand func(Restart) []byte
 	// acceptsCopies is Config.AcceptsCopies.
 	acceptsCopies bool
-	// onRecovered is Config.OnRecovered.
-	onRecovered func()
+	// onRecovered and onLeaving are those of Config.
+	onRecovered, onLeaving func()
+	// groupMismatch is why the disk does not fit configured, or nil. Only a changed membership can explain it.
+	groupMismatch error
+	// savedMembersEntry is memberRecord.Entry on disk.
+	savedMembersEntry entryID
+	saveMembersMutex  sync.Mutex
 	// retentionLimit is logRetention.maxBytes.
 	retentionLimit int64
 	// corruption is why the stored state is unusable, or nil.
@@ -42,6 +50,8 @@ type Node struct {
 	// savedIdentity is the identity on disk, or zero if that is unknown or its record lacks group.
 	savedIdentity     identity
 	savedDeclarations declarationTable
+	// changeReply is the latest answer to ChangeMember.
+	changeReply atomic.Pointer[changeMessage]
 	// declarations passes an operator's declaration to the goroutine that polls, until pollsEnded is closed.
 	declarations chan declaration
 	pollsEnded   chan struct{}
@@ -97,24 +107,25 @@ func Open(config Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		format:  config.Disk.Format(),
-		group:   raftGroup{Cluster: config.Cluster, MemberCount: uint32(members.getSize())},
-		tuning:  defaultTuning,
-		logger:  config.Logger,
-		disk:    config.Disk,
-		machine: config.Machine,
-		inbox:   newMailbox[event](),
-		stopped: make(chan struct{}),
+		format:     config.Disk.Format(),
+		group:      raftGroup{Cluster: config.Cluster, MemberCount: uint32(len(members.Peers))},
+		configured: members,
+		tuning:     defaultTuning,
+		logger:     config.Logger,
+		disk:       config.Disk,
+		machine:    config.Machine,
+		inbox:      newMailbox[event](),
+		stopped:    make(chan struct{}),
 
 		newRestartCommand: config.NewRestartCommand,
 		acceptsCopies:     config.AcceptsCopies,
 		onRecovered:       config.OnRecovered,
+		onLeaving:         config.OnLeaving,
 		declarations:      make(chan declaration),
 		pollsEnded:        make(chan struct{}),
 		retentionLimit:    getRetentionLimit(config.MemoryBytes),
 		recovery:          newRecoveryState(),
 	}
-	n.members.Store(&members)
 	if config.tuning != nil {
 		n.tuning = *config.tuning
 	}
@@ -127,7 +138,7 @@ func Open(config Config) (*Node, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("load the state of node %s: %w", config.Node, err)
 	}
-	if err := stored.group.checkConfigured(n.group); err != nil {
+	if err := n.loadMembers(stored); err != nil {
 		return nil, fmt.Errorf("open node %s: %w", config.Node, err)
 	}
 	if stored.group == n.group {
@@ -142,15 +153,15 @@ func Open(config Config) (*Node, error) {
 		stored.identity.IsComplete = stored.identity.IsComplete && config.AcceptsCopies
 	}
 	n.hasObsoleteLog, n.lacksLog, n.storedCommitIndex = stored.hasObsoleteLog, stored.lacksLog, stored.commitIndex
-	n.checkpoints = newCheckpointStore(n.disk, stored.checkpoint)
-	n.storage = newLogStorage(members.listIDs(), n.checkpoints.getID)
+	n.checkpoints = newCheckpointStore(n.disk, stored.checkpoint, n.saveMembers)
+	n.storage = newLogStorage(n.checkpoints.getID)
 	if err := n.storage.load(stored); err != nil {
 		return nil, fmt.Errorf("load the log of node %s: %w", config.Node, err)
 	}
-	n.reporter = newReporter(bootID(generateID()), stored.identity, n.storage)
+	n.reporter = newReporter(bootID(generateID()), stored.identity, n.storage, n.members)
 	n.reporter.addDeclarations(stored.declarations)
 	n.clocks = newClockTable(n.tuning.readClock)
-	n.incarnations = newIncarnationTable(members.self, members.getTableSize(), time.Now())
+	n.incarnations = newIncarnationTable(n.getMembers().self, n.getMembers().getTableSize(), time.Now())
 	n.transport = newTransport(n, config)
 	n.proposals = newProposalQueue(n.inbox.wake)
 	n.reads = newReadQueue(n.inbox.wake)
@@ -159,7 +170,26 @@ func Open(config Config) (*Node, error) {
 	return n, nil
 }
 
-func (n *Node) getMembers() *Membership { return n.members.Load() }
+// loadMembers sets n.members from the disk, or else from n.configured.
+func (n *Node) loadMembers(stored storedState) (err error) {
+	members := n.configured
+	n.groupMismatch = stored.group.checkConfigured(n.group)
+	if n.groupMismatch != nil && stored.group.Cluster != n.group.Cluster {
+		return n.groupMismatch
+	}
+	if n.savedMembersEntry = stored.members.Entry; len(stored.members.Peers) > 0 {
+		if members, err = parseMembership(members.getPeer(members.self).Name, stored.members); err != nil {
+			return fmt.Errorf("%w: %w", errOtherGroup, err)
+		}
+	} else if n.groupMismatch != nil && len(members.Peers) == 1 {
+		return n.groupMismatch
+	}
+	n.members = newMemberTable(members, n.format, stored.checkpoint.id, func() {
+		n.incarnations.setSelf(n.getMembers().self)
+		wakeup.SendSignal(n.inbox.wake)
+	})
+	return nil
+}
 
 // generateID returns a random non-zero number that leaves room for increments.
 func generateID() uint64 { return rand.Uint64()>>2 + 1 }
@@ -201,7 +231,7 @@ func (n *Node) serve(ctx context.Context, group *errgroup.Group) error {
 	if err != nil {
 		return err
 	}
-	n.transport.startLinks(ctx, group)
+	n.transport.startLinks(ctx, group, loop.replica.members)
 	group.Go(func() error { return n.incarnations.waitUntilSuperseded(ctx) })
 	group.Go(func() error { return appender.run(ctx) })
 	group.Go(func() error { return applier.run(ctx) })

@@ -42,7 +42,7 @@ func ReadStoredLog(store *disk.Store, initialCommand []byte) (*StoredLog, error)
 		log.Committed = append(log.Committed, initialCommand)
 	}
 	for _, entry := range stored.entries {
-		if entry.GetIndex() <= stored.checkpoint.id.Index || len(entry.GetData()) == 0 {
+		if entry.GetIndex() <= stored.checkpoint.id.Index || !hasCommands(entry) {
 			continue
 		}
 		var batch commandBatch

@@ -72,7 +72,8 @@ func (l *loop) sendMessage(message *raftpb.Message) {
 
 func (l *loop) send(peer nodeID, lane purpose, outgoing envelope) {
 	outgoing.Stamp = l.replica.getStamp(peer, l.node.reporter.pollCount.Load())
-	if !l.node.recovery.isActive() {
+	outgoing.Members, outgoing.Stamp.IsRecovering = l.replica.getRecordFor(peer), l.node.recovery.isActive()
+	if !outgoing.Stamp.IsRecovering {
 		outgoing.Stamp.CommittedTerm, outgoing.Stamp.CommittedIndex = 0, 0
 	}
 	outgoing.Incarnations, outgoing.Declarations = l.node.incarnations.list(), l.node.reporter.getDeclarations()

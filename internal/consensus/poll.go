@@ -117,65 +117,130 @@ func (n *Node) waitForFloor(ctx context.Context, floorReached <-chan struct{}) e
 // from its own. So such a node probes first, and polls only if that would let it join, and no peer of another instance.
 // Only the poll proves anything.
 func (n *Node) pollPeers(ctx context.Context, declared declaration) pollResult {
-	peers, own := n.getMembers().listOthers(), n.reporter.getReport()
-	if own.Identity.Instance != 0 {
-		return n.decideFromReports(n.collectReports(ctx, peers, false), declared)
+	members := n.getMembers()
+	polled := n.listPolled(members)
+	if n.GetInstance() != 0 {
+		return n.decideFromAnswers(members, n.collectAnswers(ctx, members, polled, false), declared)
 	}
-	reports := n.collectReports(ctx, peers, true)
-	probed := n.decideFromReports(reports, declared)
+	answers := n.collectAnswers(ctx, members, polled, true)
+	if !members.isChanged() {
+		n.members.adopt(chooseRecord(members, answers))
+	}
+	probed := n.decideFromAnswers(members, answers, declared)
 	if probed.err != nil {
 		return probed
 	}
-	peers = nil
-	for peer, other := range reports {
-		if instance := other.Identity.Instance; instance == 0 || instance == probed.decision.identity.Instance {
-			peers = append(peers, peer)
-			delete(reports, peer)
-		}
+	polled = slices.DeleteFunc(polled, func(peer Peer) bool {
+		answer, hasAnswered := answers[peer.Name]
+		instance := answer.Report.Identity.Instance
+		return !hasAnswered || answer.Refusal != "" || instance != 0 && instance != probed.decision.identity.Instance
+	})
+	for _, peer := range polled {
+		delete(answers, peer.Name)
 	}
-	hasOtherInstance := len(reports) > 0
-	maps.Copy(reports, n.collectReports(ctx, peers, false))
-	result := n.decideFromReports(reports, declared)
+	hasOtherInstance := len(answers) > 0
+	maps.Copy(answers, n.collectAnswers(ctx, members, polled, false))
+	result := n.decideFromAnswers(members, answers, declared)
 	if result.err == nil && hasOtherInstance && result.decision.identity.Instance != probed.decision.identity.Instance {
 		result.err = fmt.Errorf("%w: the peers' instance has changed during the poll", errTooFewReports)
 	}
 	return result
 }
 
-// collectReports waits for every peer's answer or timeout.
-func (n *Node) collectReports(ctx context.Context, peers []nodeID, isProbe bool) map[nodeID]report {
+// listPolled returns Membership.listPolled, and with the id 0 each configured peer that members lacks.
+// Such a peer may be a voter that was added after this disk was copied.
+func (n *Node) listPolled(members *Membership) (polled []Peer) {
+	for _, id := range members.listPolled() {
+		polled = append(polled, members.getPeer(id))
+	}
+	for _, peer := range n.configured.Peers {
+		if _, isKnown := members.findPeer(peer.Name); !isKnown {
+			polled = append(polled, Peer{Name: peer.Name, Address: peer.Address})
+		}
+	}
+	return polled
+}
+
+// collectAnswers waits for every peer's answer or timeout, and returns the reports and refusals by name.
+func (n *Node) collectAnswers(ctx context.Context, members *Membership, peers []Peer, isProbe bool) map[string]welcome {
 	var (
 		group   sync.WaitGroup
 		mutex   sync.Mutex
-		reports = map[nodeID]report{}
+		answers = map[string]welcome{}
 	)
 	for _, peer := range peers {
 		group.Go(func() {
-			connection, answer, err := n.transport.connect(ctx, peer, hello{Purpose: purposePoll, IsProbe: isProbe})
-			if err != nil {
+			connection, answer, err := n.transport.connectTo(ctx, members, peer, hello{Purpose: purposePoll, IsProbe: isProbe})
+			if err == nil {
+				connection.close()
+			} else if answer.Refusal == "" {
 				return
 			}
-			connection.close()
 			mutex.Lock()
 			defer mutex.Unlock()
-			reports[peer] = answer.Report
+			answers[peer.Name] = answer
 		})
 	}
 	group.Wait()
-	return reports
+	return answers
 }
 
-func (n *Node) decideFromReports(reports map[nodeID]report, declared declaration) (result pollResult) {
-	for _, peer := range n.getMembers().listOthers() {
-		_, hasAnswered := reports[peer]
-		name, isDeclared := n.getMembers().getPeer(peer).Name, slices.Contains(declared.members, peer)
-		if hasAnswered && isDeclared {
-			return pollResult{err: fmt.Errorf("%w: %s", errMemberAnswers, name)}
-		} else if !hasAnswered && !isDeclared {
-			result.missing = append(result.missing, name)
+// chooseRecord returns the membership that a node without an instance takes from the answers of its configured peers, or nil.
+// Most of the record's voters among them must be of its instance, so that a wrong address does not lead into another cluster.
+func chooseRecord(configured *Membership, answers map[string]welcome) (chosen *memberRecord) {
+	for _, answer := range answers {
+		record, balance := answer.Record, 0
+		if record == nil || chosen != nil && !chosen.Entry.isBefore(record.Entry) {
+			continue
+		}
+		for _, id := range configured.listOthers() {
+			if peer, _ := record.findPeer(configured.getPeer(id).Name); peer.Role != RoleVoter {
+				continue
+			} else if answers[peer.Name].Instance == record.Instance {
+				balance++
+			} else {
+				balance--
+			}
+		}
+		if balance > 0 {
+			chosen = record
 		}
 	}
-	result.decision, result.err = decideJoin(n.getMembers().self, n.getMembers().listIDs(), n.reporter.getReport(), reports, declared)
+	return chosen
+}
+
+func (n *Node) decideFromAnswers(members *Membership, answers map[string]welcome, declared declaration) (result pollResult) {
+	if n.getMembers() != members {
+		return pollResult{err: errMembersChanged}
+	}
+	reports := map[nodeID]report{}
+	var refusal string
+	for _, peer := range n.listPolled(members) {
+		answer, hasAnswered := answers[peer.Name]
+		if peer.ID != 0 && answer.Refusal != "" {
+			hasAnswered, refusal = false, answer.Refusal
+		}
+		switch isDeclared := slices.Contains(declared.members, nodeID(peer.ID)); {
+		case hasAnswered && isDeclared:
+			return pollResult{err: fmt.Errorf("%w: %s", errMemberAnswers, peer.Name)}
+		case !hasAnswered && !isDeclared:
+			result.missing = append(result.missing, peer.Name)
+		case hasAnswered && peer.ID != 0:
+			reports[nodeID(peer.ID)] = answer.Report
+		}
+	}
+	if mismatch := n.getGroupMismatch(); mismatch != nil && len(answers) == len(members.listPolled()) {
+		return pollResult{err: mismatch}
+	} else if mismatch != nil {
+		result.missing = slices.DeleteFunc(result.missing, func(name string) bool { return answers[name].Refusal != "" })
+		return pollResult{missing: result.missing,
+			err: fmt.Errorf("%w: unless a silent peer knows of a change of the membership, %v", errMembersMissing, mismatch), //nolint:errorlint // it is not certain yet
+		}
+	}
+	result.decision, result.err = decideJoin(members, n.reporter.getReport(), reports, len(result.missing), declared)
+	if errors.Is(result.err, errTooFewReports) && refusal != "" && n.GetInstance() == 0 && !members.isChanged() {
+		result.err = fmt.Errorf("%w; %s; a new member needs `%s`", result.err, refusal, AddCommand)
+	}
 	result.decision.isUnproven = result.decision.isUnproven && n.newRestartCommand != nil
 	slices.Sort(result.missing)
 	if errors.Is(result.err, errNeedsRestore) {
@@ -185,6 +250,14 @@ func (n *Node) decideFromReports(reports map[nodeID]report, declared declaration
 		result.err = fmt.Errorf("%w; no answer from %s", result.err, strings.Join(result.missing, ", "))
 	}
 	return result
+}
+
+// getGroupMismatch returns Node.groupMismatch until the node has learned of a change.
+func (n *Node) getGroupMismatch() error {
+	if n.getMembers().isChanged() {
+		return nil
+	}
+	return n.groupMismatch
 }
 
 // waitPublisher keeps State.Wait and the log current during a series of polls.

@@ -44,6 +44,8 @@ type hello struct {
 	IsProbe bool `field:"12"`
 	// Clock is the sender's wall clock, in Unix microseconds.
 	Clock int64 `field:"13"`
+	// Record is the sender's membership, if that has changed. From and To then refer to it, and not to Members.
+	Record *memberRecord `field:"44"`
 }
 
 // welcome is the acceptor's first frame.
@@ -63,6 +65,8 @@ type welcome struct {
 	IsProbe bool `field:"7"`
 	// Clock is as in hello.
 	Clock int64 `field:"8"`
+	// Record is as in hello, in a Refusal.
+	Record *memberRecord `field:"44"`
 }
 
 // envelope is a frame of a control or data connection.
@@ -94,6 +98,9 @@ type envelope struct {
 	// CanLead, in a heartbeat's response, is progressReport.CanLead, which release v0.2.0 sends and reads only here.
 	CanLead      bool             `field:"15"`
 	Declarations declarationTable `field:"16"`
+	// Members is the membership that Stamp names, unless the receiver is known to have it.
+	Members *memberRecord  `field:"44"`
+	Change  *changeMessage `field:"45"`
 }
 
 // keepalive shows that the sender's process runs.
@@ -143,6 +150,8 @@ type transferHeader struct {
 	ChunkCount uint64 `field:"4"`
 	// FreshStarts is checkpoint.freshStarts.
 	FreshStarts []entryID `field:"5"`
+	// Members is at least as new as any membership up to ID.
+	Members *memberRecord `field:"6"`
 }
 
 // getSize estimates the memory that a queued envelope holds.

@@ -14,7 +14,6 @@ import (
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/consensus/disk"
-	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 var sampleEnvelopes = []envelope{
@@ -93,15 +92,12 @@ func FuzzEnvelope(f *testing.F) {
 
 // FuzzHandshake checks that only a member of the cluster is welcomed.
 func FuzzHandshake(f *testing.F) {
-	members, err := newMembership("n1", []Peer{{Name: "n1", Address: "a"}, {Name: "n2", Address: "b"}})
-	testsupport.RequireNoError(f, err)
-	node := &Node{logger: slog.Default(), disk: &disk.Store{}}
-	node.members.Store(&members)
-	node.reporter = newReporter(1, identity{}, newLogStorage(listIDs(2), func() entryID { return entryID{} }))
+	node := &Node{logger: slog.Default(), disk: &disk.Store{}, members: newTestTable(1, 2)}
+	node.reporter = newReporter(1, identity{}, newLogStorage(func() entryID { return entryID{} }), node.members)
 	node.incarnations = newIncarnationTable(1, 2, time.Unix(0, 1))
 	acceptor := newTransport(node, Config{Cluster: "test"})
 	for _, isV1 := range []bool{true, false} {
-		greeting := hello{Cluster: "test", Members: members.getNames(), From: 2, To: 1, Purpose: purposePoll, Boot: 5, Version: version.Current, Incarnations: []incarnation{0, 1}}
+		greeting := hello{Cluster: "test", Members: node.getMembers().getNames(), From: 2, To: 1, Purpose: purposePoll, Boot: 5, Version: version.Current, Incarnations: []incarnation{0, 1}}
 		f.Add(isV1, append([]byte(getPreamble(selectFormat(isV1))), encodeFrame(selectFormat(isV1), &greeting)...))
 	}
 	f.Fuzz(func(t *testing.T, isV1 bool, data []byte) {

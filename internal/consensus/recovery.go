@@ -45,6 +45,8 @@ type report struct {
 	// Checkpoint is the last entry of the node's checkpoint.
 	Checkpoint   entryID          `field:"10"`
 	Declarations declarationTable `field:"11"`
+	// MembersEntry is memberRecord.Entry of the node's membership.
+	MembersEntry entryID `field:"12"`
 }
 
 // joinDecision is how a restarted node may take part.
@@ -72,12 +74,14 @@ type joinDecision struct {
 // The commands with which an operator ends a JoinWait.
 const (
 	RestoreCommand = "cutover restore --from-data-dir"
+	AddCommand     = "cutover member add"
 	DeclareCommand = "cutover member declare-destroyed"
 )
 
 var (
-	// errTooFewReports means that the node must poll again. The next two errors wrap it.
+	// errTooFewReports means that the node must poll again. The next three errors wrap it.
 	errTooFewReports  = errors.New("too few peers have answered with an intact disk")
+	errMembersChanged = fmt.Errorf("%w: the membership has changed during the poll", errTooFewReports)
 	errMembersMissing = fmt.Errorf("%w: a missing member may hold the only copy of an acknowledged write; "+
 		"start it, or if its disk is lost run `%s`", errTooFewReports, DeclareCommand)
 	errNeedsRestore = fmt.Errorf("%w: a majority of the data directories is copied, empty or corrupt, "+
@@ -88,15 +92,23 @@ var (
 		"use `cutover restore`, or remove the data directory to start an empty cluster")
 )
 
-// decideJoin decides from the answers to one poll whether node self, which has
-// the report own, can join the cluster of members, which are in ascending order.
+// decideJoin decides from the answers to one poll whether the node with the report own can join the cluster
+// of members. missingCount is the number of peers that were asked, and have neither answered nor been declared.
 //
 // No disk is trusted to be current, and a committed entry must survive while one disk holds it. So the floor must cover
-// either every disk, or enough peers that can vouch to intersect every quorum. Nothing less suffices: the members that
+// either every voter's disk, or enough peers that can vouch to intersect every quorum. Nothing less suffices: the members that
 // cannot vouch are then a quorum, which may have committed an entry that only a silent one of them still holds.
-func decideJoin(self nodeID, members []nodeID, own report, answers map[nodeID]report, declared declaration) (joinDecision, error) {
-	size := len(members)
-	if size == 1 && own.Identity.IsDamaged {
+func decideJoin(members *Membership, own report, answers map[nodeID]report, missingCount int, declared declaration) (joinDecision, error) {
+	self, size := members.self, len(members.voters)
+	if members.getPeer(self).Role >= RoleLeaving {
+		return joinDecision{}, ErrRemoved
+	}
+	for _, other := range answers {
+		if other.MembersEntry != members.Entry {
+			return joinDecision{}, errMembersChanged
+		}
+	}
+	if size == 1 && members.isVoter(self) && own.Identity.IsDamaged {
 		return joinDecision{}, errOnlyCopyDamaged
 	}
 	instance, err := chooseInstance(size, own, answers)
@@ -104,14 +116,16 @@ func decideJoin(self nodeID, members []nodeID, own report, answers map[nodeID]re
 		return joinDecision{}, err
 	}
 	decision := joinDecision{identity: own.Identity, term: own.Term}
-	// logs holds the disks that count. The others are as good as empty.
+	// logs holds the voters' disks that count. The others are as good as empty.
 	var logs []report
 	if own.Identity.Instance == instance {
-		logs, decision.declarations = append(logs, own), own.Declarations
+		if decision.declarations = own.Declarations; members.isVoter(self) {
+			logs = append(logs, own)
+		}
 	} else {
 		decision.identity = identity{Instance: instance, IsDamaged: own.Identity.IsDamaged}
 	}
-	isUnused := own.isUnused() && len(declared.members) == 0
+	isUnused := own.isUnused() && len(declared.members) == 0 && !members.isChanged()
 	for _, other := range answers {
 		isUnused = isUnused && other.isUnused()
 		if other.Identity.Instance == instance {
@@ -127,24 +141,27 @@ func decideJoin(self nodeID, members []nodeID, own report, answers map[nodeID]re
 		if other.Identity.Instance != instance || decision.declarations.isMissedBy(peer, other.Declarations) {
 			continue
 		}
+		decision.boots, decision.term = append(decision.boots, other.Boot), max(decision.term, other.Term)
+		if !members.isVoter(peer) {
+			continue // It cannot lead, so the voters could never reach an entry that only it holds.
+		}
 		if other.CanVouch && other.Identity.IsComplete {
 			voucherCount++
 		}
-		decision.boots, logs = append(decision.boots, other.Boot), append(logs, other)
 		decision.identity.InitialCommand = cmp.Or(decision.identity.InitialCommand, other.Identity.InitialCommand)
-		decision.term, decision.floor = max(decision.term, other.Term), getLaterEntry(decision.floor, other.Last)
+		logs, decision.floor = append(logs, other), getLaterEntry(decision.floor, other.Last)
 	}
-	requiredCount, missingCount := size-getQuorumSize(size)+1, size-1-len(answers)-len(declared.members)
+	requiredCount, isVouchedFor := size-getQuorumSize(size)+1, voucherCount >= getRequiredVoucherCount(members)
 	decision.isCreation = isUnused && missingCount == 0
-	decision.isUnproven = voucherCount < requiredCount && !decision.isCreation
+	decision.isUnproven = !isVouchedFor && !decision.isCreation
 	decision.isFromCopies = decision.isUnproven && countOriginals(logs) < requiredCount
-	decision.committed = findCommittedEntry(size, logs)
+	decision.committed = findCommittedEntry(size, members.Entry, logs)
 	decision.declarations = decision.declarations.withDeclaration(declared)
 	switch completeCount := countComplete(logs, instance); {
-	case voucherCount >= requiredCount, missingCount == 0 && completeCount >= requiredCount:
+	case isVouchedFor, missingCount == 0 && completeCount >= requiredCount:
 		// The complete disks intersect every quorum, so no committed entry is known to be lost.
 		return decision, nil
-	case decision.isCreation && (instance != 0 || self == members[0]):
+	case decision.isCreation && (instance != 0 || self == members.voters[0]):
 		// No disk holds any entry. The first node draws the instance id.
 		decision.identity.IsComplete = true
 		return decision, nil
@@ -154,6 +171,18 @@ func decideJoin(self nodeID, members []nodeID, own report, answers map[nodeID]re
 		return joinDecision{}, errNeedsRestore
 	}
 	return joinDecision{}, errMembersMissing
+}
+
+// getRequiredVoucherCount returns how many voters of members must vouch for a starting node.
+//
+// The node may have answered under the previous membership, or under a next one of which no voucher knows yet. A majority
+// intersects the quorums of both, because each differs in one voter; it also shows that no later one is committed.
+// Half of an even number suffices before any change, because the first record keeps the voters.
+func getRequiredVoucherCount(members *Membership) int {
+	if members.isChanged() {
+		return members.getQuorumSize()
+	}
+	return len(members.voters) - members.getQuorumSize() + 1
 }
 
 // chooseInstance returns the instance that the node with the report own must join, or 0 if no disk has one.

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -47,6 +48,11 @@ type stamp struct {
 	CommittedTerm  uint64 `field:"7"`
 	// IsFromCopies is the sender's joinDecision.isFromCopies, while it IsUnproven.
 	IsFromCopies bool `field:"8"`
+	// MembersIndex and MembersTerm are memberRecord.Entry of the sender's membership.
+	MembersIndex uint64 `field:"9"`
+	MembersTerm  uint64 `field:"10"`
+	// IsRecovering is the sender's State.Recovering.
+	IsRecovering bool `field:"11"`
 }
 
 // replica is a raft.RawNode that stays safe when nodes lose their disks. It does no I/O.
@@ -54,6 +60,10 @@ type replica struct {
 	raft    *raft.RawNode
 	storage *logStorage
 	self    nodeID
+	// members is the membership that Raft has, which follows table.
+	table    *memberTable
+	members  *Membership
+	proposal memberProposal
 	// others lists the other voters, and peers the other voters and learners.
 	others, peers []nodeID
 
@@ -92,12 +102,13 @@ type replica struct {
 	liveness liveness
 }
 
-func newReplica(self nodeID, storage *logStorage, own stamp, decision joinDecision, getClockTerm func() uint64, logger *slog.Logger) (*replica, error) {
+func newReplica(table *memberTable, storage *logStorage, own stamp, decision joinDecision, getClockTerm func() uint64, logger *slog.Logger) (*replica, error) {
+	members := table.current.Load()
 	rawNode, err := raft.NewRawNode(&raft.Config{
-		ID:                        uint64(self),
+		ID:                        uint64(members.self),
 		ElectionTick:              electionTicks,
 		HeartbeatTick:             heartbeatTicks,
-		Storage:                   storage,
+		Storage:                   configuredStorage{storage, members},
 		Applied:                   storage.getCheckpointID().Index,
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             maxEntryBytes,
@@ -116,18 +127,17 @@ func newReplica(self nodeID, storage *logStorage, own stamp, decision joinDecisi
 	r := &replica{
 		raft:         rawNode,
 		storage:      storage,
-		self:         self,
-		others:       excludeID(storage.voters, self),
-		peers:        excludeID(storage.voters, self),
+		self:         members.self,
+		table:        table,
 		own:          own,
 		seen:         map[nodeID]stamp{},
 		floor:        decision.floor,
 		isBehind:     true,
 		isIncomplete: !decision.identity.IsComplete,
-		liveness:     liveness{detectors: make([]failureDetector, slices.Max(storage.voters)+1)},
 		grants:       map[nodeID]*raftpb.Message{},
 		getClockTerm: getClockTerm,
 	}
+	r.setMembers(members)
 	r.own.IsUnproven, r.unprovenGeneration, r.restart.polled = decision.isUnproven, own.Generation, decision.boots
 	r.own.IsFromCopies = decision.isFromCopies
 	r.recordProof(decision.committed)
@@ -159,7 +169,9 @@ func (r *replica) replaceFloor(decision joinDecision) (becameUnproven bool) {
 	return becameUnproven
 }
 
-func (r *replica) canCampaign() bool { return !r.isBehind && !r.isAbstaining }
+func (r *replica) canCampaign() bool {
+	return r.members.isVoter(r.self) && !r.isBehind && !r.isAbstaining
+}
 
 // getStamp returns the stamp for a message to peer. pollCount must be read
 // after the state that the message acknowledges became visible to polls.
@@ -191,32 +203,14 @@ func (r *replica) recordStamp(peer nodeID, received stamp) {
 // the vote requests to send again.
 func (r *replica) startGeneration() []*raftpb.Message {
 	r.own.Generation++
-	for _, peer := range r.others {
-		delete(r.grants, peer)
-	}
+	maps.DeleteFunc(r.grants, func(voter nodeID, _ *raftpb.Message) bool { return voter != r.self })
 	switch r.raft.BasicStatus().RaftState {
 	case raft.StateLeader:
 		r.resetProgress()
 	case raft.StateCandidate:
-		return r.voteRequests
+		return slices.DeleteFunc(slices.Clone(r.voteRequests), func(request *raftpb.Message) bool { return !r.members.isVoter(nodeID(request.GetTo())) })
 	}
 	return nil
-}
-
-// resetProgress makes the leader probe every follower's log again. Raft lowers
-// a match index only when a voter is removed and added, so that is done here,
-// locally and between two steps. A placeholder voter that never answers keeps
-// the quorum from shrinking meanwhile.
-func (r *replica) resetProgress() {
-	change := func(kind raftpb.ConfChangeType, id nodeID) {
-		r.raft.ApplyConfChange(&raftpb.ConfChange{Type: kind.Enum(), NodeId: new(uint64(id))})
-	}
-	change(raftpb.ConfChangeAddNode, placeholderID)
-	for _, peer := range r.others {
-		change(raftpb.ConfChangeRemoveNode, peer)
-		change(raftpb.ConfChangeAddNode, peer)
-	}
-	change(raftpb.ConfChangeRemoveNode, placeholderID)
 }
 
 // stepPeer delivers a peer's message, whose stamp had the given echo.
@@ -299,11 +293,11 @@ func (r *replica) step(message *raftpb.Message) {
 	}
 	r.grants[nodeID(message.GetFrom())] = message
 	for voter, grant := range r.grants {
-		if grant.GetTerm() != status.GetTerm() {
+		if grant.GetTerm() != status.GetTerm() || !r.members.isVoter(voter) {
 			delete(r.grants, voter)
 		}
 	}
-	if r.grants[r.self] == nil || len(r.grants) < getQuorumSize(len(r.others)+1) {
+	if r.grants[r.self] == nil || len(r.grants) < r.members.getQuorumSize() {
 		return
 	}
 	if r.needsFreshTerm(status.GetTerm()) {
@@ -335,5 +329,5 @@ func (r *replica) admitOutgoing(message *raftpb.Message) bool {
 		}
 		r.voteRequests = append(r.voteRequests, message)
 	}
-	return nodeID(message.GetTo()) != placeholderID
+	return slices.Contains(r.peers, nodeID(message.GetTo()))
 }

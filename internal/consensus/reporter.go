@@ -11,6 +11,7 @@ import (
 type reporter struct {
 	boot    bootID
 	storage *logStorage
+	members *memberTable
 	// pollCount is stamp.PollCount.
 	pollCount atomic.Uint64
 	// canVouch is report.CanVouch.
@@ -24,8 +25,8 @@ type reporter struct {
 	pollers map[nodeID]bootID
 }
 
-func newReporter(boot bootID, stored identity, storage *logStorage) *reporter {
-	r := &reporter{boot: boot, storage: storage, identity: stored, pollers: map[nodeID]bootID{}}
+func newReporter(boot bootID, stored identity, storage *logStorage, members *memberTable) *reporter {
+	r := &reporter{boot: boot, storage: storage, members: members, identity: stored, pollers: map[nodeID]bootID{}}
 	r.declarations.Store(new(declarationTable))
 	return r
 }
@@ -50,6 +51,7 @@ func (r *reporter) getReport() report {
 	return report{
 		Identity: r.identity, Term: term, Last: last, Boot: r.boot, CanVouch: canVouch, Declarations: r.getDeclarations(),
 		Accepted: r.storage.listAccepted(), HasAcceptedField: true, Checkpoint: r.storage.getCheckpointID(),
+		MembersEntry: r.members.current.Load().Entry,
 	}
 }
 

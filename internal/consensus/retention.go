@@ -80,12 +80,12 @@ func (r *logRetention) recordProgress(node *raft.RawNode, commitIndex uint64) {
 
 // trim drops entries from storage. It keeps the tail up to appliedIndex, everything after current, and,
 // within maxBytes, what other members need: for one that is not connected, only while that is cheaper than current.
-func (r *logRetention) trim(storage *logStorage, appliedIndex uint64, current *savedCheckpoint, isConnected func(nodeID) bool) {
+func (r *logRetention) trim(storage *logStorage, members []nodeID, appliedIndex uint64, current *savedCheckpoint, isConnected func(nodeID) bool) {
 	r.sizes.update(storage, appliedIndex)
 	tailIndex := max(r.sizes.findIndexWithin(r.tailBytes), appliedIndex-min(appliedIndex, maxTailEntries))
 	limitIndex, costIndex := r.sizes.findIndexWithin(r.maxBytes), r.sizes.findIndexWithin(checkpointCostFactor*current.byteCount)
 	trimIndex := min(tailIndex, current.id.Index)
-	for _, member := range storage.voters {
+	for _, member := range members {
 		index := r.resumeIndexes[member-1]
 		if index >= max(limitIndex, costIndex) || index >= r.sizes.baseIndex && isConnected(member) {
 			trimIndex = min(trimIndex, max(index, limitIndex))

@@ -41,11 +41,11 @@ func TestRetentionTrim(t *testing.T) {
 		"drops an absent member's costlier log":     {100, 100, 50, 48, false, 91},
 		"drops an absent member's log at the limit": {100, 100, 39, 1000, false, 91},
 	} {
-		storage := newLogStorage(listIDs(1), nil)
+		storage := newLogStorage(nil)
 		appendEmptyEntries(t, storage, 100)
 		retention := logRetention{tailBytes: 10 * entryOverheadBytes, maxBytes: 60 * entryOverheadBytes, resumeIndexes: []uint64{testCase.resumeIndex}}
 		current := newSavedCheckpoint(testCase.checkpoint, testCase.checkpointCost*entryOverheadBytes/checkpointCostFactor)
-		retention.trim(storage, testCase.applied, current, func(nodeID) bool { return testCase.isConnected })
+		retention.trim(storage, listIDs(1), testCase.applied, current, func(nodeID) bool { return testCase.isConnected })
 		if firstIndex, _ := storage.FirstIndex(); firstIndex != testCase.expectedFirstIndex {
 			t.Errorf("%s: the first index is %d, expected %d", name, firstIndex, testCase.expectedFirstIndex)
 		}
@@ -53,7 +53,7 @@ func TestRetentionTrim(t *testing.T) {
 }
 
 func TestRetentionForgetsAMemberThatTheLogNoLongerReaches(t *testing.T) {
-	storage := newLogStorage(listIDs(1), nil)
+	storage := newLogStorage(nil)
 	retention := logRetention{tailBytes: 10 * entryOverheadBytes, maxBytes: 60 * entryOverheadBytes, resumeIndexes: []uint64{20}}
 	for _, step := range []struct{ snapshotIndex, applied, expectedFirstIndex uint64 }{
 		{0, 70, 21}, {0, 90, 31}, {0, 100, 91}, {500, 100, 501}, {0, 530, 521},
@@ -62,7 +62,7 @@ func TestRetentionForgetsAMemberThatTheLogNoLongerReaches(t *testing.T) {
 			testsupport.RequireNoError(t, storage.resetTo(entryID{Term: 9, Index: step.snapshotIndex}))
 		}
 		appendEmptyEntries(t, storage, step.applied)
-		retention.trim(storage, step.applied, newSavedCheckpoint(step.applied, 1<<30), func(nodeID) bool { return true })
+		retention.trim(storage, listIDs(1), step.applied, newSavedCheckpoint(step.applied, 1<<30), func(nodeID) bool { return true })
 		if firstIndex, _ := storage.FirstIndex(); firstIndex != step.expectedFirstIndex {
 			t.Fatalf("after %+v the first index is %d", step, firstIndex)
 		}
@@ -79,10 +79,10 @@ func TestRetentionLimitFollowsMemory(t *testing.T) {
 
 func TestSnapshotOfferNamesTheRetainedIndexNotTheNewestCheckpoint(t *testing.T) {
 	retained, newest := entryID{Term: 2, Index: 57}, entryID{Term: 2, Index: 81}
-	storage := newLogStorage(listIDs(1), func() entryID { return newest })
+	storage := newLogStorage(func() entryID { return newest })
 	appendEmptyEntries(t, storage, 100)
 	retention := logRetention{maxBytes: maxRetainedBytes, resumeIndexes: []uint64{retained.Index}}
-	retention.trim(storage, 100, newSavedCheckpoint(newest.Index, 0), func(nodeID) bool { return true })
+	retention.trim(storage, listIDs(1), 100, newSavedCheckpoint(newest.Index, 0), func(nodeID) bool { return true })
 	snapshot, err := storage.Snapshot()
 	testsupport.RequireNoError(t, err)
 	if offered := getSnapshotID(snapshot); offered != retained {

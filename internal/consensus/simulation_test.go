@@ -41,33 +41,40 @@ func (m *model) restart(node *modelNode) {
 	}
 	if choice == 4 || !m.canReplaceDisk(node, contents) {
 		contents = node.copyDisk()
+	} else {
+		node.configured = m.latest.voters
 	}
 	m.boot(node, contents)
 }
 
-// canReplaceDisk reports whether the protocol's assumptions hold if node gets contents: fewer incomplete disks than a
-// quorum, and at least one disk for each entry that is committed, or that a leader may commit with the answers in flight.
+// canReplaceDisk reports whether the protocol's assumptions hold if node gets contents: a quorum of complete disks, and
+// at least one voter's disk for each entry that is committed, or that a leader may commit with the answers in flight.
 func (m *model) canReplaceDisk(node *modelNode, contents modelDisk) bool {
-	disks, incompleteCount := []modelDisk{contents}, 0
-	for _, other := range m.nodes {
-		if other != node {
-			disks = append(disks, other.copyDisk())
+	for _, voters := range m.listVoterSets() {
+		var disks []modelDisk
+		completeCount := 0
+		for _, id := range voters {
+			remaining := m.nodes[id-1].copyDisk()
+			if id == node.id {
+				remaining = contents
+			}
+			if disks = append(disks, remaining); remaining.identity.IsComplete {
+				completeCount++
+			}
 		}
-	}
-	for _, remaining := range disks {
-		if !remaining.identity.IsComplete {
-			incompleteCount++
+		for position, entry := range node.syncedEntries {
+			isHeld := slices.ContainsFunc(disks, func(remaining modelDisk) bool {
+				return position < len(remaining.entries) && remaining.entries[position].GetTerm() == entry.GetTerm()
+			})
+			if !isHeld && (m.committed[entry.GetIndex()] == describeEntry(entry) || m.isInLeadersLog(entry)) {
+				return false
+			}
 		}
-	}
-	for position, entry := range node.syncedEntries {
-		isHeld := slices.ContainsFunc(disks, func(remaining modelDisk) bool {
-			return position < len(remaining.entries) && remaining.entries[position].GetTerm() == entry.GetTerm()
-		})
-		if !isHeld && (m.committed[entry.GetIndex()] == describeEntry(entry) || m.isInLeadersLog(entry)) {
+		if completeCount < getQuorumSize(len(voters)) {
 			return false
 		}
 	}
-	return incompleteCount < getQuorumSize(len(m.nodes))
+	return true
 }
 
 func (m *model) isInLeadersLog(entry *raftpb.Entry) bool {
@@ -80,7 +87,7 @@ func (m *model) isInLeadersLog(entry *raftpb.Entry) bool {
 // takeRandomStep mostly runs small groups for a few message delays, because the
 // dangerous states are quorums that are half formed when a member restarts.
 func (m *model) takeRandomStep() {
-	node, quorumSize := m.pickNode(), getQuorumSize(len(m.nodes))
+	node, quorumSize := m.pickNode(), min(getQuorumSize(len(m.nodes)), len(m.nodes)-1)
 	group := m.pickGroup(node, 2+m.random.IntN(quorumSize))
 	switch choice := m.random.IntN(100); {
 	case choice < 25:
@@ -134,6 +141,7 @@ func (m *model) heal() {
 				m.join(node, listOthers(node.id, len(m.nodes))...)
 			}
 		}
+		m.reconnect()
 		if !slices.ContainsFunc(m.nodes, (*modelNode).isLeader) {
 			m.campaign(m.pickNode(), m.nodes...)
 		}
@@ -142,7 +150,8 @@ func (m *model) heal() {
 			data := m.advanceLeader(node)
 			m.runUntilIdle(m.nodes...)
 			isAnyBehind := slices.ContainsFunc(m.nodes, func(other *modelNode) bool {
-				return other.replica == nil || other.replica.isBehind || other.storage.last != node.storage.last
+				return m.latest.getPeer(other.id).Role < RoleLeaving &&
+					(other.replica == nil || other.replica.isBehind || other.storage.last != node.storage.last)
 			})
 			if !isAnyBehind && strings.Contains(m.committed[node.storage.last.Index], `"`+data+`"`) {
 				return

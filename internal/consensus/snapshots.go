@@ -62,7 +62,8 @@ func (l *loop) stepFetchedSnapshot() {
 		// entries. Only a leader of sourceTerm or later is sure to hold them.
 		return
 	}
-	offer.Snapshot = newSnapshot(fetched.id, l.node.storage.voters)
+	offer.Snapshot = newSnapshot(fetched.id)
+	offer.Snapshot.Metadata.ConfState = newConfState(l.replica.members)
 	l.replica.step(offer)
 	l.flush()
 }

@@ -38,16 +38,8 @@ func getSnapshotID(snapshot *raftpb.Snapshot) entryID {
 	return entryID{Term: snapshot.GetMetadata().GetTerm(), Index: snapshot.GetMetadata().GetIndex()}
 }
 
-func newConfState(voters []nodeID) *raftpb.ConfState {
-	state := &raftpb.ConfState{AutoLeave: new(false)}
-	for _, id := range voters {
-		state.Voters = append(state.Voters, uint64(id))
-	}
-	return state
-}
-
-func newSnapshot(id entryID, voters []nodeID) *raftpb.Snapshot {
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Term: &id.Term, Index: &id.Index, ConfState: newConfState(voters)}}
+func newSnapshot(id entryID) *raftpb.Snapshot {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Term: &id.Term, Index: &id.Index, ConfState: new(raftpb.ConfState)}}
 }
 
 // logStorage is the log in memory, which may be ahead of the disk, and the position
@@ -57,8 +49,6 @@ func newSnapshot(id entryID, voters []nodeID) *raftpb.Snapshot {
 // the appender installs a snapshot.
 type logStorage struct {
 	*raft.MemoryStorage
-	// voters is Membership.listIDs.
-	voters          []nodeID
 	getCheckpointID func() entryID
 
 	mutex sync.Mutex
@@ -69,8 +59,8 @@ type logStorage struct {
 	accepted []entryID
 }
 
-func newLogStorage(voters []nodeID, getCheckpointID func() entryID) *logStorage {
-	return &logStorage{MemoryStorage: raft.NewMemoryStorage(), voters: voters, getCheckpointID: getCheckpointID}
+func newLogStorage(getCheckpointID func() entryID) *logStorage {
+	return &logStorage{MemoryStorage: raft.NewMemoryStorage(), getCheckpointID: getCheckpointID}
 }
 
 // load fills an empty storage.
@@ -97,19 +87,18 @@ func (s *logStorage) load(stored storedState) error {
 	return nil
 }
 
-// hasCommands reports whether the entry at index, which is at most LastIndex, is in memory and not empty.
+// hasCommands reports whether the entry at index, which is at most LastIndex, is in memory and holds commands.
 func (s *logStorage) hasCommands(index uint64) bool {
 	entries, err := s.Entries(index, index+1, 0)
-	return err == nil && len(entries[0].GetData()) > 0
+	return err == nil && hasCommands(entries[0])
 }
 
-// InitialState reports the checkpoint as the commit index. The leader supplies
+// getHardState reports the checkpoint as the commit index. The leader supplies
 // the rest, so Raft never trusts a stored commit index.
-func (s *logStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+func (s *logStorage) getHardState() *raftpb.HardState {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	state := &raftpb.HardState{Term: new(s.term), Vote: new(s.vote), Commit: new(s.getCheckpointID().Index)}
-	return state, newConfState(s.voters), nil
+	return &raftpb.HardState{Term: new(s.term), Vote: new(s.vote), Commit: new(s.getCheckpointID().Index)}
 }
 
 // Snapshot names the entry before FirstIndex: the log continues any checkpoint at or
@@ -121,7 +110,7 @@ func (s *logStorage) Snapshot() (*raftpb.Snapshot, error) {
 	if err != nil || firstIndex == 1 {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
-	return newSnapshot(entryID{Term: term, Index: firstIndex - 1}, s.voters), nil
+	return newSnapshot(entryID{Term: term, Index: firstIndex - 1}), nil
 }
 
 // getPosition returns the durable term and the last durable entry.
@@ -156,7 +145,7 @@ func (s *logStorage) appendEntries(entries []*raftpb.Entry) error {
 // resetTo drops all entries; the log continues after id.
 func (s *logStorage) resetTo(id entryID) error {
 	s.setDurableEnd(id)
-	return s.ApplySnapshot(newSnapshot(id, s.voters))
+	return s.ApplySnapshot(newSnapshot(id))
 }
 
 // dropAll empties the log. It may be called only before Raft has started.

@@ -6,13 +6,15 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/consensus/disk"
 )
 
 const (
 	identityRootName   = "identity"
 	checkpointRootName = "checkpoint"
-	// recordVersion is the version of both roots' data.
+	membersRootName    = "members"
+	// recordVersion is the version of the roots' data.
 	recordVersion = 1
 )
 
@@ -45,6 +47,11 @@ type identityRecord struct {
 	Declarations declarationTable `field:"5"`
 }
 
+type membersRoot struct {
+	Version uint32       `field:"1"`
+	Record  memberRecord `field:"2"`
+}
+
 type checkpointRecord struct {
 	Version uint32  `field:"1"`
 	ID      entryID `field:"2"`
@@ -58,6 +65,8 @@ type storedState struct {
 	identity     identity
 	group        raftGroup
 	declarations declarationTable
+	// members is zero unless the membership has changed.
+	members memberRecord
 	// lacksInitialCommand means that release v0.1.0 wrote identity.
 	lacksInitialCommand bool
 	checkpoint          checkpoint
@@ -81,6 +90,10 @@ func loadStoredState(store *disk.Store) (storedState, error) {
 	if _, err := loadRecord(store, identityRootName, &identityData, &identityData.Version); err != nil {
 		return storedState{}, err
 	}
+	var membersData membersRoot
+	if _, err := loadRecord(store, membersRootName, &membersData, &membersData.Version); err != nil {
+		return storedState{}, err
+	}
 	var checkpointData checkpointRecord
 	chunks, err := loadRecord(store, checkpointRootName, &checkpointData, &checkpointData.Version)
 	if err != nil {
@@ -95,6 +108,7 @@ func loadStoredState(store *disk.Store) (storedState, error) {
 		identity:     identityData.Identity,
 		group:        identityData.Group,
 		declarations: identityData.Declarations,
+		members:      membersData.Record,
 		checkpoint:   checkpoint{id: base, root: disk.Root{Data: checkpointData.Data, Chunks: chunks}, freshStarts: checkpointData.FreshStarts},
 		term:         log.HardState.GetTerm(),
 		vote:         log.HardState.GetVote(),
@@ -150,6 +164,18 @@ func saveIdentity(store *disk.Store, record identityRecord) error {
 	data := store.Format().Append(nil, &record)
 	if err := store.SaveRoot(identityRootName, disk.Root{Data: data}); err != nil {
 		return fmt.Errorf("save root %q: %w", identityRootName, err)
+	}
+	return nil
+}
+
+func saveMemberRecord(store *disk.Store, record memberRecord) error {
+	// An older build would ignore the root, and take its quorums from its flags.
+	if err := store.RequireVersion(version.Version4); err != nil {
+		return err
+	}
+	data := store.Format().Append(nil, &membersRoot{Version: recordVersion, Record: record})
+	if err := store.SaveRoot(membersRootName, disk.Root{Data: data}); err != nil {
+		return fmt.Errorf("save root %q: %w", membersRootName, err)
 	}
 	return nil
 }

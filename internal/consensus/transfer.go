@@ -65,6 +65,7 @@ func (n *Node) fetchCheckpointFrom(ctx context.Context, source nodeID, request f
 		return nil, ctx.Err()
 	}
 	header, startTime := frame.Header, time.Now()
+	n.members.adopt(header.Members)
 	logger.Info("fetching a checkpoint", "index", header.ID.Index, "chunk_count", header.ChunkCount)
 	root := disk.Root{Data: header.Data}
 	for range header.ChunkCount {
@@ -118,6 +119,7 @@ func (n *Node) serveCheckpoint(ctx context.Context, c *connection, greeting hell
 		SourceTerm:  max(durableTerm, n.leadership.Load().term),
 		Data:        current.root.Data,
 		FreshStarts: current.freshStarts,
+		Members:     n.getMembers().getRecord(),
 		ChunkCount:  uint64(len(current.root.Chunks)),
 	}}
 	for position := 0; ; position++ {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -33,12 +34,13 @@ type transport struct {
 	listener net.Listener
 	dial     network.DialFunc
 	// links is replaced, never modified.
-	links    atomic.Pointer[map[linkKey]*link]
-	isJoined atomic.Bool
+	links atomic.Pointer[map[linkKey]*link]
+	// startLink is set by startLinks.
+	startLink func(*link)
 	// refusalLog limits the log lines about a misconfigured peer, which keeps redialling.
 	refusalLog rate.Sometimes
 	// peerRefusalLogs replaces it for each member, so that the refusals of one do not hide those of another.
-	peerRefusalLogs map[nodeID]*rate.Sometimes
+	peerRefusalLogs [maxMemberID + 1]rate.Sometimes
 }
 
 type linkKey struct {
@@ -53,17 +55,11 @@ func newTransport(n *Node, config Config) *transport {
 		listener:   config.Listener,
 		dial:       config.Dial,
 		refusalLog: rate.Sometimes{Interval: waitLogInterval},
-
-		peerRefusalLogs: map[nodeID]*rate.Sometimes{},
 	}
-	links := map[linkKey]*link{}
-	for _, peer := range n.getMembers().listOthers() {
-		t.peerRefusalLogs[peer] = &rate.Sometimes{Interval: waitLogInterval}
-		for _, key := range []linkKey{{peer, purposeControl}, {peer, purposeData}} {
-			links[key] = newLink(t, key)
-		}
+	for id := range t.peerRefusalLogs {
+		t.peerRefusalLogs[id].Interval = waitLogInterval
 	}
-	t.links.Store(&links)
+	t.links.Store(&map[linkKey]*link{})
 	return t
 }
 
@@ -74,12 +70,35 @@ func (t *transport) getLink(peer nodeID, kind purpose) *link {
 	return t.getLinks()[linkKey{peer, kind}]
 }
 
-func (t *transport) startLinks(ctx context.Context, group *errgroup.Group) {
-	t.isJoined.Store(true)
-	for _, link := range t.getLinks() {
-		group.Go(func() error { return link.run(ctx) })
+func (t *transport) startLinks(ctx context.Context, group *errgroup.Group, members *Membership) {
+	t.startLink = func(started *link) {
+		started.context, started.stop = context.WithCancel(ctx)
+		group.Go(func() error {
+			started.run(started.context)
+			return nil
+		})
 	}
+	t.updateLinks(members)
 	t.sendKeepalives(ctx, 0)
+}
+
+// updateLinks starts the links of new members, and stops those of removed ones. Only the loop calls it after startLinks.
+func (t *transport) updateLinks(members *Membership) {
+	links, peers := maps.Clone(t.getLinks()), members.listOthers()
+	for key, link := range links {
+		if !slices.Contains(peers, key.peer) {
+			link.stop()
+		}
+	}
+	for _, peer := range peers {
+		for _, key := range []linkKey{{peer, purposeControl}, {peer, purposeData}} {
+			if links[key] == nil {
+				links[key] = newLink(t, key)
+				t.startLink(links[key])
+			}
+		}
+	}
+	t.links.Store(&links)
 }
 
 // isConnected reports whether member is this node, or has an open connection that has not fallen silent.
@@ -104,19 +123,30 @@ func (t *transport) canForward(peer nodeID) bool {
 // connect dials peer and completes the handshake. The caller sets greeting.Purpose and its parameters.
 func (t *transport) connect(ctx context.Context, peer nodeID, greeting hello) (*connection, welcome, error) {
 	members := t.node.getMembers()
+	return t.connectTo(ctx, members, members.getPeer(peer), greeting)
+}
+
+// connectTo is connect for a target in members, or with the id 0. With an error it returns the welcome only if that is a refusal.
+func (t *transport) connectTo(ctx context.Context, members *Membership, target Peer, greeting hello) (*connection, welcome, error) {
+	if configured, found := t.node.configured.findPeer(target.Name); found {
+		target.Address = configured.Address
+	}
+	peer := nodeID(target.ID)
 	deadline := time.Now().Add(connectTimeout)
 	dialContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	socket, err := t.dial(dialContext, members.getPeer(peer).Address)
+	socket, err := t.dial(dialContext, target.Address)
 	if err != nil {
 		return nil, welcome{}, err
 	}
 	greeting.Cluster, greeting.Members, greeting.From, greeting.To = t.cluster, members.getNames(), members.self, peer
 	greeting.Boot, greeting.Instance = t.node.reporter.boot, t.node.reporter.getReport().Identity.Instance
+	greeting.Record = members.getRecord()
 	c := newConnection(ctx, socket, t.node.format)
 	greeting.Version, greeting.Incarnations = version.Current, t.node.incarnations.list()
 	greeting.Clock = t.node.clocks.readOwn().UnixMicro()
 	answer, err := sendHello(c, greeting, deadline)
+	t.node.adoptRecord(answer.Record)
 	isAdmitted := answer.IsProbe || t.node.incarnations.admitHandshake(peer, answer.Incarnations, greeting.Instance, answer.Instance)
 	if err == nil {
 		if err = t.node.checkPeerVersion(peer, answer.Version); err != nil {
@@ -127,11 +157,20 @@ func (t *transport) connect(ctx context.Context, peer nodeID, greeting hello) (*
 	}
 	if err != nil {
 		c.close()
-		t.logRefusal(peer, members.getPeer(peer).Address, err)
-		return nil, welcome{}, err
+		if peer != 0 && t.node.getMembers() == members {
+			t.logRefusal(peer, target.Address, err)
+		}
+		return nil, welcome{Refusal: answer.Refusal, Instance: answer.Instance, Record: answer.Record}, err
 	}
 	t.node.clocks.recordSample(peer, answer.Clock)
 	return c, answer, nil
+}
+
+// adoptRecord takes the record of a handshake, which may be nil or of another instance.
+func (n *Node) adoptRecord(record *memberRecord) {
+	if record != nil && record.Instance == cmp.Or(instanceID(n.GetInstance()), n.getMembers().Instance) {
+		n.members.adopt(record)
+	}
 }
 
 func sendHello(c *connection, greeting hello, deadline time.Time) (answer welcome, err error) {
@@ -158,7 +197,7 @@ func sendHello(c *connection, greeting hello, deadline time.Time) (answer welcom
 
 func (t *transport) logRefusal(peer nodeID, address string, err error) {
 	if errors.Is(err, errRefused) {
-		cmp.Or(t.peerRefusalLogs[peer], &t.refusalLog).Do(func() { t.node.logger.Error("peer handshake failed", "address", address, "error", err) })
+		t.peerRefusalLogs[min(peer, maxMemberID)].Do(func() { t.node.logger.Error("peer handshake failed", "address", address, "error", err) })
 	}
 }
 
@@ -204,7 +243,7 @@ func (t *transport) serveConnection(ctx context.Context, socket net.Conn) error 
 		return t.node.serveCheckpoint(ctx, c, greeting)
 	case purposeControl, purposeData:
 		if link := t.getLink(greeting.From, greeting.Purpose); !link.isDialer() {
-			link.serve(ctx, c, greeting.Version)
+			link.serve(link.context, c, greeting.Version)
 		}
 	}
 	return nil
@@ -237,15 +276,23 @@ func (t *transport) answerHello(c *connection) (greeting hello, err error) {
 }
 
 func (t *transport) decideWelcome(greeting hello) welcome {
-	members := t.node.getMembers()
-	name := members.getPeer(members.self).Name
-	refuse := func(format string, values ...any) welcome { return welcome{Refusal: fmt.Sprintf(format, values...)} }
-	switch {
-	case greeting.Cluster != t.cluster:
-		return refuse("node %s belongs to cluster %q, not %q", name, t.cluster, greeting.Cluster)
-	case !slices.Equal(greeting.Members, members.getNames()):
+	name := t.node.members.name
+	if greeting.Cluster != t.cluster {
+		return welcome{Refusal: fmt.Sprintf("node %s belongs to cluster %q, not %q", name, t.cluster, greeting.Cluster)}
+	}
+	t.node.adoptRecord(greeting.Record)
+	members, theirs := t.node.getMembers(), cmp.Or(greeting.Record, new(memberRecord))
+	refuse := func(format string, values ...any) welcome {
+		return welcome{Refusal: fmt.Sprintf(format, values...), Record: members.getRecord()}
+	}
+	switch own := t.node.GetInstance(); {
+	case theirs.Entry != members.Entry && own != 0 && greeting.Instance != 0 && uint64(greeting.Instance) != own:
+		return refuse("node %s belongs to instance %d of cluster %q, not %d", name, own, t.cluster, greeting.Instance)
+	case theirs.Entry != members.Entry || theirs.Instance != members.Instance || !slices.Equal(greeting.Members, members.getNames()):
 		return refuse("node %s has the peers %q, not %q", name, members.getNames(), greeting.Members)
-	case greeting.To != members.self || t.getLink(greeting.From, purposeControl) == nil:
+	case t.node.getGroupMismatch() != nil:
+		return refuse("the data directory of node %s is of another membership than its peers %q", name, members.getNames())
+	case greeting.To != members.self || !slices.Contains(members.listOthers(), greeting.From):
 		return refuse("node %s is member %d, but the connection is from member %d to member %d", name, members.self, greeting.From, greeting.To)
 	case greeting.Purpose > purposeCheckpoint:
 		return refuse("unknown connection purpose %d", greeting.Purpose)
@@ -264,7 +311,7 @@ func (t *transport) decideWelcome(greeting hello) welcome {
 		return welcome{Refusal: fmt.Sprintf("node %s knows of a newer process under the name of either end", name), Incarnations: incarnations}
 	case greeting.Purpose == purposePoll:
 		return welcome{Report: t.node.reporter.answerPoll(greeting.From, greeting.Boot), Incarnations: incarnations}
-	case !t.isJoined.Load():
+	case t.getLink(greeting.From, purposeControl) == nil:
 		return welcome{IsJoining: true}
 	}
 	if greeting.Instance != instance {
