@@ -72,6 +72,11 @@ linters:
           files: ["**/internal/backup/**", "!$test"]
           allow: [github.com/zorvanne/cutover/internal/backup, github.com/zorvanne/cutover/kv, github.com/zorvanne/cutover/internal/base, github.com/zorvanne/cutover/internal/flow, github.com/zorvanne/cutover/internal/replication, github.com/zorvanne/cutover/internal/network, github.com/zorvanne/cutover/internal/cluster, github.com/zorvanne/cutover/internal/consensus, github.com/zorvanne/cutover/internal/state, github.com/zorvanne/cutover/internal/store]
           deny: [{pkg: github.com/zorvanne/cutover/, desc: see the import rules in docs/architecture.md}]
+        membership:
+          list-mode: lax
+          files: ["**/internal/membership/**", "!$test"]
+          allow: [github.com/zorvanne/cutover/kv, github.com/zorvanne/cutover/internal/base, github.com/zorvanne/cutover/internal/replication, github.com/zorvanne/cutover/internal/network, github.com/zorvanne/cutover/internal/cluster, github.com/zorvanne/cutover/internal/consensus, github.com/zorvanne/cutover/internal/plan]
+          deny: [{pkg: github.com/zorvanne/cutover/, desc: see the import rules in docs/architecture.md}]
         bridge:
           list-mode: lax
           files: ["**/internal/bridge/**", "!$test", "!**/clienttest/**"]

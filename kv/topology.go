@@ -56,13 +56,21 @@ func listAddresses(servers []Server) (addresses []string) {
 	return addresses
 }
 
+// ListNodes returns the nodes of cluster.
+func (t *Topology) ListNodes(cluster ClusterName) []Server {
+	for _, known := range t.Clusters {
+		if known.Name == cluster {
+			return known.Nodes
+		}
+	}
+	return nil
+}
+
 // FindNodeName returns the name of the node of cluster at address, or "".
 func (t *Topology) FindNodeName(cluster ClusterName, address string) string {
-	for _, known := range t.Clusters {
-		for _, node := range known.Nodes {
-			if known.Name == cluster && node.Address == address {
-				return node.Name
-			}
+	for _, node := range t.ListNodes(cluster) {
+		if node.Address == address {
+			return node.Name
 		}
 	}
 	return ""

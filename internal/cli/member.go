@@ -24,11 +24,12 @@ func newMemberCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "member",
 		Short:   "Manage the members of a cluster or of the orchestrator",
-		Example: "  cutover member declare-destroyed n5 --cluster old",
+		Example: "  cutover member list --cluster old\n  cutover member replace n3 n4 --cluster old",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newDeclareDestroyedCommand())
+	command.AddCommand(newMemberListCommand(), newMemberAddCommand(), newMemberRemoveCommand(), newMemberReplaceCommand(),
+		newDeclareDestroyedCommand())
 	return command
 }
 
@@ -46,7 +47,7 @@ member can rejoin only with an empty data directory; with its old one it exits.`
 			"  cutover member declare-destroyed n3 --endpoints 10.0.0.1:2379,10.0.0.2:2379,10.0.0.3:2379 --protocol v1",
 		Args: cobra.MinimumNArgs(1),
 	}
-	options := addMemberGroupFlags(command)
+	options := addMemberGroupFlags(command, true)
 	command.RunE = func(command *cobra.Command, names []string) error {
 		members, closeMembers, err := options.connectMembers(command)
 		if err != nil {

@@ -77,60 +77,76 @@ type memberGroupOptions struct {
 	isOrchestrator    bool
 }
 
-func addMemberGroupFlags(command *cobra.Command) *memberGroupOptions {
+// addMemberGroupFlags also adds --orchestrator if acceptsOrchestrator.
+func addMemberGroupFlags(command *cobra.Command, acceptsOrchestrator bool) *memberGroupOptions {
 	var options memberGroupOptions
-	flags := command.Flags()
+	flags, selectors := command.Flags(), []string{"cluster", "endpoints"}
 	flags.StringVar(&options.path, "plan", defaultPlanPath, "plan `file`")
 	flags.StringVar(&options.site, "site", "", "`name` of the site of --cluster; required if the plan has several")
 	flags.StringVar(&options.cluster, "cluster", "", "`name` of a cluster in the plan")
-	flags.BoolVar(&options.isOrchestrator, "orchestrator", false, "the orchestrator's replicas, instead of --cluster")
+	if acceptsOrchestrator {
+		flags.BoolVar(&options.isOrchestrator, "orchestrator", false, "the orchestrator's replicas, instead of --cluster")
+		selectors = append(selectors, "orchestrator")
+	}
 	flags.StringSliceVar(&options.endpoints, "endpoints", nil, "comma-separated `addresses` of all nodes of one cluster, instead of --plan")
 	flags.StringVar(&options.protocol, "protocol", "", "protocol of --endpoints: v1 or v2")
 	addIdentityFlag(flags)
-	command.MarkFlagsOneRequired("cluster", "orchestrator", "endpoints")
-	command.MarkFlagsMutuallyExclusive("cluster", "orchestrator", "endpoints")
+	command.MarkFlagsOneRequired(selectors...)
+	command.MarkFlagsMutuallyExclusive(selectors...)
 	command.MarkFlagsMutuallyExclusive("plan", "endpoints")
 	command.MarkFlagsRequiredTogether("endpoints", "protocol")
 	return &options
 }
 
-func (o *memberGroupOptions) connectMembers(command *cobra.Command) (members []groupMember, closeAll func(), err error) {
+// selectedGroup is the result of memberGroupOptions. migration is nil with --endpoints, and cluster then has no name.
+type selectedGroup struct {
+	migration *plan.Plan
+	site      plan.Site
+	cluster   plan.Cluster
+	dial      network.DialFunc
+}
+
+func (o *memberGroupOptions) selectGroup(command *cobra.Command) (group selectedGroup, err error) {
 	if command.Flags().Changed("endpoints") {
 		format, formatError := codec.ParseFormat(o.protocol)
 		policy, policyError := loadPolicy(command, "", certs.AnyOperator)
-		if err := errors.Join(formatError, policyError); err != nil {
-			return nil, nil, err
+		if err := errors.Join(withExitCode(exitCodeMisuse, formatError), policyError); err != nil {
+			return group, err
 		}
 		dial := policy.Credentials.WrapDialer(network.DialTCP, security.Identity{Role: security.RoleNode})
-		members, closeAll = connectNodes(plan.Cluster{Version: format, Endpoints: o.endpoints}, dial)
-		return members, closeAll, nil
+		return selectedGroup{cluster: plan.Cluster{Version: format, Endpoints: o.endpoints}, dial: dial}, nil
 	}
 	migration, sites, err := o.loadSites(o.isOrchestrator)
-	if err == nil && !o.isOrchestrator {
-		err = refuseEtcdSite(sites[0], "use etcdctl member")
+	if err != nil {
+		return group, err
 	}
+	group.migration, group.site = migration, sites[0]
+	if group.dial, err = newOperatorDialer(command, migration); err != nil || o.isOrchestrator {
+		return group, err
+	}
+	for _, group.cluster = range []plan.Cluster{group.site.Source, group.site.Target} {
+		if group.cluster.Name == kv.ClusterName(o.cluster) {
+			return group, refuseEtcdSite(group.site, "use etcdctl member")
+		}
+	}
+	return group, withExitCode(exitCodeMisuse, fmt.Errorf("--cluster is %q; site %s has the clusters %s and %s",
+		o.cluster, group.site.Name, group.site.Source.Name, group.site.Target.Name))
+}
+
+func (o *memberGroupOptions) connectMembers(command *cobra.Command) (members []groupMember, closeAll func(), err error) {
+	group, err := o.selectGroup(command)
 	if err != nil {
 		return nil, nil, err
 	}
-	dial, err := newOperatorDialer(command, migration)
-	if err != nil {
-		return nil, nil, err
+	if !o.isOrchestrator {
+		members, closeAll = connectNodes(group.cluster, group.dial)
+		return members, closeAll, nil
 	}
-	if o.isOrchestrator {
-		client := orchestrator.NewClient(migration, dial)
-		for _, address := range migration.Orchestrators {
-			members = append(members, replicaMember{client: client, address: address})
-		}
-		return members, client.Close, nil
+	client := orchestrator.NewClient(group.migration, group.dial)
+	for _, address := range group.migration.Orchestrators {
+		members = append(members, replicaMember{client: client, address: address})
 	}
-	for _, planned := range []plan.Cluster{sites[0].Source, sites[0].Target} {
-		if planned.Name == kv.ClusterName(o.cluster) {
-			members, closeAll = connectNodes(planned, dial)
-			return members, closeAll, nil
-		}
-	}
-	return nil, nil, fmt.Errorf("--cluster is %q; site %s has the clusters %s and %s",
-		o.cluster, sites[0].Name, sites[0].Source.Name, sites[0].Target.Name)
+	return members, client.Close, nil
 }
 
 func connectNodes(planned plan.Cluster, dial network.DialFunc) (members []groupMember, closeAll func()) {

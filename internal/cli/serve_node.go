@@ -126,13 +126,16 @@ func serveNode(ctx context.Context, options nodeOptions) error {
 	}
 	defer listener.Close()
 
+	// A leaving node ends its clients' connections as it does after a signal.
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
 	node, err := store.Open(store.Config{
 		Cluster: kv.ClusterName(options.cluster), Name: options.name,
 		Peers: peers, PeerListener: peerListener, DialPeer: credentials.WrapDialer(network.NewDialer(network.ClassPeer), own),
 		DialRelay: func(address string) store.RelayClient {
 			return wire.NewEndpointClient(options.version, address, credentials.WrapDialer(network.NewDialer(network.ClassLink), siteBridges))
 		},
-		Disk: diskStore, Logger: logger, Space: options.space,
+		Disk: diskStore, Logger: logger, Space: options.space, OnLeaving: func() { stop(consensus.ErrRemoved) },
 	})
 	if err != nil {
 		return err
@@ -163,5 +166,8 @@ func serveNode(ctx context.Context, options nodeOptions) error {
 	tasks = append(tasks, func(ctx context.Context) error { return wireserver.Serve(ctx, options.version, listener, backend) })
 	serveContext, stopServing := etcdClients.NewServeContext(ctx)
 	defer stopServing()
-	return runTogether(serveContext, tasks...)
+	if err = runTogether(serveContext, tasks...); err == nil && errors.Is(context.Cause(ctx), consensus.ErrRemoved) {
+		return consensus.ErrRemoved
+	}
+	return err
 }

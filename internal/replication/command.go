@@ -32,6 +32,8 @@ type Command struct {
 	Topology *Topology `field:"40"`
 	// Declaration goes to each node that has Status.MissingMembers. It is not logged.
 	Declaration *Declaration `field:"33"`
+	// Members may go to any node. It is not logged as a command.
+	Members *MemberCommand `field:"44"`
 	// Prepare and CloseLink are for an adapter. CloseLink gives up the standby of this seed, in async mode.
 	Prepare   *PrepareCommand `field:"56"`
 	CloseLink SeedID          `field:"62"`

@@ -129,6 +129,8 @@ type Status struct {
 	MirroringBridge string `field:"30" json:"mirroring_bridge"`
 	// ConnectedPeers names the other nodes of this cluster that have answered this node within the last second.
 	ConnectedPeers []string `field:"31" json:"connected_peers"`
+	// Membership is the newest that this node knows.
+	Membership Membership `field:"44" json:"-"`
 	// BuildVersion is the highest feature version that this node supports.
 	BuildVersion version.Number `field:"54" json:"build_version"`
 	// Instance is 0 until the node has joined its cluster.

@@ -24,6 +24,9 @@ func (n *Node) Execute(ctx context.Context, command *replication.Command) (*repl
 	if command.Declaration != nil {
 		return n.declareDestroyed(ctx, command.Declaration)
 	}
+	if command.Members != nil {
+		return n.changeMembers(ctx, command.Members)
+	}
 	transition := command.Transition
 	if v := n.current.Load(); serving.NeedsCloseStandby(v.View, command) {
 		if err := n.checkStandbyIsClose(ctx, v); err != nil && serving.NeedsCloseStandby(n.GetView(), command) {

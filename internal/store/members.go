@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 
 	"github.com/zorvanne/cutover/internal/consensus"
 	"github.com/zorvanne/cutover/internal/replication"
@@ -16,4 +17,39 @@ func (n *Node) declareDestroyed(ctx context.Context, declaration *replication.De
 		return nil, kv.NewError(kv.CodeRefused, "%v", err)
 	}
 	return n.GetStatus(ctx, nil)
+}
+
+// changeMembers executes replication.Command.Members.
+func (n *Node) changeMembers(ctx context.Context, command *replication.MemberCommand) (*replication.Status, error) {
+	if err := n.raft.ReadBarrier(ctx); err != nil {
+		return nil, kv.NewError(kv.CodeUnavailable, "node %s reaches no quorum: %v", n.config.Name, err)
+	}
+	member, v := command.Member, n.current.Load()
+	// A change that a migration has interrupted can still be undone.
+	isVoterKept := command.Topology == nil &&
+		(member == nil || member.Role >= replication.NodeLeaving && n.getMembership().FindMember(member.Name).Role != replication.NodeVoter)
+	if err := v.Control.CheckVotersMayChange(v.Name); err != nil && !isVoterKept {
+		return nil, kv.NewError(kv.CodeRefused, "cluster %s cannot change its members: %v", v.Name, err)
+	}
+	if member != nil {
+		err := n.raft.ChangeMember(ctx, consensus.Peer{Name: member.Name, Address: member.PeerAddress, Role: consensus.Role(member.Role)})
+		if errors.Is(err, consensus.ErrChangeNotReady) {
+			return nil, kv.NewError(kv.CodeUnavailable, "%v", err)
+		} else if err != nil {
+			return nil, kv.NewError(kv.CodeRefused, "%v", err)
+		}
+	}
+	if command.Topology != nil {
+		return n.Execute(ctx, &replication.Command{Topology: command.Topology})
+	}
+	return n.GetStatus(ctx, nil)
+}
+
+func (n *Node) getMembership() replication.Membership {
+	peers, isChanged := n.raft.GetPeers()
+	membership := replication.Membership{IsChanged: isChanged, Members: make([]replication.RaftMember, len(peers))}
+	for index, peer := range peers {
+		membership.Members[index] = replication.RaftMember{Name: peer.Name, PeerAddress: peer.Address, Role: replication.NodeRole(peer.Role)}
+	}
+	return membership
 }

@@ -38,6 +38,8 @@ type Config struct {
 	Disk      *disk.Store
 	Logger    *slog.Logger
 	Space     Space
+	// OnLeaving is consensus.Config.OnLeaving.
+	OnLeaving func()
 }
 
 // RelayClient is a connection to a bridge.
@@ -139,7 +141,7 @@ func Open(config Config) (*Node, error) {
 	n.raft, err = consensus.Open(consensus.Config{
 		Cluster: string(config.Cluster), Node: config.Name, Peers: config.Peers, Listener: config.PeerListener,
 		Dial: config.DialPeer, Disk: config.Disk, Machine: (*replica)(n), InitialCommand: initialCommand,
-		NewRestartCommand: n.newRestartCommand, OnRecovered: n.finishRecovery,
+		NewRestartCommand: n.newRestartCommand, OnRecovered: n.finishRecovery, OnLeaving: config.OnLeaving,
 		MemoryBytes: config.Space.MemoryBytes, Logger: config.Logger,
 	})
 	if err != nil {

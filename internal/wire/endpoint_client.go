@@ -90,6 +90,9 @@ func (c *EndpointClient) Execute(ctx context.Context, request *replication.Comma
 	if request != nil && request.Init != nil {
 		return callEndpoint[replication.Status](ctx, c, mux.MethodInit, request.Init)
 	}
+	if request != nil && request.Members != nil {
+		return callEndpoint[replication.Status](ctx, c, mux.MethodChangeMembers, request.Members)
+	}
 	if request != nil && request.Declaration != nil {
 		return callEndpoint[replication.Status](ctx, c, mux.MethodDeclare, request.Declaration)
 	}

@@ -88,3 +88,13 @@ func (a *portAllocator) releaseBlocks() {
 		guard.Close()
 	}
 }
+
+// ReserveAddresses returns at least count loopback addresses, which no other testbed takes until release is called.
+func ReserveAddresses(count int) (addresses []string, release func(), err error) {
+	var allocator portAllocator
+	if err := allocator.reserveAddresses(count); err != nil {
+		allocator.releaseBlocks()
+		return nil, nil, err
+	}
+	return allocator.free, allocator.releaseBlocks, nil
+}

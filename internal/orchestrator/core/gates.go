@@ -172,7 +172,8 @@ func (f *siteFacts) checkSeed() *refusal {
 	if !f.capabilities.InstallsSeeds {
 		return f.checkSnapshotSeed()
 	}
-	return cmp.Or(f.checkIdentity(), f.checkClusters(), f.checkOwnership(), f.checkQuarantine(), f.checkDiskSpace(), f.checkMemory(), f.checkBuilds())
+	return cmp.Or(f.checkIdentity(), f.source.checkMembership(), f.target.checkMembership(), f.checkClusters(),
+		f.checkOwnership(), f.checkQuarantine(), f.checkDiskSpace(), f.checkMemory(), f.checkBuilds())
 }
 
 // checkIdentity fails if an endpoint of the plan belongs to another cluster or version.

@@ -109,6 +109,9 @@ func (f *siteFacts) listChecks() (checks []Check, firstFailure *refusal) {
 		addGate("identity", f.checkIdentity(), "%d of %d nodes answered, each with the planned cluster name and version", answeredCount, len(views))
 	}
 	for _, cluster := range []*clusterFacts{f.source, f.target} {
+		if failed := cluster.checkMembership(); failed != nil {
+			addGate("members", failed, "")
+		}
 		list.addQuorumGate(cluster)
 	}
 	if list.firstFailure != nil {

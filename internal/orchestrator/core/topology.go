@@ -62,5 +62,9 @@ func (c *clusterFacts) describeTopology(previous *replication.Topology) replicat
 		name := cmp.Or(names[address], previous.FindNodeName(c.Name, address))
 		described.Nodes = append(described.Nodes, replication.Server{Name: name, Address: address})
 	}
+	// The plan may predate a change of the membership.
+	if membership := c.latest.Membership; membership.IsChanged {
+		described.Nodes = membership.SelectVoters(described.Nodes, previous.ListNodes(c.Name))
+	}
 	return described
 }

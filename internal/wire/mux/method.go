@@ -29,6 +29,8 @@ const (
 	// MethodOverride is MethodExecute for a Transition with a LongestTTL. v0.2.0 would drop that field, and refuses this method.
 	MethodOverride
 	MethodForwardWrites
+	// MethodChangeMembers is MethodExecute for Command.Members, which an operator may send.
+	MethodChangeMembers
 	// MethodCount exceeds every method.
 	MethodCount
 )
@@ -75,6 +77,7 @@ var methods = [MethodCount]methodSpecification{
 	MethodScan:          {"Scan", controlLimits, false},
 	MethodInit:          {"Init", controlLimits, true},
 	MethodDeclare:       {"Declare", controlLimits, true},
+	MethodChangeMembers: {"ChangeMembers", controlLimits, true},
 	MethodOverride:      {"Override", controlLimits, true},
 	MethodReadBackup:    {"ReadBackup", controlLimits, false},
 	MethodRestore:       {"Restore", bulkLimits, false},

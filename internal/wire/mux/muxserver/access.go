@@ -19,7 +19,7 @@ var permittedMethods = map[security.Role][]mux.Method{
 	security.RoleGateway:      {mux.MethodDo, mux.MethodRenew, mux.MethodGetStatus, mux.MethodReadBackup},
 	security.RoleNode:         {mux.MethodForward, mux.MethodForwardRenew, mux.MethodForwardWrites, mux.MethodConfirm, mux.MethodDo, mux.MethodRenew, mux.MethodGetStatus},
 	security.RoleOrchestrator: {mux.MethodGetStatus, mux.MethodExecute, mux.MethodOverride, mux.MethodScan},
-	security.RoleOperator:     {mux.MethodGetStatus, mux.MethodInit, mux.MethodDeclare, mux.MethodReadBackup, mux.MethodRestore},
+	security.RoleOperator:     {mux.MethodGetStatus, mux.MethodInit, mux.MethodDeclare, mux.MethodChangeMembers, mux.MethodReadBackup, mux.MethodRestore},
 	security.RoleMonitor:      {mux.MethodGetStatus},
 }
 

@@ -66,6 +66,7 @@ var handlers = [mux.MethodCount]handler{
 	mux.MethodRestore:       bindMethod(getArchiver, replication.Archiver.Restore),
 	mux.MethodInit:          bindMethod(getEndpoint, executeInit),
 	mux.MethodDeclare:       bindMethod(getEndpoint, executeDeclaration),
+	mux.MethodChangeMembers: bindMethod(getEndpoint, executeMemberCommand),
 }
 
 func getService(backend *Backend) kv.Service { return backend.Service }
@@ -133,6 +134,10 @@ func executeInit(endpoint replication.Endpoint, ctx context.Context, command *re
 
 func executeDeclaration(endpoint replication.Endpoint, ctx context.Context, declaration *replication.Declaration) (*replication.Status, error) { //nolint:revive // as above
 	return endpoint.Execute(ctx, &replication.Command{Declaration: declaration})
+}
+
+func executeMemberCommand(endpoint replication.Endpoint, ctx context.Context, command *replication.MemberCommand) (*replication.Status, error) { //nolint:revive // as above
+	return endpoint.Execute(ctx, &replication.Command{Members: command})
 }
 
 var errNotServed = kv.NewError(kv.CodeInvalidRequest, "the server at this address does not serve this call")
