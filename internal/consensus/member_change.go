@@ -40,6 +40,10 @@ func (n *Node) GetPeers() (_ []Peer, isChanged bool) {
 func (n *Node) ChangeMember(ctx context.Context, change Peer) error {
 	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
 	defer cancel()
+	// An outdated membership could refuse a valid change.
+	if err := n.ReadBarrier(ctx); err != nil {
+		return fmt.Errorf("%w: this node reaches no quorum: %w", ErrChangeNotReady, err)
+	}
 	var request *changeMessage
 	for base := (*Membership)(nil); ; {
 		members := n.getMembers()
