@@ -24,8 +24,11 @@ def run_link_loss_strands_one_side(site):
     time.sleep(15)
     site.partition_processes(SOURCE, BRIDGES)
     time.sleep(5)
-    exit_status, output = site.run_client(build_gateway_command(site, "put", "/key", "value"))
-    return exit_status == 0, "a write through the gateways", repr(output[-100:])
+    commands = {"the gateways": build_gateway_command(site, "put", "/key", "value")}
+    if not IS_CONTROL:
+        commands["the source"] = site.build_etcdctl_command(SOURCE, "put", "/key", "value")
+    failed = [name for name, command in commands.items() if site.run_client(command)[0] != 0]
+    return not failed, f"a write through {' and '.join(commands)}", f"a failure through {failed}"
 
 
 def run_full_disks_prevent_election(site):

@@ -31,3 +31,26 @@ func TestKnownIssueTargetDestroyedAfterADetachLosesWrites(t *testing.T) {
 	testsupport.ExpectFailure(t, "bug-detached-target-loses-writes", isLost,
 		"the writes that were acknowledged after the detach are lost")
 }
+
+// Both cases give the source the same disks and no message. See journal/assumption-attempts.md.
+func TestKnownIssueRevertedSourceResumesAsAfterAPowerLoss(t *testing.T) {
+	// resumesUnreached reports whether the source serves after its restart, while no bridge or orchestrator reaches it.
+	resumesUnreached := func(steps ...core.Action) (hasResumed bool) {
+		s := newSite(1, nil)
+		s.allowsLoss = true
+		testsupport.RequireNoError(t, s.catchViolation(func() {
+			old := s.saveDisks(s.source)
+			s.requireSteps(steps...)
+			s.source.isolated, s.source.hidden = true, true
+			s.replaceDisks(s.source, old)
+			s.source.restartAll()
+			s.RunFor(progressTimeout)
+		}))
+		return s.source.committed.IsAuthoritative()
+	}
+	isSecondPrimary := resumesUnreached(core.ActionRun, core.ActionRetire)
+	if !resumesUnreached() {
+		t.Errorf("a source without a migration does not resume; one with a migration does: %t", isSecondPrimary)
+	}
+	testsupport.ExpectFailure(t, "assumption-attempts", isSecondPrimary, "the source serves beside the target")
+}
