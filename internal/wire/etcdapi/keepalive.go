@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/zorvanne/cutover/internal/wire/etcdconn"
+	"github.com/zorvanne/cutover/internal/wire/grpcserver"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -65,6 +66,10 @@ func (s *server) serveKeepalives(stream pb.Lease_LeaseKeepAliveServer) error {
 	var leaderless conditionTimer
 	var endErr error
 	stopSignal := call.GetStopSignal()
+	if grpcserver.IsHTTPRequest(ctx) {
+		// This stream ends with its last answer. An error after that would make the body invalid JSON.
+		stopSignal = nil
+	}
 	for queue != nil || len(inFlight) > 0 {
 		admitted, oldestDone := queue, chan struct{}(nil)
 		if len(inFlight) == maxRenewalsInFlight {

@@ -2,7 +2,11 @@ package etcdapi_test
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -199,4 +203,42 @@ type shortLeaseService struct{ kv.Service }
 
 func (shortLeaseService) Do(_ context.Context, request *kv.Request) (*kv.Response, error) {
 	return &kv.Response{Leases: []kv.Lease{{ID: request.Renew.IDs[0], TTLSeconds: 5}}}, nil
+}
+
+// gatedRenewalService holds each renewal until released is closed.
+type gatedRenewalService struct {
+	kv.Service
+	arrived, released chan struct{}
+}
+
+func (s gatedRenewalService) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
+	if request.Renew != nil {
+		s.arrived <- struct{}{}
+		<-s.released
+	}
+	return s.Service.Do(ctx, request)
+}
+
+// Patroni parses the whole body as one JSON value, and demotes its PostgreSQL if that fails.
+func TestStopAppendsNoErrorToAnHTTPKeepalive(t *testing.T) {
+	t.Parallel()
+	service := gatedRenewalService{startNode(t), make(chan struct{}, 1), make(chan struct{})}
+	address, table := serveWithTable(t, service)
+	var stopping sync.WaitGroup
+	defer stopping.Wait()
+	stopping.Go(func() {
+		<-service.arrived
+		// The stop signal follows the start of the stop by about 100 ms.
+		time.AfterFunc(500*time.Millisecond, func() { close(service.released) })
+		table.CloseConnections(t.Context())
+	})
+	response, err := http.Post("http://"+address+"/v3/lease/keepalive", "application/json", strings.NewReader(`{"ID":"7"}`))
+	testsupport.RequireNoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	testsupport.RequireNoError(t, err)
+	var answer struct{ Result struct{ ID string } }
+	if err := json.Unmarshal(body, &answer); err != nil || answer.Result.ID != "7" {
+		t.Fatalf("the body is %q, expected only the result for lease 7: %v", body, err)
+	}
 }

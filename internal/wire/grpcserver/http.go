@@ -34,6 +34,9 @@ var errBodyTooLarge = status.Errorf(codes.ResourceExhausted,
 
 type httpResponseKey struct{}
 
+// IsHTTPRequest reports whether the call of ctx serves a request of Server.HTTPHandler, whose input is complete.
+func IsHTTPRequest(ctx context.Context) bool { return ctx.Value(httpResponseKey{}) != nil }
+
 // httpResponse charges for one HTTP request and its response.
 type httpResponse struct {
 	http.ResponseWriter
