@@ -64,6 +64,10 @@ func (s *apiServer) getNextPeriodicWrite(ctx context.Context) (time.Time, error)
 // stopMember stops a member as a follower. With or without gateways, etcd can fail the writes in progress while it stops
 // or transfers its leadership. So the test's calls wait for that, and it happens between the server's periodic writes.
 func stopMember(s *etcdSite, server *apiServer, side, index int) {
+	endpoints := s.getCluster(side).Endpoints
+	client, isLeader := s.newClient(endpoints[index]), s.findLeader(side) == index
+	other, err := client.Status(s.t.Context(), endpoints[(index+len(endpoints)-1)%len(endpoints)])
+	testsupport.RequireNoError(s.t, err)
 	waitUntil(s.t, func(ctx context.Context) error {
 		next, err := server.getNextPeriodicWrite(ctx)
 		if err == nil && time.Until(next) < compactionInterval/2 {
@@ -73,10 +77,7 @@ func stopMember(s *etcdSite, server *apiServer, side, index int) {
 	})
 	server.callMutex.Lock()
 	defer server.callMutex.Unlock()
-	endpoints := s.getCluster(side).Endpoints
-	client := s.newClient(endpoints[index])
-	other, err := client.Status(s.t.Context(), endpoints[(index+len(endpoints)-1)%len(endpoints)])
-	if err == nil && s.findLeader(side) == index {
+	if isLeader {
 		_, err = client.MoveLeader(s.t.Context(), other.Header.MemberId)
 	}
 	testsupport.RequireNoError(s.t, err)
