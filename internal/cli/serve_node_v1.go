@@ -89,6 +89,7 @@ func (f *v1Frontend) newMember() etcdapi.Member {
 		Cluster:                f.options.cluster, Name: f.options.name,
 		ClientURLs:    []string{security.GetURL(f.listener, f.options.listen)},
 		SiteURLs:      security.ListURLs(f.listener, f.options.etcdEndpoints...),
+		ListAddedURLs: f.listVoterURLs,
 		GetStatus:     f.getMemberStatus,
 		WriteSnapshot: f.service.WriteSnapshot,
 		IsRetired: func(siteURL string) bool {
@@ -101,6 +102,19 @@ func (f *v1Frontend) newMember() etcdapi.Member {
 			return name
 		},
 	}
+}
+
+// listVoterURLs returns nil until the cluster's members have changed.
+func (f *v1Frontend) listVoterURLs() (urls []string) {
+	if !f.node.GetMembership().IsChanged {
+		return nil
+	}
+	for _, voter := range f.node.GetView().Control.Topology.ListNodes(kv.ClusterName(f.options.cluster)) {
+		url := security.GetURL(f.listener, voter.Address)
+		f.memberNameByURL.Store(url, voter.Name)
+		urls = append(urls, url)
+	}
+	return urls
 }
 
 func (f *v1Frontend) getMemberStatus() etcdapi.MemberStatus {

@@ -27,7 +27,7 @@ func (n *Node) changeMembers(ctx context.Context, command *replication.MemberCom
 	member, v := command.Member, n.current.Load()
 	// A change that a migration has interrupted can still be undone.
 	isVoterKept := command.Topology == nil &&
-		(member == nil || member.Role >= replication.NodeLeaving && n.getMembership().FindMember(member.Name).Role != replication.NodeVoter)
+		(member == nil || member.Role >= replication.NodeLeaving && n.GetMembership().FindMember(member.Name).Role != replication.NodeVoter)
 	if err := v.Control.CheckVotersMayChange(v.Name); err != nil && !isVoterKept {
 		return nil, kv.NewError(kv.CodeRefused, "cluster %s cannot change its members: %v", v.Name, err)
 	}
@@ -45,7 +45,8 @@ func (n *Node) changeMembers(ctx context.Context, command *replication.MemberCom
 	return n.GetStatus(ctx, nil)
 }
 
-func (n *Node) getMembership() replication.Membership {
+// GetMembership returns the newest membership that the node knows.
+func (n *Node) GetMembership() replication.Membership {
 	peers, isChanged := n.raft.GetPeers()
 	membership := replication.Membership{IsChanged: isChanged, Members: make([]replication.RaftMember, len(peers))}
 	for index, peer := range peers {

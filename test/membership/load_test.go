@@ -106,6 +106,20 @@ func (s *site) startStockApplication(name string, endpoints ...string) *applicat
 	})
 }
 
+// requireMemberList fails unless the v1 node called name lists every node of the plan to etcd's client.
+func (s *site) requireMemberList(name string) {
+	stock, err := clientv3.New(clientv3.Config{Endpoints: []string{s.nodes[name].address}, Logger: zap.NewNop()})
+	testsupport.RequireNoError(s.t, err)
+	defer stock.Close()
+	s.waitUntil(func(ctx context.Context) error {
+		if err := stock.Sync(ctx); err != nil || len(stock.Endpoints()) == len(s.nodes) {
+			return err
+		}
+		defer stock.SetEndpoints(s.nodes[name].address)
+		return fmt.Errorf("node %s lists %q, expected %d nodes", name, stock.Endpoints(), len(s.nodes))
+	})
+}
+
 // requireProgress waits until each application has finished further steps.
 func (s *site) requireProgress(applications ...*application) {
 	s.t.Helper()

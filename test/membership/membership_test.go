@@ -69,6 +69,9 @@ func TestClusterGrowsAndThenMigrates(t *testing.T) {
 		if steps := s.runMemberCommand(nil, "add", "n4", "n5").Steps; len(steps) > 0 {
 			t.Errorf("the repeated command took the steps %q", steps)
 		}
+		if s.plan.Sites[0].Source.Version == codec.V1 {
+			s.requireMemberList("n3")
+		}
 		// Only the added nodes make a quorum possible.
 		s.nodes["n1"].Kill()
 		s.nodes["n2"].Kill()

@@ -118,6 +118,9 @@ func (s *site) startNodes(names ...string) {
 		s.nodes[name].arguments = s.addIdentity(certs.GetNode(planned.Name, planned.Source).String(), "node", "--cluster", "old",
 			"--version", planned.Source.Version.String(), "--listen", s.nodes[name].address, "--peers", strings.Join(peers, ","),
 			"--data-dir", filepath.Join(s.directory, name))
+		if planned.Source.Version == codec.V1 {
+			s.nodes[name].arguments = append(s.nodes[name].arguments, "--etcd-endpoints", strings.Join(planned.Source.Endpoints, ","))
+		}
 		s.restartNode(name)
 	}
 }

@@ -52,6 +52,8 @@ type Member struct {
 	ClientURLs []string
 	// SiteURLs are the addresses of all the site's v1 nodes and gateways. MemberList fails without them.
 	SiteURLs []string
+	// ListAddedURLs, if set, returns the addresses of nodes that SiteURLs may lack, because they were added later.
+	ListAddedURLs func() []string
 	// IsRetired, if set, reports whether one of SiteURLs belongs to a retired node, which MemberList omits.
 	IsRetired func(siteURL string) bool
 	// GetName, if set, returns the Name of the process at one of SiteURLs, or "" if that is unknown.
@@ -218,7 +220,12 @@ func (s *server) MemberList(ctx context.Context, _ *pb.MemberListRequest) (*pb.M
 		return nil, errUnknownMembers
 	}
 	members := []*pb.Member{{ID: s.memberID, Name: s.member.Name, ClientURLs: s.listClientURLs(ctx)}}
-	for _, siteURL := range s.member.SiteURLs {
+	siteURLs := slices.Clip(s.member.SiteURLs)
+	if s.member.ListAddedURLs != nil {
+		isKnown := func(url string) bool { return slices.Contains(s.member.SiteURLs, url) }
+		siteURLs = append(siteURLs, slices.DeleteFunc(s.member.ListAddedURLs(), isKnown)...)
+	}
+	for _, siteURL := range siteURLs {
 		isRetired := s.member.IsRetired != nil && s.member.IsRetired(siteURL)
 		name := siteURL
 		if s.member.GetName != nil {
