@@ -2,6 +2,7 @@ package wire
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -9,6 +10,9 @@ import (
 	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/kv"
 )
+
+// ErrNotConnected is matched by an error of NodeService.Do that precedes the sending of the request.
+var ErrNotConnected = errors.New("the request was not sent")
 
 // NodeService is the kv.Service of the node at one address. Unlike the client library it keeps no floor, keyspace or
 // route, and never retries a call, so the cluster at that address may be replaced. It is safe for concurrent use.
@@ -30,7 +34,7 @@ func (s *NodeService) Close() { s.connections.close() }
 func (s *NodeService) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
 	client, err := s.connections.getClient(ctx)
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, ErrNotConnected)
 	}
 	start := time.Now()
 	response, err := (&Connection{client}).Do(ctx, request)

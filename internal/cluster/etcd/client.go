@@ -42,12 +42,13 @@ func (SystemClock) Sleep(ctx context.Context, duration time.Duration) error {
 }
 
 // Client is a Cluster of real etcd members. It calls the leader, or else a member that has a quorum, and repeats no
-// call. A call without a deadline gets callTimeout.
+// call to etcd. A call without a deadline gets callTimeout.
 type Client struct {
 	*memberSet
 	stateReads *Batcher[struct{}, *pb.TxnResponse]
 	// v2Nodes holds the node behind each member's address. It is nil for etcd.
-	v2Nodes map[string]*v2Node
+	v2Nodes   map[string]*v2Node
+	v2Writers writerPool
 }
 
 // NewClient returns a client of the members at addresses, which are host:port pairs. It probes them until Close.
@@ -109,6 +110,9 @@ func (c *Client) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRespon
 }
 
 func (c *Client) sendTxn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	if c.v2Nodes != nil {
+		return c.sendV2Txn(ctx, request)
+	}
 	var response pb.TxnResponse
 	return &response, c.invoke(ctx, pb.KV_Txn_FullMethodName, request, &response)
 }

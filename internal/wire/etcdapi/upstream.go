@@ -24,6 +24,15 @@ func DecodeError(err error) *kv.Error {
 // DecodeTxn returns request as an operation, which may be invalid.
 func DecodeTxn(request *pb.TxnRequest) kv.Op { return kv.Op{Txn: convertTxnRequest(request)} }
 
+// EncodeTxnResponse returns the answer to DecodeTxn's request.
+func EncodeTxnResponse(response *kv.Response, keyspace kv.KeyspaceID) *pb.TxnResponse {
+	header := &pb.ResponseHeader{ClusterId: uint64(keyspace), Revision: int64(response.Revision), RaftTerm: headerTerm}
+	return convertTxnResponse(header, response.Result.Txn)
+}
+
+// EncodeError reverses DecodeError. An error that clients do not recognize becomes another gRPC status.
+func EncodeError(err error) error { return convertError(err) }
+
 // findKey returns the key of value in table, or the zero key.
 func findKey[Key, Value comparable](table map[Key]Value, value Value) (key Key) {
 	for candidate, other := range table {
