@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/zorvanne/cutover/internal/cluster/etcd"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -48,7 +49,12 @@ func drawTxn(random *rand.Rand, prefix string, head int64) *pb.TxnRequest {
 func TestModelMatchesEtcd(t *testing.T) {
 	cluster := newRealCluster(t, *sourceBinary, 1)
 	cluster.start()
-	ctx, client, reference := t.Context(), cluster.newClient(), newModel()
+	compareWithModel(t, cluster.newClient(), minTTL)
+}
+
+// compareWithModel needs an empty cluster, which raises a shorter TTL to shortestTTL.
+func compareWithModel(t *testing.T, client *etcd.Client, shortestTTL int64) {
+	ctx, reference := t.Context(), newModel()
 	random := rand.New(rand.NewPCG(1, 0))
 	reader, readThrough := client.OpenReader(ctx, 1), int64(1)
 	defer reader.Close()
@@ -93,7 +99,9 @@ func TestModelMatchesEtcd(t *testing.T) {
 			var actual, expected *pb.TxnResponse
 			actual, realErr = client.Txn(ctx, request)
 			expected, modelErr = reference.executeTxn(request)
-			actual.Header = &pb.ResponseHeader{Revision: actual.GetHeader().GetRevision()}
+			if realErr == nil {
+				actual.Header = &pb.ResponseHeader{Revision: actual.Header.Revision}
+			}
 			if realErr == nil && modelErr == nil && !proto.Equal(actual, expected) {
 				t.Fatalf("step %d: for %v etcd returned %v, the model %v", step, request, actual, expected)
 			}
@@ -105,7 +113,7 @@ func TestModelMatchesEtcd(t *testing.T) {
 
 	// A lease has a minimum TTL, and its expiry is one revision in key order.
 	lease, err := client.Grant(ctx, protocol.Lease{ID: 9, TTL: 1})
-	if expected, _ := reference.grantLease(protocol.Lease{ID: 9, TTL: 1}, 0); err != nil || lease != expected {
+	if expected, _ := reference.grantLease(protocol.Lease{ID: 9, TTL: shortestTTL}, 0); err != nil || lease != expected {
 		t.Fatalf("etcd granted %v with error %v, the model %v", lease, err, expected)
 	}
 	request := newTxn(newPut("d", "", lease.ID), newPut("c", "", lease.ID))
@@ -113,7 +121,7 @@ func TestModelMatchesEtcd(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 	_, err = reference.executeTxn(request)
 	testsupport.RequireNoError(t, err)
-	reference.expireLeases(minTTL * time.Second)
+	reference.expireLeases(time.Duration(shortestTTL) * time.Second)
 	compareEvents()
 }
 

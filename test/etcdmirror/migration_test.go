@@ -196,7 +196,7 @@ func TestMigration(t *testing.T) {
 }
 
 // writeOddRevisions writes directly to the source what one flat transaction of puts and deletes cannot reproduce.
-func writeOddRevisions(t *testing.T, s *realSite) {
+func writeOddRevisions(t *testing.T, s *realSite, largestValueBytes int) {
 	lease, err := s.gateway.Grant(t.Context(), protocol.Lease{TTL: 600})
 	testsupport.RequireNoError(t, err)
 	var requests []*pb.TxnRequest
@@ -225,8 +225,7 @@ func writeOddRevisions(t *testing.T, s *realSite) {
 	testsupport.RequireNoError(t, s.gateway.Revoke(t.Context(), lease.ID))
 	_, err = s.gateway.Txn(t.Context(), newTxn(newDelete(allKeys, allKeys)))
 	testsupport.RequireNoError(t, err)
-	// A replay adds bytes to a request of nearly the maximum size, which only a proposal accepts.
-	_, err = source.Txn(t.Context(), newTxn(newPut("d", strings.Repeat("x", 1536<<10-100), 0)))
+	_, err = source.Txn(t.Context(), newTxn(newPut("d", strings.Repeat("x", largestValueBytes), 0)))
 	testsupport.RequireNoError(t, err)
 }
 
@@ -234,7 +233,8 @@ func TestOddRevisionsAndStrayWrite(t *testing.T) {
 	s := startRealSite(t, 1)
 	base := s.seedTarget()
 	source, target := s.recordHistory(protocol.Source, base), s.recordHistory(protocol.Target, base)
-	writeOddRevisions(t, s)
+	// A replay adds bytes to a request of nearly the maximum size, which only a proposal accepts.
+	writeOddRevisions(t, s, 1536<<10-100)
 	stopBridge := s.startBridge()
 	requireEqualHistories(t, source, target, base, s.waitForMirror())
 

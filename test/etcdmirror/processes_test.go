@@ -115,6 +115,10 @@ func (c *realCluster) killLeader() {
 
 // restoreSnapshots starts the members from the snapshots at paths, which it takes in turn.
 func (c *realCluster) restoreSnapshots(paths ...string) {
+	if c.binary == v2Binary {
+		c.importSnapshot(paths[0])
+		return
+	}
 	for index, host := range c.hosts {
 		arguments := append([]string{"snapshot", "restore", paths[index%len(paths)]}, c.listMemberFlags(host)...)
 		if output, err := exec.CommandContext(c.tb.Context(), *etcdutlBinary,
@@ -172,10 +176,14 @@ func (s *realSite) runCommand(side protocol.Side, command replication.Command) {
 
 // startRealSite starts the source only.
 func startRealSite(tb testing.TB, memberCount int) *realSite {
+	return startSource(newRealCluster(tb, *sourceBinary, memberCount), newRealCluster(tb, *targetBinary, memberCount))
+}
+
+func startSource(source, target *realCluster) *realSite {
+	tb := source.tb
 	s := &realSite{tb: tb, configuration: replication.Configuration{Epoch: 1, Primary: clusterNames[protocol.Source]},
 		bridgeErrors: make(chan error, 100)}
-	s.clusters = [2]*realCluster{newRealCluster(tb, *sourceBinary, memberCount),
-		newRealCluster(tb, *targetBinary, memberCount)}
+	s.clusters = [2]*realCluster{source, target}
 	s.clusters[protocol.Source].start()
 	s.director, s.gateway = &etcd.Director{Site: s.connect().Site}, &etcd.Gateway{Site: s.connect().Site}
 	s.runTransition(replication.Attach, protocol.Source, replication.ModeAsync)
@@ -194,7 +202,11 @@ func (c *realCluster) describe(name kv.ClusterName) plan.Cluster {
 }
 
 func (s *realSite) describe() plan.Site {
-	return plan.Site{Source: s.clusters[0].describe(clusterNames[0]), Target: s.clusters[1].describe(clusterNames[1])}
+	site := plan.Site{Source: s.clusters[0].describe(clusterNames[0]), Target: s.clusters[1].describe(clusterNames[1])}
+	if s.clusters[protocol.Target].binary == v2Binary {
+		site.Target.Version, site.Target.Peers = codec.V2, nil
+	}
+	return site
 }
 
 func (s *realSite) connect() *etcd.Connections {
@@ -228,7 +240,7 @@ func (s *realSite) startBridge() (stop func()) {
 		}
 	}}
 	for _, side := range sides {
-		transport, err := connections.NewProposalTransport(side)
+		transport, err := connections.NewTransport(side)
 		testsupport.RequireNoError(s.tb, err)
 		bridge.Transports[side] = transport
 	}

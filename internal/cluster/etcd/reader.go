@@ -71,13 +71,13 @@ func (c *Client) OpenWatch(ctx context.Context, after int64) Reader {
 }
 
 func (c *Client) openReader(ctx context.Context, after int64, isForClients bool) Reader {
-	if c.v2Nodes != nil {
-		// One watch of v2 catches up fast enough and omits nothing. A jump of its revision has no event.
-		return c.OpenRangeWatch(ctx, kv.Prefix(""), after)
-	}
 	reader := c.newReader(ctx, isForClients)
 	go func() {
 		defer close(reader.responses)
+		if reader.err == nil && c.v2Nodes != nil {
+			// One watch of v2 catches up fast enough and omits nothing. A jump of its revision has no event.
+			reader.err = reader.readRange(kv.Prefix(""), after)
+		}
 		for reader.err == nil {
 			after, reader.err = reader.readRound(reader.ctx, after)
 		}
@@ -90,7 +90,7 @@ func (c *Client) newReader(ctx context.Context, isForClients bool) *watchReader 
 	reader := &watchReader{responses: make(chan queuedResponse, maxResponseCount), isForClients: isForClients,
 		freeBytes: semaphore.NewWeighted(maxQueuedBytes)}
 	reader.ctx, reader.member, reader.endCall, reader.err = c.beginCall(ctx)
-	if reader.err == nil {
+	if reader.err == nil && c.v2Nodes == nil {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		reader.mayOmitDeletes = !isForClients || hasCompactionBug(reader.member.status.Version)

@@ -20,6 +20,10 @@ type v2Transport struct {
 	lastID kv.RequestID
 }
 
+// getV2Term returns the protocol.State.Term of a v2 cluster. It is above protocol.UnfencedTerm, and changes only with an
+// import, which forgets the grants that have been executed.
+func getV2Term(keyspace kv.KeyspaceID) uint64 { return uint64(keyspace) | 1<<63 }
+
 // NewTransport returns the transport to side. Connections.Close ends its connections.
 func (c *Connections) NewTransport(side protocol.Side) (Transport, error) {
 	if c.Clients[side].v2Nodes != nil {
@@ -33,12 +37,12 @@ func (c *Connections) NewTransport(side protocol.Side) (Transport, error) {
 }
 
 // Send returns once the batch has been applied, or with ErrReplayTooLarge if no v2 cluster would accept a replay.
-func (t *v2Transport) Send(ctx context.Context, _ uint64, batch []protocol.Replay) error {
+func (t *v2Transport) Send(ctx context.Context, term uint64, batch []protocol.Replay) error {
 	for len(batch) > 0 {
 		writes, replayCount, err := t.encodeCall(batch)
 		if err == nil {
 			err = t.nodes.callMember(ctx, func(ctx context.Context, selected *member) error {
-				return t.nodes.v2Nodes[selected.address].sendWrites(ctx, writes)
+				return t.nodes.v2Nodes[selected.address].sendWrites(ctx, term, writes)
 			})
 		}
 		if err != nil {
@@ -86,9 +90,12 @@ func listGrants(replay protocol.Replay) (writes []*kv.Request) {
 }
 
 // sendWrites returns the first error of writes, other than those of a grant that has been executed before.
-func (n *v2Node) sendWrites(ctx context.Context, writes []*kv.Request) error {
+func (n *v2Node) sendWrites(ctx context.Context, term uint64, writes []*kv.Request) error {
 	control := &n.status.Load().Control
 	epoch, keyspace := control.Configuration.Epoch, control.Link.Keyspace
+	if getV2Term(keyspace) != term {
+		return fmt.Errorf("%s holds keyspace %d, which is not the import that the replays were read for", n.address, keyspace)
+	}
 	if len(writes) == 1 {
 		// It may be too large for a batch.
 		_, err := n.endpoint.Forward(ctx, &replication.ForwardRequest{Epoch: epoch, Keyspace: keyspace, Request: writes[0]})

@@ -96,7 +96,8 @@ func (c *Client) callV2Node(ctx context.Context, request *kv.Request) (response 
 		} else if err != nil {
 			return etcdapi.EncodeError(err)
 		}
-		response = etcdapi.EncodeTxnResponse(result, known.Control.Link.Keyspace)
+		keyspace := known.Control.Link.Keyspace
+		response = etcdapi.EncodeTxnResponse(result, uint64(keyspace), getV2Term(keyspace))
 		return nil
 	})
 	return response, err

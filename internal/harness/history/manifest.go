@@ -139,8 +139,8 @@ func loadManifest(directory string) (*Manifest, error) {
 // maxLoadDuration bounds the memory of the per-second timeline.
 const maxLoadDuration = 30 * 24 * time.Hour
 
-// maxReservedRevision keeps the sum of the ranges' lengths far from overflow.
-const maxReservedRevision = 1 << 40
+// maxReservedRevision keeps the sum of the ranges' lengths far from overflow. It exceeds a jump of a v2 target.
+const maxReservedRevision = 1 << 53
 
 func (m *Manifest) validate() error {
 	switch err := checkFormatVersion(m.Version); {

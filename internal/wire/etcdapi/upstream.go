@@ -25,8 +25,8 @@ func DecodeError(err error) *kv.Error {
 func DecodeTxn(request *pb.TxnRequest) kv.Op { return kv.Op{Txn: convertTxnRequest(request)} }
 
 // EncodeTxnResponse returns the answer to DecodeTxn's request.
-func EncodeTxnResponse(response *kv.Response, keyspace kv.KeyspaceID) *pb.TxnResponse {
-	header := &pb.ResponseHeader{ClusterId: uint64(keyspace), Revision: int64(response.Revision), RaftTerm: headerTerm}
+func EncodeTxnResponse(response *kv.Response, clusterID, term uint64) *pb.TxnResponse {
+	header := &pb.ResponseHeader{ClusterId: clusterID, Revision: int64(response.Revision), RaftTerm: term}
 	return convertTxnResponse(header, response.Result.Txn)
 }
 

@@ -5,7 +5,7 @@ package protocol
 // one later. etcd cannot make either conditional on a key, but Raft drops a proposal of an earlier term.
 // See journal/bug-late-grant-revives-lease.md.
 
-// UnfencedTerm is the constant term of a cluster that executes each proposal at most once, and so needs no other term.
+// UnfencedTerm is the lowest term of a cluster that executes each proposal at most once, and so needs no other term.
 const UnfencedTerm = 1<<53 - 1
 
 // planCleanup returns the next step of a primary whose decided mode is standalone, and which has not finished.

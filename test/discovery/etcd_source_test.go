@@ -1,0 +1,72 @@
+//go:build external
+
+package discovery
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
+	"github.com/zorvanne/cutover/client"
+	"github.com/zorvanne/cutover/internal/harness/testbed"
+	"github.com/zorvanne/cutover/internal/orchestrator/core"
+	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/internal/plan/certs"
+	"github.com/zorvanne/cutover/test/testsupport"
+)
+
+func TestSiteFromEtcdIsAnOrdinaryV2Site(t *testing.T) {
+	s := &site{t: t, directory: t.TempDir()}
+	var err error
+	s.Testbed, err = testbed.Start(testbed.Config{
+		Binary: os.Args[0], Directory: s.directory, SiteCount: 1, GatewayCount: 1, TLS: true,
+		Settings: plan.Settings{BakeTime: new(time.Millisecond)},
+		// .ci/install-tools builds these.
+		Etcd: &testbed.EtcdPrograms{Source: "../../bin/etcd", Etcdutl: "../../bin/etcdutl", IsTargetV2: true},
+	}, func(err error) { t.Errorf("a process failed: %v", err) })
+	testsupport.RequireNoError(t, err)
+	t.Cleanup(func() { s.Close() })
+	planned := &s.Plan.Sites[0]
+	tlsConfig, err := planned.Source.TLS.LoadClientConfig()
+	testsupport.RequireNoError(t, err)
+	stock, err := clientv3.New(clientv3.Config{Endpoints: planned.ListGateways(), TLS: tlsConfig, Logger: zap.NewNop()})
+	testsupport.RequireNoError(t, err)
+	defer stock.Close()
+	granted, err := stock.Grant(t.Context(), 3600)
+	testsupport.RequireNoError(t, err)
+	written, err := stock.Put(t.Context(), "stock", "value", clientv3.WithLease(granted.ID))
+	testsupport.RequireNoError(t, err)
+
+	s.runStep(core.ActionRun)
+	s.runStep(core.ActionRetire)
+	s.Select(0, testbed.RoleSource, testbed.RoleBridge, testbed.RoleGateway).Kill()
+	target := planned.Target
+	s.startApplication("library", client.Config{Direct: true,
+		Clusters: []client.Cluster{{Protocol: "v2", Endpoints: target.Endpoints, Name: target.Name}}})
+	s.requireApplications(target.Name)
+	backup := exec.CommandContext(t.Context(), os.Args[0], "backup", filepath.Join(s.directory, "backup.db"),
+		"--endpoints", strings.Join(target.Endpoints, ","), "--protocol", "v2",
+		"--identity", certs.GetDirectory(s.getCertsRoot(), certs.DefaultOperator))
+	if output, err := backup.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %v\n%s", backup, err, output)
+	}
+
+	planned.Target.Identity, planned.Gateways, planned.GatewayTLS = "", nil, plan.TLSFiles{}
+	planned.Groups = []string{groupName}
+	s.startNextTarget()
+	s.runStep(core.ActionRun)
+	s.runStep(core.ActionRetire)
+	s.Select(0, testbed.RoleTarget).Kill()
+	s.requireApplications("third")
+	pair, _, err := s.applications[0].Get(t.Context(), "stock")
+	testsupport.RequireNoError(t, err)
+	if pair == nil || int64(pair.ModRevision) != written.Header.Revision || int64(pair.Lease) != int64(granted.ID) {
+		t.Errorf("got %+v, expected revision %d and lease %d", pair, written.Header.Revision, granted.ID)
+	}
+}
