@@ -142,7 +142,7 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	fmt.Fprintf(table, "\ngenerator lateness p99 %.1f ms, max %.1f ms; %d leader changes; %d compactions\n",
 		r.GeneratorLateness.P99MS, r.GeneratorLateness.MaxMS, r.LeaderChangeCount, r.CompactionCount)
 	if r.ComparedRevisionCount > 0 {
-		fmt.Fprintf(table, "%d revisions are equal on both etcd clusters\n", r.ComparedRevisionCount)
+		fmt.Fprintf(table, "%d revisions are equal on both clusters\n", r.ComparedRevisionCount)
 	}
 	r.writeShedRequests(table)
 	fmt.Fprintln(table)

@@ -20,6 +20,10 @@ func (s State) RestoreSources(submission Submission) (Submission, error) {
 	for index, planned := range submission.Plan.Sites {
 		restored, hasSource := s.Sites[planned.Name].restoreSource(planned)
 		if !hasSource && slices.Contains(submission.Sites, planned.Name) {
+			if s.Sites[planned.Name].Site.IsEtcd() {
+				return submission, fmt.Errorf("site %s has no source, and the orchestrator cannot drop one of version etcd; nothing changed; "+
+					"next: %s; after a retire, the site needs no orchestrator until its next migration", planned.Name, droppedSourceRemedy)
+			}
 			return submission, fmt.Errorf("site %s has no source, and the orchestrator has recorded no retire in favor of cluster %s; "+
 				"nothing changed; next: %s; after a retire, one cutover resume with it suffices", planned.Name, planned.Target.Name, droppedSourceRemedy)
 		}

@@ -82,7 +82,7 @@ func (f *siteFacts) listSnapshotChecks() (checks []Check, firstFailure *refusal)
 		list.addGate("standby", f.checkStandbyIsErasable(), "cluster %s is %s and holds no write of its own",
 			f.standby.Name, f.standby.getPhase())
 	} else {
-		list.addGate("standby", nil, "cluster %s is not running; the seed says when to start it, and then checks it",
+		list.addGate("standby", nil, "cluster %s serves no copy yet; the seed says how to start it, and then checks it",
 			f.standby.Name)
 	}
 	var unserved *refusal

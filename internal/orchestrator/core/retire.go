@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -49,6 +50,9 @@ func (t *tick) waitForRetiredSource() {
 	forwardingCount, readyCount := t.countForwardingNodes()
 	switch {
 	case t.waitForCleanup():
+	case !t.capabilities.ServesClients && t.target.Version != codec.Etcd:
+		t.finishTask("cluster %s is retired; stop its nodes and the bridges; library clients may now use cluster %s; "+
+			"for etcd clients, replace each gateway by one whose plan has no source", t.source.Name, t.target.Name)
 	case !t.capabilities.ServesClients:
 		t.finishTask("cluster %s is retired; stop its nodes and the bridges; clients may now use cluster %s directly, "+
 			"and each gateway can stop once it has none", t.source.Name, t.target.Name)
