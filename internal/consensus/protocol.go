@@ -46,6 +46,8 @@ type hello struct {
 	Clock int64 `field:"13"`
 	// Record is the sender's membership, if that has changed. From and To then refer to it, and not to Members.
 	Record *memberRecord `field:"44"`
+	// Address is the dialer's own.
+	Address string `field:"52"`
 }
 
 // welcome is the acceptor's first frame.
@@ -67,6 +69,8 @@ type welcome struct {
 	Clock int64 `field:"8"`
 	// Record is as in hello, in a Refusal.
 	Record *memberRecord `field:"44"`
+	// ExpectedAddress is where the acceptor dials the dialer, if that differs from hello.Address and they have no link.
+	ExpectedAddress string `field:"52"`
 }
 
 // envelope is a frame of a control or data connection.

@@ -41,6 +41,8 @@ type transport struct {
 	refusalLog rate.Sometimes
 	// peerRefusalLogs replaces it for each member, so that the refusals of one do not hide those of another.
 	peerRefusalLogs [maxMemberID + 1]rate.Sometimes
+	// addressLogs does the same for logAddressMismatch.
+	addressLogs [maxMemberID + 1]rate.Sometimes
 }
 
 type linkKey struct {
@@ -57,7 +59,7 @@ func newTransport(n *Node, config Config) *transport {
 		refusalLog: rate.Sometimes{Interval: waitLogInterval},
 	}
 	for id := range t.peerRefusalLogs {
-		t.peerRefusalLogs[id].Interval = waitLogInterval
+		t.peerRefusalLogs[id].Interval, t.addressLogs[id].Interval = waitLogInterval, waitLogInterval
 	}
 	t.links.Store(&map[linkKey]*link{})
 	return t
@@ -128,9 +130,7 @@ func (t *transport) connect(ctx context.Context, peer nodeID, greeting hello) (*
 
 // connectTo is connect for a target in members, or with the id 0. With an error it returns the welcome only if that is a refusal.
 func (t *transport) connectTo(ctx context.Context, members *Membership, target Peer, greeting hello) (*connection, welcome, error) {
-	if configured, found := t.node.configured.findPeer(target.Name); found {
-		target.Address = configured.Address
-	}
+	target.Address, greeting.Address = t.getAddress(target), t.getAddress(members.getPeer(members.self))
 	peer := nodeID(target.ID)
 	deadline := time.Now().Add(connectTimeout)
 	dialContext, cancel := context.WithDeadline(ctx, deadline)
@@ -147,6 +147,9 @@ func (t *transport) connectTo(ctx context.Context, members *Membership, target P
 	greeting.Clock = t.node.clocks.readOwn().UnixMicro()
 	answer, err := sendHello(c, greeting, deadline)
 	t.node.adoptRecord(answer.Record)
+	if answer.ExpectedAddress != "" {
+		t.logAddressMismatch(peer, t.node.members.name, greeting.Address, target.Name, answer.ExpectedAddress)
+	}
 	isAdmitted := answer.IsProbe || t.node.incarnations.admitHandshake(peer, answer.Incarnations, greeting.Instance, answer.Instance)
 	if err == nil {
 		if err = t.node.checkPeerVersion(peer, answer.Version); err != nil {
@@ -262,6 +265,9 @@ func (t *transport) answerHello(c *connection) (greeting hello, err error) {
 	}
 	answer := t.decideWelcome(greeting)
 	answer.Version, answer.Instance = version.Current, t.node.reporter.getReport().Identity.Instance
+	if answer.Refusal == "" {
+		answer.ExpectedAddress = t.checkDialerAddress(greeting)
+	}
 	answer.Clock = t.node.clocks.readOwn().UnixMicro()
 	if err := c.writeFrame(&answer); err != nil {
 		return greeting, err
