@@ -80,7 +80,7 @@ func (s *simulation) newWatcher() func() {
 	after := int64(1)
 	return func() {
 		ctx, gateway := s.chooseGateway()
-		err := gateway.Watch(ctx, after, func(revisions []protocol.Revision) {
+		err := gateway.Watch(ctx, after, false, func(revisions []protocol.Revision) {
 			for _, revision := range revisions {
 				if revision.Number != after+1 {
 					s.reportViolation("watch gap: revision %d follows %d", revision.Number, after)

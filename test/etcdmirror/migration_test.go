@@ -131,7 +131,7 @@ func TestMigration(t *testing.T) {
 	source := s.recordHistory(protocol.Source, 1)
 	watched := &history{events: map[int64][]*mvccpb.Event{}, last: 1}
 	s.startTasks(1, func(ctx context.Context, _ int) {
-		err := s.gateway.Watch(ctx, 1, func(revisions []protocol.Revision) {
+		err := s.gateway.Watch(ctx, 1, true, func(revisions []protocol.Revision) {
 			for _, revision := range revisions {
 				watched.addEvents(revision.Number, revision.Events...)
 			}

@@ -226,7 +226,7 @@ func (c connection) OpenReader(ctx context.Context, after int64) etcd.Reader {
 	return &modelReader{c, ctx, after}
 }
 
-func (c connection) OpenWatch(ctx context.Context, after int64) etcd.Reader {
+func (c connection) OpenWatch(ctx context.Context, after int64, _ bool) etcd.Reader {
 	return c.OpenReader(ctx, after)
 }
 

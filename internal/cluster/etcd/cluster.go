@@ -27,8 +27,8 @@ type Cluster interface {
 	Compact(ctx context.Context, revision int64) error
 	// OpenReader starts to read the whole keyspace's revisions after the given one.
 	OpenReader(ctx context.Context, after int64) Reader
-	// OpenWatch is OpenReader for clients' watches. Its events have PrevKv, and it continues at a compaction's revision.
-	OpenWatch(ctx context.Context, after int64) Reader
+	// OpenWatch is OpenReader for clients' watches. It continues at a compaction's revision. withPrevious adds PrevKv.
+	OpenWatch(ctx context.Context, after int64, withPrevious bool) Reader
 }
 
 // Reader reads a cluster's history.

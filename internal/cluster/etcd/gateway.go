@@ -261,8 +261,10 @@ func (g *Gateway) Compact(ctx context.Context, revision int64) error {
 
 // Watch passes each revision after the given one to deliver, once and in order, until ctx ends or the next revision has
 // been compacted. Each batch is confirmed, so a former primary's later revisions are never delivered.
-func (g *Gateway) Watch(ctx context.Context, after int64, deliver func([]protocol.Revision)) error {
-	open := func(primary protocol.Side, after int64) Reader { return g.Clusters[primary].OpenWatch(ctx, after) }
+func (g *Gateway) Watch(ctx context.Context, after int64, withPrevious bool, deliver func([]protocol.Revision)) error {
+	open := func(primary protocol.Side, after int64) Reader {
+		return g.Clusters[primary].OpenWatch(ctx, after, withPrevious)
+	}
 	return g.watchReaders(ctx, after, open, true, deliver)
 }
 

@@ -37,7 +37,7 @@ func (s *scriptedSource) Txn(context.Context, *pb.TxnRequest) (*pb.TxnResponse, 
 		Responses: []*pb.ResponseOp{{Response: &pb.ResponseOp_ResponseRange{ResponseRange: read}}}}, nil
 }
 
-func (s *scriptedSource) OpenWatch(context.Context, int64) Reader { return s }
+func (s *scriptedSource) OpenWatch(context.Context, int64, bool) Reader { return s }
 
 func (s *scriptedSource) Read(context.Context, time.Duration) ([]protocol.Revision, error) {
 	s.revision++
@@ -74,7 +74,7 @@ func TestWatchFindsSyncModeWithoutPolls(t *testing.T) {
 			source.revision = 2 // The watch starts after the change.
 		}
 		var delivered []int64
-		_ = gateway.Watch(ctx, source.revision, func(revisions []protocol.Revision) {
+		_ = gateway.Watch(ctx, source.revision, false, func(revisions []protocol.Revision) {
 			if delivered = append(delivered, revisions[0].Number); len(delivered) > 10 {
 				cancel()
 			}

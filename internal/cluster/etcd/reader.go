@@ -47,8 +47,8 @@ func (e CompactedError) Unwrap() error { return rpctypes.ErrGRPCCompacted }
 // watchReader reads one member's history with watches.
 type watchReader struct {
 	member *member
-	// isForClients is true after OpenWatch.
-	isForClients bool
+	// withPrevious costs the member a read for each event.
+	withPrevious bool
 	// mayOmitDeletes is true if a lagging watch may silently omit the deletes of the last compaction's revision.
 	mayOmitDeletes bool
 	// ctx ends when the member fails, or with endCall.
@@ -62,16 +62,16 @@ type watchReader struct {
 
 // OpenReader implements Cluster.
 func (c *Client) OpenReader(ctx context.Context, after int64) Reader {
-	return c.openReader(ctx, after, false)
+	return c.openReader(ctx, after, false, false)
 }
 
 // OpenWatch implements Cluster.
-func (c *Client) OpenWatch(ctx context.Context, after int64) Reader {
-	return c.openReader(ctx, after, true)
+func (c *Client) OpenWatch(ctx context.Context, after int64, withPrevious bool) Reader {
+	return c.openReader(ctx, after, true, withPrevious)
 }
 
-func (c *Client) openReader(ctx context.Context, after int64, isForClients bool) Reader {
-	reader := c.newReader(ctx, isForClients)
+func (c *Client) openReader(ctx context.Context, after int64, isForClients, withPrevious bool) Reader {
+	reader := c.newReader(ctx, isForClients, withPrevious)
 	go func() {
 		defer close(reader.responses)
 		if reader.err == nil && c.v2Nodes != nil {
@@ -86,9 +86,9 @@ func (c *Client) openReader(ctx context.Context, after int64, isForClients bool)
 }
 
 // newReader sets the reader's err if there is no member.
-func (c *Client) newReader(ctx context.Context, isForClients bool) *watchReader {
-	reader := &watchReader{responses: make(chan queuedResponse, maxResponseCount), isForClients: isForClients,
-		freeBytes: semaphore.NewWeighted(maxQueuedBytes)}
+func (c *Client) newReader(ctx context.Context, isForClients, withPrevious bool) *watchReader {
+	reader := &watchReader{responses: make(chan queuedResponse, maxResponseCount),
+		withPrevious: withPrevious, freeBytes: semaphore.NewWeighted(maxQueuedBytes)}
 	reader.ctx, reader.member, reader.endCall, reader.err = c.beginCall(ctx)
 	if reader.err == nil && c.v2Nodes == nil {
 		c.mutex.Lock()
@@ -116,7 +116,7 @@ func (r *watchReader) Close() {
 
 func (r *watchReader) Read(_ context.Context, timeout time.Duration) ([]protocol.Revision, error) {
 	taken, err := r.takeQueued(timeout)
-	if len(taken.revisions) > 0 && r.mayOmitDeletes && (!taken.isLive || !r.isForClients) {
+	if len(taken.revisions) > 0 && r.mayOmitDeletes && !taken.isLive {
 		first := taken.revisions[0].Number
 		if _, err = r.readHead(r.ctx, first-1); errors.Is(err, rpctypes.ErrGRPCCompacted) {
 			err = CompactedError{FirstRevision: first + 1}
@@ -221,7 +221,7 @@ func (r *watchReader) openWatch(ctx context.Context, keys kv.KeyRange, start int
 	if err != nil {
 		return nil, err
 	}
-	create := &pb.WatchCreateRequest{Key: keys.Key, RangeEnd: keys.End, StartRevision: start, PrevKv: r.isForClients}
+	create := &pb.WatchCreateRequest{Key: keys.Key, RangeEnd: keys.End, StartRevision: start, PrevKv: r.withPrevious}
 	return stream, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
 }
 

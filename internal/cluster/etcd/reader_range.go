@@ -25,8 +25,8 @@ var errNoProgress = status.Error(codes.InvalidArgument, "the member's version do
 func (c *Client) CanWatchRanges() bool { return !hasCompactionBug(c.GetStatus().GetVersion()) }
 
 // OpenRangeWatch is OpenWatch for keys alone. It omits the revisions without an event, except for the member's latest.
-func (c *Client) OpenRangeWatch(ctx context.Context, keys kv.KeyRange, after int64) Reader {
-	reader := c.newReader(ctx, true)
+func (c *Client) OpenRangeWatch(ctx context.Context, keys kv.KeyRange, after int64, withPrevious bool) Reader {
+	reader := c.newReader(ctx, true, withPrevious)
 	go func() {
 		defer close(reader.responses)
 		if reader.err == nil && reader.mayOmitDeletes {

@@ -3,6 +3,7 @@ package etcdgateway
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"slices"
 	"sort"
 	"sync"
@@ -35,6 +36,7 @@ type segment struct {
 	// keys is nil for all keys.
 	keys        *kv.KeyRange
 	after, last kv.Revision
+	hasPrevious bool
 	// changes only grows, so a copy of the slice needs no lock.
 	changes []mvcc.Change
 	size    int
@@ -61,6 +63,10 @@ type history struct {
 	missSignals [2]chan struct{}
 	// rangeLoads holds the empty, growing segment of each range that waits for its load.
 	rangeLoads chan *segment
+	// withoutPrevious ends, under mutex, when the first watch needs the previous values. Until then none is loaded,
+	// because each costs etcd a read. See journal/etcd-gateway-overload.md.
+	withoutPrevious    context.Context
+	endWithoutPrevious context.CancelFunc
 
 	mutex    sync.Mutex
 	segments []*segment
@@ -76,8 +82,18 @@ type history struct {
 func newHistory(source upstream) *history {
 	h := &history{upstream: source, maxBytes: maxHistoryBytes, rangeLoads: make(chan *segment, maxRangeLoadCount)}
 	h.hub, h.missSignals = watch.NewHub(h), [2]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}
+	h.withoutPrevious, h.endWithoutPrevious = context.WithCancel(context.Background())
 	return h
 }
+
+// requirePrevious makes every later scan return previous values.
+func (h *history) requirePrevious() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.endWithoutPrevious()
+}
+
+func (h *history) needsPrevious() bool { return h.withoutPrevious.Err() != nil }
 
 // GetRevision implements watch.History.
 func (h *history) GetRevision() kv.Revision { return kv.Revision(h.revision.Load()) }
@@ -143,8 +159,10 @@ func isAllKeys(keys kv.KeyRange) bool { return keys.IsUnbounded() && string(keys
 
 // findSegment returns a segment that has revision after+1, or else one that promises it, or nil. It needs h.mutex.
 func (h *history) findSegment(keys *kv.KeyRange, after kv.Revision) (promising *segment) {
+	needsPrevious := h.needsPrevious()
 	for _, candidate := range slices.Backward(h.segments) {
 		switch {
+		case needsPrevious && !candidate.hasPrevious:
 		case after < candidate.after || after > candidate.last || !candidate.hasKeys(keys):
 		case after < candidate.last:
 			return candidate
@@ -163,7 +181,7 @@ func (h *history) addSegment(keys *kv.KeyRange, after kv.Revision) *segment {
 		totalSize += max(candidate.size, min(minSegmentBytes, h.maxBytes/segmentsPerHistory))
 		return !candidate.isGrowing && (totalSize > h.maxBytes || candidate.last == candidate.after)
 	})
-	added := &segment{keys: keys, after: after, last: after, isGrowing: true}
+	added := &segment{keys: keys, after: after, last: after, hasPrevious: h.needsPrevious(), isGrowing: true}
 	h.segments = append(h.segments, added)
 	return added
 }
@@ -188,7 +206,9 @@ func (h *history) appendRevisions(growing *segment, revisions []protocol.Revisio
 		growing.changes, growing.last, growing.size = changes, kv.Revision(revision.Number), growing.size+size
 		if growing.size >= h.maxBytes/segmentsPerHistory {
 			h.closeSegment(growing)
+			hasPrevious := growing.hasPrevious
 			growing = h.addSegment(growing.keys, growing.last)
+			growing.hasPrevious = hasPrevious
 		}
 		h.mutex.Unlock()
 	}

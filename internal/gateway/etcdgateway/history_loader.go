@@ -19,7 +19,8 @@ const loadRetryDelay = 100 * time.Millisecond
 type upstream interface {
 	ReadRevision(ctx context.Context) (int64, error)
 	// WatchKeys is etcd.Gateway.Watch if keys is nil. Otherwise it omits other keys, and most revisions without events.
-	WatchKeys(ctx context.Context, keys *kv.KeyRange, after int64, deliver func([]protocol.Revision)) error
+	WatchKeys(ctx context.Context, keys *kv.KeyRange, after int64, withPrevious bool,
+		deliver func([]protocol.Revision)) error
 	// CanWatchRanges reports whether WatchKeys accepts keys now.
 	CanWatchRanges() bool
 }
@@ -35,14 +36,14 @@ func (u siteUpstream) getPrimary() *etcd.Client { return u.clients[u.GetEpoch().
 
 func (u siteUpstream) CanWatchRanges() bool { return u.getPrimary().CanWatchRanges() }
 
-func (u siteUpstream) WatchKeys(ctx context.Context, keys *kv.KeyRange, after int64,
+func (u siteUpstream) WatchKeys(ctx context.Context, keys *kv.KeyRange, after int64, withPrevious bool,
 	deliver func([]protocol.Revision),
 ) error {
 	if keys == nil {
-		return u.Watch(ctx, after, deliver)
+		return u.Watch(ctx, after, withPrevious, deliver)
 	}
 	open := func(side protocol.Side, after int64) etcd.Reader {
-		return u.clients[side].OpenRangeWatch(ctx, *keys, after)
+		return u.clients[side].OpenRangeWatch(ctx, *keys, after, withPrevious)
 	}
 	return u.WatchRange(ctx, after, open, deliver)
 }
@@ -121,7 +122,7 @@ func (h *history) loadPast(ctx context.Context, growing *segment, maxBytes int) 
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
 		next := h.findSegment(growing.keys, last)
-		return totalSize < maxBytes && last < h.GetRevision() && next.last == last
+		return totalSize < maxBytes && last < h.GetRevision() && next != nil && next.last == last
 	})
 }
 
@@ -131,8 +132,11 @@ func (h *history) fillSegments(ctx context.Context, growing *segment,
 ) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	totalSize := 0
-	err := h.upstream.WatchKeys(ctx, growing.keys, int64(growing.last), func(revisions []protocol.Revision) {
+	if !growing.hasPrevious {
+		defer context.AfterFunc(h.withoutPrevious, cancel)()
+	}
+	totalSize, after := 0, int64(growing.last)
+	err := h.upstream.WatchKeys(ctx, growing.keys, after, growing.hasPrevious, func(revisions []protocol.Revision) {
 		var size int
 		growing, size = h.appendRevisions(growing, revisions)
 		if totalSize += size; !shouldContinue(growing.last, totalSize) {

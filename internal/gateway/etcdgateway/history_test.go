@@ -22,8 +22,8 @@ const keyCount = 7
 
 // fakeUpstream puts the key r modulo keyCount at each revision r.
 type fakeUpstream struct {
-	head, compaction, watchCount atomic.Int64
-	canWatchRanges               bool
+	head, compaction, watchCount, previousCount atomic.Int64
+	canWatchRanges                              bool
 }
 
 func getKey(revision int64) string { return fmt.Sprint(revision % keyCount) }
@@ -34,7 +34,7 @@ func (u *fakeUpstream) ReadRevision(ctx context.Context) (int64, error) {
 
 func (u *fakeUpstream) CanWatchRanges() bool { return u.canWatchRanges }
 
-func (u *fakeUpstream) WatchKeys(ctx context.Context, keys *kv.KeyRange, after int64,
+func (u *fakeUpstream) WatchKeys(ctx context.Context, keys *kv.KeyRange, after int64, withPrevious bool,
 	deliver func([]protocol.Revision),
 ) error {
 	u.watchCount.Add(1)
@@ -47,6 +47,10 @@ func (u *fakeUpstream) WatchKeys(ctx context.Context, keys *kv.KeyRange, after i
 		for last := min(head, after+1+rand.Int64N(100)); after < last; {
 			after++
 			event := &mvccpb.Event{Kv: &mvccpb.KeyValue{Key: []byte(getKey(after)), ModRevision: after, Version: 1}}
+			if withPrevious {
+				u.previousCount.Add(1)
+				event.Kv.Version, event.PrevKv = 2, &mvccpb.KeyValue{Key: event.Kv.Key, ModRevision: after - 1, Version: 1}
+			}
 			if keys == nil || keys.Contains(event.Kv.Key) {
 				revisions = append(revisions, protocol.Revision{Number: after, Events: []*mvccpb.Event{event}})
 			} else if after == last {
@@ -75,12 +79,17 @@ func startHistory(t *testing.T, head int64, canWatchRanges bool) (*history, *fak
 
 // receiveThrough watches the key of revision start, and checks each event and Progress until last.
 func receiveThrough(ctx context.Context, h *history, start, last int64) error {
+	return receiveEvents(ctx, h, start, last, false)
+}
+
+func receiveEvents(ctx context.Context, h *history, start, last int64, withPrevious bool) error {
 	// This only detects a hang. The race detector turns a second of work into 10 to 30.
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
-	s := newSession(h.hub)
+	s := newSession(h)
 	defer s.Close()
-	request := kv.WatchRequest{ID: 1, Keys: kv.SingleKey(getKey(start)), StartRevision: kv.Revision(start)}
+	request := kv.WatchRequest{ID: 1, Keys: kv.SingleKey(getKey(start)), StartRevision: kv.Revision(start),
+		WithPrevious: withPrevious}
 	if err := s.Send(&kv.SessionMessage{Attach: []kv.WatchRequest{request}}); err != nil {
 		return err
 	}
@@ -93,6 +102,9 @@ func receiveThrough(ctx context.Context, h *history, start, last int64) error {
 			for _, event := range batch.Events {
 				if event.KV.ModRevision != expected {
 					return fmt.Errorf("a watch from %d got revision %d, expected %d", start, event.KV.ModRevision, expected)
+				}
+				if withPrevious && event.Previous == nil {
+					return fmt.Errorf("a watch from %d got revision %d without its previous value", start, expected)
 				}
 				expected += keyCount
 			}
@@ -159,4 +171,28 @@ func TestCompactionEndsOnlyTheWatchesBeforeIt(t *testing.T) {
 		t.Errorf("a watch from revision 499 returned %+v, expected a compaction at 500", err)
 	}
 	testsupport.RequireNoError(t, receiveThrough(t.Context(), h, 500, 1000))
+}
+
+func TestPreviousValuesAreLoadedFromTheFirstWatchThatNeedsThem(t *testing.T) {
+	for _, canWatchRanges := range []bool{false, true} {
+		const first, last = 1000, 6000
+		h, source := startHistory(t, first, canWatchRanges)
+		source.head.Store(2 * first)
+		testsupport.RequireNoError(t, receiveThrough(t.Context(), h, 2, first))
+		if count := source.previousCount.Load(); count != 0 {
+			t.Errorf("etcd read %d previous values, expected none", count)
+		}
+		var watchers sync.WaitGroup
+		for index := range 20 {
+			watchers.Go(func() {
+				if err := receiveEvents(t.Context(), h, 2+rand.Int64N(3*first), last, index >= 10); err != nil {
+					t.Error(err)
+				}
+			})
+			source.head.Add(100)
+			time.Sleep(time.Millisecond)
+		}
+		source.head.Store(last)
+		watchers.Wait()
+	}
 }

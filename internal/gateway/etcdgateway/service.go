@@ -52,7 +52,7 @@ func newService(site siteUpstream, logger *slog.Logger) *service {
 }
 
 // Open implements kv.Service.
-func (s *service) Open(kv.Hello) (kv.Session, error) { return newSession(s.history.hub), nil }
+func (s *service) Open(kv.Hello) (kv.Session, error) { return newSession(s.history), nil }
 
 // Do implements kv.Service.
 func (s *service) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {

@@ -2,6 +2,7 @@ package etcdgateway
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 // session implements kv.Session, budget.Session and etcdapi.WatchLimiter.
 type session struct {
 	*watch.Stream
+	history                 *history
 	ready                   wakeup.Signal
 	isProgressDue, isClosed atomic.Bool
 	// progressTimer and hasSentNotice belong to Receive.
@@ -20,10 +22,10 @@ type session struct {
 	hasSentNotice bool
 }
 
-func newSession(hub *watch.Hub) *session {
-	s := &session{}
+func newSession(source *history) *session {
+	s := &session{history: source}
 	s.ready.Initialize()
-	s.Stream, s.progressTimer = hub.NewStream(s.ready.Send), time.AfterFunc(0, s.requestProgress)
+	s.Stream, s.progressTimer = source.hub.NewStream(s.ready.Send), time.AfterFunc(0, s.requestProgress)
 	return s
 }
 
@@ -37,6 +39,9 @@ func (s *session) Send(message *kv.SessionMessage) error {
 	s.Cancel(message.Cancel)
 	if message.RequestProgress {
 		defer s.requestProgress()
+	}
+	if slices.ContainsFunc(message.Attach, func(request kv.WatchRequest) bool { return request.WithPrevious }) {
+		s.history.requirePrevious()
 	}
 	return s.Attach(message.Attach)
 }
