@@ -42,11 +42,14 @@ func newSnapshotCommand() *cobra.Command {
 		Long: `Save the one snapshot of the primary from which the seed of a site with version etcd
 continues, and print how to restore it. Run it when "run", "seed" or "status" asks for it.
 Running it again starts a new seed, and makes the earlier file useless. That is refused
-while the standby follows, or holds writes that a restore would erase.`,
+while the standby follows, or holds writes that a restore would erase. Keep the standby
+running until this command has checked it.`,
 		Example: "  cutover snapshot --plan plan.yaml seed.db",
 		Args:    cobra.ExactArgs(1),
 	}
 	options := addPlanFlags(command)
+	destroyed := command.Flags().String("destroyed", "",
+		"state that the data of this `cluster`, the standby, is lost, so it need not answer")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		migration, sites, err := options.loadSites(false)
 		if err != nil {
@@ -62,7 +65,7 @@ while the standby follows, or holds writes that a restore would erase.`,
 			return err
 		}
 		defer connections.Close()
-		saved, err := connections.SaveSnapshot(command.Context(), arguments[0])
+		saved, err := connections.SaveSnapshot(command.Context(), arguments[0], kv.ClusterName(*destroyed))
 		if err != nil {
 			return err
 		}
@@ -112,8 +115,7 @@ func newSnapshotReport(path string, saved etcd.SavedSnapshot, standby plan.Clust
 func writeSnapshotText(writer io.Writer, report snapshotReport) {
 	printLine(writer, "saved seed %d at revision %d in %s", report.Seed, report.Revision, report.File)
 	printLine(writer, "1. Keep the bridges running, and stop every member of cluster %s.", report.Cluster)
-	printLine(writer, "   If it has run before and was stopped already, keep its data: it was not checked for "+
-		"writes that bypassed the gateways.")
+	printLine(writer, "   Keep its old data directories: a write that bypasses the gateways from now on is only there.")
 	if report.ImportCommand != nil {
 		printLine(writer, "2. Start every node with cutover serve node --version v2 --cluster %s and an empty "+
 			"--data-dir. Do not run cutover init.", quote.FormatShellWord(string(report.Cluster)))

@@ -53,9 +53,13 @@ func (s *simulation) followInstruction() {
 	}
 	operator, start := &process{simulation: s}, s.now
 	var snapshot *model
-	saved, err := (&etcd.Director{Site: operator.getSite()}).PublishSnapshot(s.ctx,
+	if s.isInjecting && s.drawChance(0.2) {
+		operator.cutUntil[s.getPrimary().GetOther()] = start + time.Second // The standby has been stopped early.
+	}
+	isDestroyed := [2]bool{s.clusters[0].isDestroyed, s.clusters[1].isDestroyed}
+	saved, err := (&etcd.Director{Site: operator.getSite()}).PublishSnapshot(s.ctx, isDestroyed,
 		func(primary protocol.Side) (int64, error) {
-			if operator.contactTimes[primary.GetOther()] > start {
+			if !isDestroyed[primary.GetOther()] {
 				s.checkErasure(primary.GetOther(), start)
 			}
 			s.sleep(s.drawDuration(100 * time.Millisecond))

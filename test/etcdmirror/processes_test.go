@@ -274,7 +274,7 @@ func (s *realSite) openSeed() *replication.SeedCommand {
 
 func (s *realSite) saveSnapshot() (path string, revision int64) {
 	path = filepath.Join(s.tb.TempDir(), "snapshot.db")
-	saved, err := s.connect().SaveSnapshot(s.tb.Context(), path)
+	saved, err := s.connect().SaveSnapshot(s.tb.Context(), path, clusterNames[protocol.Target])
 	testsupport.RequireNoError(s.tb, err)
 	return path, int64(saved.Revision)
 }

@@ -34,12 +34,24 @@ func (e *StrayError) Error() string {
 		cmp.Or(strings.Join(e.Keys, ", "), "compacted"))
 }
 
+// UncheckedError refuses a snapshot whose restore would erase a standby that cannot be read.
+type UncheckedError struct {
+	Standby protocol.Side
+	Err     error
+}
+
+func (e *UncheckedError) Error() string {
+	return fmt.Sprintf("the %s may hold writes that bypassed the gateways, and cannot be checked: %v", e.Standby, e.Err)
+}
+
 // PublishSnapshot makes the snapshot that save takes the only one of a link. save must first make a linearizable read
 // on the member that it copies, and returns the snapshot's revision. If the open link has a snapshot already, a new
-// link replaces it, unless the standby still follows or holds a stray write.
-func (d *Director) PublishSnapshot(ctx context.Context, save func(primary protocol.Side) (int64, error),
+// link replaces it, unless the standby still follows or holds a stray write. A standby that has run must answer, unless
+// isDestroyed, which is indexed by side, has the operator's statement that its data is lost.
+func (d *Director) PublishSnapshot(ctx context.Context, isDestroyed [2]bool,
+	save func(primary protocol.Side) (int64, error),
 ) (SavedSnapshot, error) {
-	primary, err := d.findSeedablePrimary(ctx)
+	primary, err := d.findSeedablePrimary(ctx, isDestroyed)
 	if epoch := primary.Epoch; err == nil && !epoch.IsAwaitingSnapshot() {
 		link := replication.Link{SeedID: epoch.Seed + 1, Keyspace: epoch.Keyspace}
 		var step *protocol.Step
@@ -64,8 +76,7 @@ func (d *Director) PublishSnapshot(ctx context.Context, save func(primary protoc
 	return SavedSnapshot{primary.Side.GetOther(), primary.Epoch.Seed, kv.Revision(revision)}, err
 }
 
-// findSeedablePrimary accepts a standby that does not answer, because it is normally stopped before a restore.
-func (d *Director) findSeedablePrimary(ctx context.Context) (protocol.State, error) {
+func (d *Director) findSeedablePrimary(ctx context.Context, isDestroyed [2]bool) (protocol.State, error) {
 	var view siteView
 	var readErr error
 	for _, side := range sides {
@@ -85,6 +96,8 @@ func (d *Director) findSeedablePrimary(ctx context.Context) (protocol.State, err
 	case !primary.IsPrimary() || primary.Epoch.Seed == 0 || !primary.Epoch.RequiresAnchors() ||
 		primary.Epoch.DecidedMode != replication.ModeAsync:
 		return primary, errors.Join(errors.New("no seed waits for a snapshot; next: cutover status"), readErr)
+	case standby.Revision == 0 && primary.Epoch.HasSavedSnapshot && !isDestroyed[side.GetOther()]:
+		return primary, &UncheckedError{side.GetOther(), readErr}
 	case standby.Revision == 0 || phase == replication.PhaseEmpty && standby.Revision == 1:
 		return primary, nil
 	case !isLost && primary.Epoch.Mode != protocol.ModeSeeding:
@@ -100,20 +113,31 @@ func (d *Director) findSeedablePrimary(ctx context.Context) (protocol.State, err
 	return primary, nil
 }
 
-// SaveSnapshot is Director.PublishSnapshot with a new file at path, which it removes after an error.
-func (c *Connections) SaveSnapshot(ctx context.Context, path string) (SavedSnapshot, error) {
+// SaveSnapshot is Director.PublishSnapshot with a new file at path, which it removes after an error. destroyed may
+// be empty.
+func (c *Connections) SaveSnapshot(ctx context.Context, path string, destroyed kv.ClusterName) (SavedSnapshot, error) {
+	isDestroyed := [2]bool{c.planned[0].Name == destroyed, c.planned[1].Name == destroyed}
+	if destroyed != "" && isDestroyed == [2]bool{} {
+		return SavedSnapshot{}, fmt.Errorf("--destroyed is %q, expected cluster %s or %s", destroyed, c.planned[0].Name,
+			c.planned[1].Name)
+	}
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return SavedSnapshot{}, err
 	}
 	defer file.Close()
-	saved, err := (&Director{Site: c.Site}).PublishSnapshot(ctx, func(primary protocol.Side) (int64, error) {
+	director := &Director{Site: c.Site}
+	saved, err := director.PublishSnapshot(ctx, isDestroyed, func(primary protocol.Side) (int64, error) {
 		if err := c.Clients[primary].WriteSnapshot(ctx, file); err != nil {
 			return 0, fmt.Errorf("copy a snapshot of the %s: %w", primary, err)
 		}
 		// The file is not synced: a restore checks its hash, and another snapshot can replace it.
 		return readSnapshotRevision(file)
 	})
+	if unchecked, isUnchecked := errors.AsType[*UncheckedError](err); isUnchecked {
+		err = fmt.Errorf("%w; next: start it with its data; or, if that is lost or it has never run, add --destroyed %s", err,
+			c.planned[unchecked.Standby].Name)
+	}
 	if err != nil {
 		return SavedSnapshot{}, errors.Join(err, os.Remove(path))
 	}
