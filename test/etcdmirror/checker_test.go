@@ -143,6 +143,12 @@ func (s *simulation) executeTxn(side protocol.Side, request *pb.TxnRequest) (*pb
 	if after.Epoch != before.Epoch {
 		s.checkExposedLeases(side)
 	}
+	if before.Epoch.RequiresAnchors() && !after.Epoch.RequiresAnchors() {
+		for _, deliver := range s.heldProposals {
+			s.schedule(s.drawDuration(time.Second), deliver)
+		}
+		s.heldProposals = nil
+	}
 	switch {
 	case after.Cursor == before.Cursor || after.Cursor.Revision == 0:
 	case before.Cursor.Revision != 0 && before.Cursor.Revision != before.CursorModRevision:

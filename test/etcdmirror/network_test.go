@@ -191,7 +191,9 @@ func (p proposal) propose(ctx context.Context, term uint64, entryCount int, appl
 				return true
 			})
 		}
-		p.transmit(deliver)
+		if p.transmit(deliver); p.hasFaults && p.drawChance(0.05) {
+			p.heldProposals = append(p.heldProposals, deliver)
+		}
 		if p.drawChance(10 * p.lossRate) {
 			p.schedule(p.drawDuration(8*time.Second), deliver)
 		}

@@ -169,7 +169,7 @@ func (s *simulation) aimFault(transition replication.Transition, previousLog cor
 	isHandover := transition.Kind == replication.Promote || transition.Kind == replication.Rollback
 	switch choice, primary := s.random.IntN(10), s.getPrimary(); {
 	case !s.isInjecting:
-	case choice == 9 && (transition.Kind == replication.ForcedRollback || transition.Kind == replication.Detach):
+	case choice >= 8 && (transition.Kind == replication.ForcedRollback || transition.Kind == replication.Detach):
 		s.leader.onWrite = func(deliver func()) { s.loseDecision(transition, previousLog, deliver) }
 	case choice == 0 && isHandover:
 		s.schedule(s.drawDuration(300*time.Millisecond), func() { s.injectStrayWrite(primary) })
@@ -185,8 +185,8 @@ func (s *simulation) aimFault(transition replication.Transition, previousLog cor
 // loseDecision restarts the orchestrator from previousLog while the transaction of lost is in flight. The next leader
 // then decides the opposite recovery, which together with lost would make two primaries.
 func (s *simulation) loseDecision(lost replication.Transition, previousLog core.State, deliver func()) {
-	s.schedule(s.drawDuration(2*time.Second), deliver)
 	if !s.isInjecting || s.getRecord().Transition != lost || s.clusters[0].isDestroyed || s.clusters[1].isDestroyed {
+		s.schedule(s.drawDuration(2*time.Second), deliver)
 		return
 	}
 	s.logf("%v: the log loses its %s", s.now, lost.Kind)
@@ -194,17 +194,28 @@ func (s *simulation) loseDecision(lost replication.Transition, previousLog core.
 	abandoned := s.getPrimary()
 	previousLog.Term = s.log.Term
 	s.log = previousLog
+	s.restartOrchestrator()
+	isEarly := s.drawChance(0.3)
+	if isEarly {
+		s.schedule(s.drawDuration(500*time.Millisecond), deliver)
+	}
+	s.startTask(func() {
+		for s.isInjecting && s.isAdopting() && s.ctx.Err() == nil {
+			s.sleep(tickInterval)
+		}
+		if s.abandonCluster(abandoned, false); !isEarly {
+			s.schedule(s.drawDuration(100*time.Millisecond), deliver)
+		}
+	})
+}
+
+// restartOrchestrator ends every leader, and leaves the log unproven.
+func (s *simulation) restartOrchestrator() {
 	for _, l := range s.leaders {
 		l.stop()
 	}
 	s.processes[len(s.processes)-1].restart()
 	s.appendEntry(core.Entry{Restart: true})
-	s.startTask(func() {
-		for s.isInjecting && s.isAdopting() && s.ctx.Err() == nil {
-			s.sleep(tickInterval)
-		}
-		s.abandonCluster(abandoned, false)
-	})
 }
 
 // abandonCluster decides to continue without side. A cluster may be destroyed only while the other holds everything.
@@ -214,6 +225,9 @@ func (s *simulation) abandonCluster(side protocol.Side, shouldDestroy bool) {
 	if s.decideRecovery(kind) && shouldDestroy {
 		s.clusters[side].isDestroyed = true
 		s.stepCounts["destruction"]++
+		if s.drawChance(0.1) {
+			s.restartOrchestrator()
+		}
 	}
 }
 

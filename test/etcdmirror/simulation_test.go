@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"runtime/debug"
 	"sync"
 	"testing"
@@ -19,14 +20,16 @@ import (
 var (
 	onlySeed  = flag.Uint64("seed", 0, "run only this seed, and print its steps")
 	seedCount = flag.Uint64("seeds", 2*seedBlockSize, "number of seeds")
+	// A mutation test needs one kind of violation, and an earlier seed may show another.
+	violationPattern = flag.String("violation", "", "report only the violations that match this regular expression")
 )
 
 // Faults and random steps last for minFaultDuration, and then until maxFaultDuration or until the seed has had
 // minForcedRollbackCount. Every eighth seed has no fault.
 const (
 	minFaultDuration       = 20 * time.Second
-	maxFaultDuration       = time.Minute
-	minForcedRollbackCount = 3
+	maxFaultDuration       = 70 * time.Second
+	minForcedRollbackCount = 4
 )
 
 // seedBlockSize is the number of successive seeds with the same rate of faults. Every second block has sparse faults,
@@ -75,6 +78,8 @@ type simulation struct {
 	latency                time.Duration
 
 	hasSparseFaults bool
+	// heldProposals arrive only after the next cleanup, when no anchor hides what they do.
+	heldProposals []func()
 
 	valueCount, submissionCount int
 	// stepCounts counts the decided transitions, the restores and the destroyed clusters.
@@ -184,6 +189,7 @@ func TestSimulation(t *testing.T) {
 	defaultPercent := debug.SetGCPercent(1000)
 	t.Cleanup(func() { debug.SetGCPercent(defaultPercent) })
 	stepCounts, longestCall := map[string]int{}, time.Duration(0)
+	isReported := regexp.MustCompile(*violationPattern).MatchString
 	// Seeds are judged in order, so every run reports the same one.
 	const batchSize = 12
 	for ; first <= last; first += batchSize {
@@ -194,7 +200,7 @@ func TestSimulation(t *testing.T) {
 		}
 		group.Wait()
 		for index, s := range batch {
-			if seed := first + uint64(index); s.violation != "" {
+			if seed := first + uint64(index); s.violation != "" && isReported(s.violation) {
 				t.Fatalf("seed %d: %s\nreplay: go test ./test/etcdmirror -v -run TestSimulation -seed %[1]d", seed,
 					s.violation)
 			}

@@ -20,11 +20,12 @@ func TestOverloadSimulationCatchesEveryMutation(t *testing.T) {
 }
 
 func TestEtcdMirrorSimulationCatchesEveryMutation(t *testing.T) {
-	requireCaught(t, "../etcdmirror", etcdMirrorMutations)
+	requireCaught(t, "../etcdmirror", etcdMirrorMutations, "-violation")
 }
 
 // requireCaught runs the tests of the package in directory with each mutation, until one fails with its violation.
-func requireCaught(t *testing.T, directory string, mutations []mutation) {
+// The tests get that pattern in each of violationFlags.
+func requireCaught(t *testing.T, directory string, mutations []mutation, violationFlags ...string) {
 	t.Parallel()
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
@@ -36,6 +37,9 @@ func requireCaught(t *testing.T, directory string, mutations []mutation) {
 				t.Fatalf("build the mutation: %v\n%s", err, output)
 			}
 			run := exec.CommandContext(t.Context(), binary, "-test.timeout=20m", "-test.skip=TestSeedIsDeterministic")
+			for _, name := range violationFlags {
+				run.Args = append(run.Args, name+"="+m.violation)
+			}
 			pipe, err := run.StdoutPipe()
 			testsupport.RequireNoError(t, err)
 			run.Dir, run.Stderr = directory, run.Stdout
