@@ -4,7 +4,7 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// Command changes a cluster's migration state. At most one field other than Ballot, LastStep and MinRevision is set.
+// Command changes a cluster's migration state. At most one field is set, apart from those that accompany another.
 type Command struct {
 	// Transition is a no-op if the cluster has already reached its epoch.
 	// A Promote is refused unless a fresh round trip shows the standby close behind.
@@ -37,6 +37,8 @@ type Command struct {
 	// Prepare and CloseLink are for an adapter. CloseLink gives up the standby of this seed, in async mode.
 	Prepare   *PrepareCommand `field:"56"`
 	CloseLink SeedID          `field:"62"`
+	// DiscardedSeed accompanies an adapter's Discard, which is refused once the standby has been restored from another.
+	DiscardedSeed SeedID `field:"63"`
 	// MinRevision may accompany Resume or Transition. It is the lowest revision that the jump must reach, whatever the node's clock.
 	MinRevision kv.Revision `field:"12"`
 	// Ballot may accompany any command. By itself it only yields a status that follows every earlier command.

@@ -102,3 +102,31 @@ func TestClipRefusesReservedKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestDelayedDiscardSparesARestoredStandby(t *testing.T) {
+	primary, standby, _ := newLink(t, 1)
+	for range 10 {
+		_, err := standby.executeTxn(newTxn(newPut("stray", "value", 0)))
+		testsupport.RequireNoError(t, err)
+	}
+	restored := standby.getState(protocol.Target)
+	for seed, expected := range map[replication.SeedID]error{0: protocol.ErrRefused, 1: nil} {
+		_, err := primary.getState(protocol.Source).PlanDiscard(restored, seed, restored.Revision)
+		if !errors.Is(err, expected) {
+			t.Errorf("a discard for seed %d returned %v, expected %v", seed, err, expected)
+		}
+	}
+}
+
+// A member fills in its term after the read, when the cluster may have become the primary and finished a retire.
+func TestMirrorProposesOnlyInAConfirmedTerm(t *testing.T) {
+	_, standby, mirror := newLink(t, 1)
+	state := standby.getState(protocol.Target)
+	for _, terms := range [][2]uint64{{2, 0}, {2, 2}, {4, 2}, {4, 4}} {
+		state.Term = terms[0]
+		testsupport.RequireNoError(t, mirror.Observe(state, 0))
+		if mirror.GetTerm() != terms[1] {
+			t.Errorf("after a state of term %d the mirror has term %d, expected %d", terms[0], mirror.GetTerm(), terms[1])
+		}
+	}
+}

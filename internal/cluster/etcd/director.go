@@ -67,7 +67,7 @@ func (d *Director) Execute(ctx context.Context, side protocol.Side, command *rep
 			return err
 		}
 		side, plan = side.GetOther(), func(state protocol.State) (*protocol.Step, error) {
-			return state.PlanDiscard(standby, int64(command.Discard.Revision))
+			return state.PlanDiscard(standby, command.DiscardedSeed, int64(command.Discard.Revision))
 		}
 	}
 	return d.executeSteps(ctx, side, command.Ballot, plan)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/quote"
 	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/internal/replication"
 )
 
 const (
@@ -86,6 +87,8 @@ type Operation struct {
 	Baseline *HealthLevels `json:"baseline,omitempty"`
 	// ExceedsBaseline is true while a rate fails its gate, so that a new leader keeps the move paused until it has measured.
 	ExceedsBaseline bool `json:"exceeds_baseline,omitempty"`
+	// DiscardedSeed is the standby's seed at the start of a discard of stray writes.
+	DiscardedSeed replication.SeedID `json:"discarded_seed,omitempty"`
 	// Failure is set while the remaining tasks undo a move that a gate has stopped.
 	Failure string `json:"failure,omitempty"`
 }

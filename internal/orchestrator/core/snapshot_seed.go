@@ -181,13 +181,15 @@ func (f *siteFacts) checkStrayWrites() *refusal {
 // After a compaction another reader must count more of them as stray than this one, which has read them before.
 func (t *tick) runStrayDiscard(revisions RevisionRange) {
 	strays, isStarted := t.standby.latest.Adapter.Strays, t.record.Operation.TaskStarted
+	seed := t.standby.getLink().SeedID
 	switch failed := t.checkClusters(); {
 	case failed != nil:
 		t.blockTask(failed)
-	case (isStarted || t.hasDiscarded(revisions)) && strays.Shared >= revisions.Last:
+	case (isStarted || t.hasDiscarded(revisions)) && strays.Shared >= revisions.Last,
+		isStarted && seed != t.record.Operation.DiscardedSeed:
 		t.finishTask("revisions %s of cluster %s no longer block a seed or a retire", revisions, t.standby.Name)
 	case isStarted:
-		command := replication.Command{Discard: &replication.Position{Revision: revisions.Last}}
+		command := replication.Command{Discard: &replication.Position{Revision: revisions.Last}, DiscardedSeed: seed}
 		t.executeCommand(&t.restartSenders[t.standby.role], 0, repeatInterval, t.standby, command)
 		t.reportActivity("recording the discard%s", t.restartSenders[t.standby.role].describeError())
 	case revisions.First <= strays.Shared || revisions.Last > t.standby.latest.Position.Revision:
@@ -198,6 +200,7 @@ func (t *tick) runStrayDiscard(revisions RevisionRange) {
 		t.blockTask(t.checkStandbyIsErasable())
 	default:
 		t.startTask()
+		t.next.Operation.DiscardedSeed = seed
 		t.decide(DecisionAdvance, "the operator discards revisions %s from cluster %s", revisions, t.standby.Name)
 	}
 }

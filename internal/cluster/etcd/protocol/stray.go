@@ -1,10 +1,13 @@
 package protocol
 
 import (
+	"fmt"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/zorvanne/cutover/internal/replication"
 )
 
 // Fork says that a standby which is still in Link, or in a handover that ended it, holds nothing up to Revision that
@@ -47,7 +50,11 @@ func (s State) GetSharedRevision(primary Epoch) int64 {
 }
 
 // PlanDiscard returns the primary's step that lets a seed erase standby through revision, or nil if it is done.
-func (s State) PlanDiscard(standby State, revision int64) (*Step, error) {
+// A standby from another seed has other writes at those revisions, which the operator has not seen.
+func (s State) PlanDiscard(standby State, seed replication.SeedID, revision int64) (*Step, error) {
+	if standby.Epoch.Seed != seed {
+		return nil, fmt.Errorf("%w: the %s has seed %d, expected %d", ErrRefused, standby.Side, standby.Epoch.Seed, seed)
+	}
 	if standby.GetSharedRevision(s.Epoch) >= revision {
 		return nil, nil
 	}
