@@ -144,7 +144,7 @@ func TestRestartOfV2PrimaryEndsTheLinkAndNoWatch(t *testing.T) {
 	s.runTransition(replication.Detach, protocol.Target, replication.ModeAsync)
 	var lastEventRevision atomic.Int64
 	s.startTasks(1, func(ctx context.Context, _ int) {
-		err := s.gateway.Watch(ctx, base, func(revisions []protocol.Revision) {
+		err := s.gateway.Watch(ctx, base, true, func(revisions []protocol.Revision) {
 			for _, revision := range revisions {
 				if len(revision.Events) > 0 {
 					lastEventRevision.Store(revision.Number)
