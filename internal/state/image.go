@@ -177,6 +177,9 @@ func NewLoader(name kv.ClusterName, header *replication.Header, local Local) *Lo
 	}
 }
 
+// SetStepRunner makes runSteps build the index of the keys, which otherwise takes every processor.
+func (l *Loader) SetStepRunner(runSteps mvcc.StepRunner) { l.keys.RunSteps = runSteps }
+
 // Add loads the next chunk.
 func (l *Loader) Add(chunk *replication.Chunk) error {
 	add, err := l.Prepare(chunk)

@@ -217,8 +217,8 @@ type backupPace struct {
 }
 
 func (p *backupPace) pause() error {
-	if time.Since(p.sliceStart) >= scanSliceDuration {
-		wakeup.Sleep(p.ctx, p.getShare().StretchInterval(2*scanSliceDuration)-scanSliceDuration)
+	if time.Since(p.sliceStart) >= passSliceDuration {
+		wakeup.Sleep(p.ctx, p.getShare().StretchInterval(2*passSliceDuration)-passSliceDuration)
 		p.sliceStart = time.Now()
 	}
 	return p.ctx.Err()

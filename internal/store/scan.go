@@ -3,26 +3,19 @@ package store
 import (
 	"bytes"
 	"context"
-	"runtime"
 	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
-	"github.com/zorvanne/cutover/internal/flow/headroom"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state/mvcc"
 	"github.com/zorvanne/cutover/kv"
 )
 
 const (
-	scanPageBytes = 256 << 10
-	// A thread of a scan works for scanSliceDuration between two pauses.
-	scanSliceDuration = 2 * time.Millisecond
-	// A scan takes half of the node's threads, up to maxScanThreadCount.
-	maxScanThreadCount = 4
+	scanPageBytes      = 256 << 10
 	scanPartsPerThread = 8
 )
 
@@ -47,18 +40,14 @@ func (n *Node) Scan(ctx context.Context, request *replication.ScanRequest) (*rep
 	defer n.holdHistory(ctx, request.Revision)()
 
 	// Each thread takes several parts, because their sizes differ.
-	threadCount := min(max(runtime.GOMAXPROCS(0)/2, 1), maxScanThreadCount)
-	bounds := slices.Concat([][]byte{nil}, v.Keys.SplitKeys(scanPartsPerThread*threadCount), [][]byte{nil})
+	pass := n.newPass(n.getDataBytes())
+	bounds := slices.Concat([][]byte{nil}, v.Keys.SplitKeys(scanPartsPerThread*pass.GetThreadCount()), [][]byte{nil})
 	parts := make([]replication.ScanResult, len(bounds)-1)
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(threadCount)
-	for index := range parts {
-		scanner := partScanner{keys: v.Keys, revision: request.Revision, listed: &listed, getShare: func() headroom.Share {
-			return n.headroom.Load().GetScanShare(n.getDataBytes(), threadCount)
-		}}
-		group.Go(func() error { return scanner.scanPart(groupContext, bounds[index], bounds[index+1], &parts[index]) })
-	}
-	if err := group.Wait(); err != nil {
+	scanner := partScanner{keys: v.Keys, revision: request.Revision, listed: &listed}
+	err = pass.runTasks(ctx, len(parts), func(index int, pause func() error) error {
+		return scanner.scanPart(bounds[index], bounds[index+1], &parts[index], pause)
+	})
+	if err != nil {
 		return nil, err
 	}
 	result := &replication.ScanResult{BucketHashes: make([]uint64, replication.ScanBucketCount)}
@@ -71,19 +60,17 @@ func (n *Node) Scan(ctx context.Context, request *replication.ScanRequest) (*rep
 	return result, nil
 }
 
-// partScanner hashes keys on one thread.
+// partScanner hashes ranges of keys.
 type partScanner struct {
 	keys     *mvcc.Store
 	revision kv.Revision
 	listed   *[replication.ScanBucketCount]bool
-	// getShare returns the fraction of the time for which the thread may work.
-	getShare func() headroom.Share
 }
 
 // scanPart sets result for the keys in [from, end). A nil bound is no bound.
-func (s *partScanner) scanPart(ctx context.Context, from, end []byte, result *replication.ScanResult) error {
+func (s *partScanner) scanPart(from, end []byte, result *replication.ScanResult, pause func() error) error {
 	result.BucketHashes = make([]uint64, replication.ScanBucketCount)
-	for sliceStart := time.Now(); ; {
+	for {
 		pairs, next, err := s.keys.ScanKeys(s.revision, from, scanPageBytes)
 		if err != nil {
 			return err
@@ -102,12 +89,8 @@ func (s *partScanner) scanPart(ctx context.Context, from, end []byte, result *re
 		if from = next; from == nil {
 			return nil
 		}
-		if time.Since(sliceStart) >= scanSliceDuration {
-			runtime.Gosched()
-			if !wakeup.Sleep(ctx, s.getShare().StretchInterval(scanSliceDuration)-scanSliceDuration) {
-				return ctx.Err()
-			}
-			sliceStart = time.Now()
+		if err := pause(); err != nil {
+			return err
 		}
 	}
 }

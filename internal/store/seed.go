@@ -229,6 +229,7 @@ func (n *Node) finishStaging(progress *replication.SeedProgress) error {
 	if err := stage.pending.Wait(); err != nil {
 		return err
 	}
+	stage.loader.SetStepRunner(n.newPass(stage.writtenBytes).runSteps)
 	machine, err := stage.loader.Finish()
 	if err != nil {
 		return err

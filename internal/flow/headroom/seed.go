@@ -16,8 +16,11 @@ const (
 	// minSeedLatencyLimit is the mean write latency that a seed may cause on any site. Twice the baseline of a fast
 	// site is below what the seed's own disk writes add at any rate.
 	minSeedLatencyLimit = 20 * time.Millisecond
-	// retentionLatencyLimit replaces the limit for the rate that ends a copy within its retention. Beyond it
-	// the clients come first, because a broken link costs only a new seed.
+	// A copy outpaces the primary's changes by minCopyFactor. Each change that is made meanwhile is retained
+	// and then mirrored, which costs several times as much as copying its bytes.
+	minCopyFactor = 4
+	// retentionLatencyLimit replaces the limit for that rate, and for the one that ends a copy within its retention.
+	// Beyond it the clients come first, because a broken link costs only a new seed.
 	retentionLatencyLimit = 250 * time.Millisecond
 	// usableRetentionShare leaves room for a late node, the installation and a burst of writes.
 	usableRetentionShare = 0.75
@@ -46,16 +49,12 @@ func (r Reading) GetSeedInterval(seed Seed) time.Duration {
 	if seed.ChangeBytesPerSecond > 0 && seed.MaxRetainedBytes > 0 {
 		remainingSeconds := (usableRetentionShare*float64(seed.MaxRetainedBytes) - float64(seed.RetainedBytes)) / float64(seed.ChangeBytesPerSecond)
 		remainingPageCount := max(1, float64(seed.DataBytes-seed.CopiedBytes)/pageBytes)
+		outpacingSeconds := max(pageBytes/float64(minCopyFactor*seed.ChangeBytesPerSecond), fullInterval.Seconds())
+		requiredSeconds := min(outpacingSeconds, max(remainingSeconds/remainingPageCount, minSeedInterval.Seconds()))
 		r.Limit = max(r.Limit, retentionLatencyLimit)
-		seconds = min(seconds, max(remainingSeconds/remainingPageCount, minSeedInterval.Seconds())/float64(r.getUnboundedCopyShare()))
+		seconds = min(seconds, requiredSeconds/float64(r.getUnboundedCopyShare()))
 	}
 	return time.Duration(math.Round(seconds * float64(time.Second)))
-}
-
-// GetScanShare returns the fraction of the time for which each of a verification's threadCount threads works.
-// Together they get at least half of the minimum share of one thread.
-func (r Reading) GetScanShare(dataBytes int64, threadCount int) Share {
-	return max(r.WithSeedLimit().getUnboundedCopyShare(), getMinCopyShare(dataBytes)/Share(2*threadCount))
 }
 
 // Ramp bounds how fast the rate of one copy rises. The zero value is ready to use.

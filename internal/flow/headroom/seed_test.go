@@ -53,6 +53,14 @@ func TestSlowedSeedEndsWithinItsRetention(t *testing.T) {
 	})
 }
 
+func TestSlowedSeedLeavesABacklogOfAQuarterOfItsImage(t *testing.T) {
+	seed := Seed{DataBytes: 3 << 30, ChangeBytesPerSecond: 20 << 20, MaxRetainedBytes: 6 << 30}
+	_, retainedBytes := simulateCopy(Reading{Latency: 100 * time.Millisecond, Limit: 20 * time.Millisecond}, seed)
+	if share := float64(retainedBytes) / float64(seed.DataBytes); share < 0.24 || share > 0.26 {
+		t.Errorf("the backlog is %.2f of the image, expected 0.25", share)
+	}
+}
+
 func TestRetentionDoesNotHurryASeedOnAnOverloadedSite(t *testing.T) {
 	seed := Seed{DataBytes: 5 << 30, ChangeBytesPerSecond: 35 << 20, RetainedBytes: 1 << 30, MaxRetainedBytes: 1 << 30}
 	if actual := (Reading{Latency: time.Second, Limit: 6 * time.Millisecond}).GetSeedInterval(seed); (actual - 5*PageInterval).Abs() > time.Microsecond {

@@ -30,9 +30,9 @@ type bucket struct {
 }
 
 // buildIndex fills the index, the log and the totals of an empty store. base is in key order, and history in log order.
-func (s *Store) buildIndex(base, history []*record) {
-	buckets, previous := splitIntoBuckets(base, history), make([]*record, len(history))
-	runInParallel(len(buckets), func(index int) { buckets[index].buildLeaves(previous) })
+func (s *Store) buildIndex(base, history []*record, runSteps StepRunner) {
+	buckets, previous := splitIntoBuckets(base, history, runSteps), make([]*record, len(history))
+	runSteps(len(buckets), func(index int) { buckets[index].buildLeaves(previous) })
 	var leaves []*node
 	var lowerBounds [][]byte
 	for _, built := range buckets {
@@ -53,6 +53,9 @@ func (s *Store) buildIndex(base, history []*record) {
 	s.historyBytes.Store(s.log.historyTotal)
 }
 
+// StepRunner calls runStep for each index below stepCount, in any order and on any goroutines. A step takes about a millisecond.
+type StepRunner func(stepCount int, runStep func(index int))
+
 func runInParallel(taskCount int, runTask func(index int)) {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
@@ -66,7 +69,7 @@ func runInParallel(taskCount int, runTask func(index int)) {
 }
 
 // splitIntoBuckets returns buckets in key order. Their bounds are a sample of the keys.
-func splitIntoBuckets(base, history []*record) []bucket {
+func splitIntoBuckets(base, history []*record, runSteps StepRunner) []bucket {
 	var bounds [][]byte
 	for _, records := range [][]*record{base, history} {
 		for index := bucketLength; index < len(records); index += bucketLength {
@@ -77,7 +80,7 @@ func splitIntoBuckets(base, history []*record) []bucket {
 	bounds = slices.CompactFunc(bounds, bytes.Equal)
 
 	bucketIndexes := make([]int32, len(history))
-	runInParallel((len(history)+bucketLength-1)/bucketLength, func(part int) {
+	runSteps((len(history)+bucketLength-1)/bucketLength, func(part int) {
 		for index := part * bucketLength; index < min((part+1)*bucketLength, len(history)); index++ {
 			key := history[index].getKey()
 			bucketIndexes[index] = int32(sort.Search(len(bounds), func(i int) bool { return bytes.Compare(bounds[i], key) > 0 }))

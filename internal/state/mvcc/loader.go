@@ -11,6 +11,9 @@ import (
 // order, then the later revisions in order. After an error it must be discarded.
 // It searches no index: Finish sorts the history by key. See journal/parallel-load.md.
 type Loader struct {
+	// RunSteps runs the work of Finish. By default it uses every processor.
+	RunSteps StepRunner
+
 	store         *Store
 	base, history []*record
 	// gaps holds the gaps that the store has not reached.
@@ -23,7 +26,7 @@ func NewLoader(floor kv.Revision, gaps ...replication.Gap) *Loader {
 	store := New()
 	store.revision.Store(int64(max(1, floor)))
 	store.floor.Store(int64(max(1, floor)))
-	return &Loader{store: store, gaps: gaps}
+	return &Loader{RunSteps: runInParallel, store: store, gaps: gaps}
 }
 
 // AddPage takes over page. Base keys must increase across all calls, and revisions must be consecutive, apart from
@@ -70,9 +73,9 @@ func (l *Loader) beginRevision(revision kv.Revision) error {
 	return nil
 }
 
-// Finish returns the Store. It uses every processor. The Loader must not be used afterwards.
+// Finish returns the Store. The Loader must not be used afterwards.
 func (l *Loader) Finish() *Store {
-	l.store.buildIndex(l.base, l.history)
+	l.store.buildIndex(l.base, l.history, l.RunSteps)
 	l.base, l.history = nil, nil
 	l.passGaps()
 	return l.store

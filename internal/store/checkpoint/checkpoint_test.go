@@ -134,6 +134,22 @@ func TestCheckpointReusesChunksUntilTrimmedHistoryDominates(t *testing.T) {
 	})
 }
 
+func TestHistoryThatOnlyAddedKeysIsNotRewritten(t *testing.T) {
+	runOnBothFormats(t, func(f *fixture) {
+		putKeysAndTrim := func() {
+			for index := range 40 {
+				f.write(kv.Request{Op: kv.Op{Put: &kv.PutRequest{Key: fmt.Append(nil, "key", index), Value: make([]byte, 1<<20)}}})
+			}
+			f.saveAndCompare()
+			f.compactAndTrim()
+		}
+		putKeysAndTrim()
+		f.requireRebase(false, f.getView)
+		putKeysAndTrim()
+		f.requireRebase(true, f.getView)
+	})
+}
+
 func (f *fixture) getView() *state.View { return f.machine.GetView(state.PeerState{}) }
 
 func (f *fixture) compactAndTrim() {

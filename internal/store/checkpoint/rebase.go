@@ -36,7 +36,7 @@ func Rebase(ctx context.Context, store *disk.Store, root disk.Root, getView func
 	v := getView()
 	header := replication.Header{Control: v.Control, Position: v.Position, HistoryFloor: v.Keys.GetHistoryFloor()}
 	previous, _, err := findPredecessor(store, &header, v.Local, []disk.Root{root})
-	if err != nil || !previous.needsRebase(header.HistoryFloor) {
+	if err != nil || !previous.needsRebase(header.HistoryFloor, v.Keys.GetStats().LiveBytes) {
 		return false, err
 	}
 	release, err := v.Keys.Pin(header.HistoryFloor)
@@ -78,17 +78,20 @@ func getRebaseBudget(elapsed time.Duration, start, current mvcc.Stats) int64 {
 	return int64(bytesPerSecond*elapsed.Seconds()) + rebaseGrowthFactor*max(0, grownBytes)
 }
 
-// needsRebase reports whether the history up to floor takes half as much disk as the data that is still retained.
-func (m *manifest) needsRebase(floor kv.Revision) bool {
-	var trimmedBytes, retainedBytes int64
+// needsRebase reports whether a base of liveBytes at floor would free half as much disk as the checkpoint would then take.
+// History that only added keys frees none.
+func (m *manifest) needsRebase(floor kv.Revision, liveBytes int64) bool {
+	var baseBytes, trimmedBytes, totalBytes int64
 	for _, info := range m.Chunks {
-		if info.Section == state.SectionHistory && info.LastRevision <= floor {
+		totalBytes += info.ByteCount
+		if info.Section == state.SectionBase {
+			baseBytes += info.ByteCount
+		} else if info.Section == state.SectionHistory && info.LastRevision <= floor {
 			trimmedBytes += info.ByteCount
-		} else {
-			retainedBytes += info.ByteCount
 		}
 	}
-	return trimmedBytes > max(minRebaseBytes, retainedBytes/2)
+	freedBytes := trimmedBytes - max(0, liveBytes-baseBytes)
+	return freedBytes > max(minRebaseBytes, (totalBytes-freedBytes)/2)
 }
 
 // loadNextBase returns the base that Rebase wrote for the checkpoint at root or an earlier one with the
