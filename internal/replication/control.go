@@ -178,7 +178,7 @@ const StandaloneResumeDelay = time.Second
 
 // CanResumeAlone reports whether the cluster named self is unproven and knows of no party that could vouch for it.
 func (c *Control) CanResumeAlone(self kv.ClusterName) bool {
-	return false
+	return c.IsUnproven() && c.ClaimsAuthority(self) && c.Configuration.Mode == ModeStandalone
 }
 
 // NewFence returns the command that fences the cluster while it is still in this state.
