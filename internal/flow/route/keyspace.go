@@ -121,7 +121,8 @@ func (r *Router) pollCluster(index int, first *Session) (shouldWait bool) {
 			r.dialNextEndpoint(index)
 		}
 	}
-	return r.hasUnexpiredDial(index, c.polledAt.Add(handshakeDuration), maxRoundTrip, maxHandshakeDuration)
+	r.dialNextEndpoint(index)
+	return true
 }
 
 func (r *Router) dialNextEndpoint(index int) {
