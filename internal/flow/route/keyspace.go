@@ -121,8 +121,7 @@ func (r *Router) pollCluster(index int, first *Session) (shouldWait bool) {
 			r.dialNextEndpoint(index)
 		}
 	}
-	r.dialNextEndpoint(index)
-	return true
+	return r.hasUnexpiredDial(index, c.polledAt.Add(handshakeDuration), maxRoundTrip, maxHandshakeDuration)
 }
 
 func (r *Router) dialNextEndpoint(index int) {
