@@ -191,9 +191,11 @@ func (t *tick) recoverSyncMode() {
 	isRollingBack := operation != nil && operation.Step.getPriority() >= Step{Action: ActionRollback, Group: plan.AllGroups}.getPriority()
 	// While the link works, the source is slow and not cut off. It forwards its clients' requests, and could not take over the others.
 	isSourceSlow := max(t.source.getContactAge(), t.target.getContactAge()) < stall/2
-	if canForce && (!isSourceSlow || isRollingBack) {
-		t.forceRollback(epoch, reason+", and is healthy")
+	if canForce && !isSourceSlow && (isRollingBack || t.isSourceNeeded()) {
+		t.forceRollback(epoch, reason+", and is healthy and still needed")
+		return
 	}
+	t.detachSource(reason)
 }
 
 // isSourceCutOff reports whether the source's own calls to the target are overdue. It then serves no client, even if it confirms every change.
