@@ -12,7 +12,7 @@ The source serves no write until `recover --primary`, and continues without thos
 While the source is down or unreachable, the target either acknowledges a write that it alone holds, or does not. The first breaks the lossless rollback if the target is then destroyed.
 The second breaks the 2 s bound at once, and for as long as the source is away. The design takes the first, which needs two faults.
 
-Neither of these was built:
+The first of these was [built without the setting, and reverted](assumption-attempts.md):
 
 | Option | Cost |
 |---|---|

@@ -17,7 +17,7 @@ do not answer. Two tests that stated the former times now state these.
 **Why the rest stays.** Take two sites whose source addresses serve a newly initialized keyspace, and whose target addresses do not answer. In one the target does not exist yet.
 In the other it holds the real keyspace behind a partition. A new client has the same configuration and receives the same messages in both, and it must start in the first.
 A longer wait only moves the limit of 500 ms, and delays every start before a migration. Only a keyspace id in the configuration would separate the two,
-and programs for `f45320d` have none. This is an argument; no code was tried.
+and programs for `f45320d` have none. An unbounded wait [was built and reverted](assumption-attempts.md).
 
 **Test.** `TestStartComparesADistantCluster` in `client/internal/route`.
 `TestKnownIssueStartIgnoresAClusterOver500MillisecondsAway` is expected to fail.

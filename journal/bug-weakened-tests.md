@@ -58,3 +58,13 @@ All ran on 4 cores of a machine with load averages of 100 to 500.
 
 The new expiry limits have not been run at full size, nor at all in the scenarios outside CI. `flow-large-move-starved` has no valid run: at scale 0.2
 those cores could not carry its load even before the CPU limit. [A later run](bug-overload-starves-reads.md) on 10 cores kept the invariants and missed the limits.
+
+## Two more, restored later
+
+| Test | It had lost | It now requires |
+|---|---|---|
+| `grpcserver` TestServerRunsUpToItsSlots… | the check of an equal share, and most of the range of backlogs | For up to 50 backlogs of up to 20,000, each lane completes 90% of its backlog or of an equal share in a round. It fails without the rotation of lanes. |
+| `simulation` TestSeedNumberDoesNotReturn… | the seeds in which a bridge keeps a status of the erased target | Those too. The bridge rightly fences the source, so the test runs the override that the status names. It fails without its fix. |
+
+The former test of credits counted calls in progress, and expected 75% of a share, or all of a smaller backlog. That count does not carry over: a full server parks each new call until the next slot is free,
+so a lane with 6 calls ran 5 at the end of a round.

@@ -28,7 +28,7 @@ The witnesses stay, but they only refuse a statement. A statement must stand unr
 
 ## Known issues that no design removes
 
-Each was examined again with the new tools: copy detection, the watermark, the statement and forwarding by the source's nodes. These are arguments, and no variant was built.
+Each was examined again with the new tools: copy detection, the watermark, the statement and forwarding by the source's nodes. Variants for the first three [were built later](assumption-attempts.md).
 
 **A source from before its migration serves again.** A copied directory now waits, and an orchestrator fences a reverted one. What remains is a volume snapshot that no party reaches.
 Its disks and messages equal those of a never-migrated cluster after a power loss, which must resume. A witness for every cold start would close it, but must be configured before the snapshot, and its outage would stop every restart.

@@ -106,3 +106,27 @@ The simulation now reports the five lowest failing seeds, and `TestTakeoverReuse
 
 The mutation "comparison before a seed" removes two comparisons, because the simulation passes without either one. `TestLossIsExactlyWhatThePrimaryLacks` fails
 without that of lineages, and `TestSeedErasesUncertainRevisionsOnlyAfterAMatchingDigest` without that of contents.
+
+## Three failures in `test/compatibility`
+
+**kube-apiserver logged "compact failed: connection reset by peer"** for an address that leads in turn to a member, a gateway and a member. The first guess was a gateway that closes with unread input.
+A client that wrote and compacted in a loop refuted it:
+
+| Stops | Calls | Failed |
+|---|---|---|
+| 60 of a gateway | 31,316 | 0 |
+| 30 of a stock member, without any gateway | 34,241 | 45: dropped proposals, and EOF after a GOAWAY |
+| the same, with a watch on the member's other listener | 8,508 | 23, of which 15 with the logged text |
+
+The logged error had no "received prior goaway". etcd stops its listeners one after another, and waits 7 s for each one's streams, so the test's kill after 200 ms met a listener that had sent no GOAWAY.
+The test held back its own calls for that time, but not the server's compactions and lease renewals. It now stops a member only when neither is due for 2.5 s. Gateways still stop at any time,
+and `TestEtcdGatewayStopFailsNoCall` stops them under continuous compactions.
+
+**npm did not repeat a write after its deadline.** The test let replies pass again once another client saw the write, which can be before the reply reaches the proxy. With the proxy delayed by 150 ms it fails as in CI.
+Dropping replies for good fails too, on etcd as well: the repetition needs a new connection. The proxy now drops them only on the connections that are open.
+
+**Patroni demoted its PostgreSQL when the source stopped**, in one of two runs of four tests at a time on three busy cores. This was the product. A stopping server ends each keepalive stream with an error after its last answer.
+Over HTTP that made a body of two JSON values, which Patroni takes for a failed renewal. An HTTP keepalive has all its input, so it now ends as a unary call does. `TestStopAppendsNoErrorToAnHTTPKeepalive` failed before.
+
+Those two runs had two more failures, whose limits are unchanged. `TestSourceOnlyNpmThroughMigration` twice finished four of five rounds in its minute, because each round starts Node.js, which took up to 19 s.
+One call of kube-apiserver took 3 s, with 0.9 s of stalls, while a gateway was removed. That time includes the test's hold on its calls, which no longer covers the search for the leader.

@@ -20,6 +20,6 @@ bytes in both, and must start in the first. Each of these would need a differenc
 | Start each keyspace at the clock's revision | Tokens would not repeat, but the data is still gone silently, and a new store is documented to be at revision 1, as etcd's is. |
 | Let `init` write the pin into the plan | It would change one of many copies, in a format that v0.2.0 refuses, and reach no application. |
 
-These are arguments; no code was tried. `init` is the operator's statement that the addresses are to serve a new keyspace. Stock clients have nowhere to put a pin, except the gateway that they use.
+The first [was built](assumption-attempts.md); the others are arguments. `init` is the operator's statement that the addresses are to serve a new keyspace. Stock clients have nowhere to put a pin, except the gateway that they use.
 
 **Tests.** `TestPinnedClientUsesOnlyItsKeyspace`, `TestPinnedPlanOutlastsAnErasedSource`, `TestGatewayServesOnlyThePinnedKeyspace`.

@@ -37,7 +37,7 @@ A test marked * exercises a new command or API, so it could not be run on v0.2.0
 | Unrequested progress; a stale gateway watch | Fixed | TestEndOfAStreamSendsProgressOnlyToWatchesThatAskedForIt, TestGatewayWatchEndsAsCompactedWhenTheReserveIsFull |
 | `kv lock` overlaps the next holder; a clock step ends locks | Fixed | TestLockCommandIsKilledBeforeItsLeaseCanExpire, TestWallClockStepEndsNoLease |
 
-For the cases left to A1, A2 and A5, the linked entries argue that two runs look the same to every party. No variant was coded for them, except for the keepalive stream.
+For the cases left to A1, A2 and A5, two runs look the same to every party. [assumption-attempts.md](assumption-attempts.md) has the variants that were built for them, and what each broke.
 
 ## What it cost
 
