@@ -10,7 +10,7 @@ import (
 func TestLibraryLinksNoServerOrFaultCode(t *testing.T) {
 	const internalPrefix = "github.com/zorvanne/cutover/internal/"
 	allowed := []string{
-		"base/bootclock", "base/codec", "base/fifo", "base/version", "base/wakeup",
+		"base/bootclock", "base/codec", "base/fifo", "base/inputlag", "base/version", "base/wakeup",
 		"flow/headroom", "flow/peak", "flow/route", "flow/upstream", "network/security", "network/socket", "replication",
 		"wire", "wire/mux", "wire/wirev1", "wire/wirev2",
 	}

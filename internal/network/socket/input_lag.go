@@ -4,24 +4,16 @@ import (
 	"os"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/base/inputlag"
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 )
 
-const (
-	// markerInterval separates two measurements. A marker that returns within another interval shows no lag.
-	markerInterval = 50 * time.Millisecond
-	// maxPauseGrace bounds the time after a pause in which its input may still be on the way: the peers
-	// may have been paused too, or be waiting to retransmit what a paused machine has dropped.
-	maxPauseGrace = 2 * time.Second
-)
-
 var (
-	clockOrigin = time.Now()
-	// inputReadUntil is the time since clockOrigin up to which all input counts as read. It is 0 without a user.
-	inputReadUntil atomic.Int64
+	// clockOrigin precedes the start of the process, so that every time of inputMeter is positive.
+	clockOrigin = time.Now().Add(-time.Second)
+	inputMeter  inputlag.Meter
 )
 
 // GetInputLag returns how far this process is behind the input of its connections, because it is short of CPU
@@ -29,13 +21,7 @@ var (
 //
 // A peer has missed a deadline only if that precedes time.Now().Add(-GetInputLag()): its message may be unread otherwise.
 // That time keeps advancing in a lasting overload, so a failed peer is still detected. See journal/input-lag.md.
-func GetInputLag() time.Duration {
-	readUntil := time.Duration(inputReadUntil.Load())
-	if readUntil == 0 {
-		return 0
-	}
-	return max(time.Since(clockOrigin)-readUntil, 0)
-}
+func GetInputLag() time.Duration { return inputMeter.GetLag(time.Since(clockOrigin)) }
 
 // inputMonitor counts the callers of MonitorInput.
 var inputMonitor struct {
@@ -71,21 +57,18 @@ func continueMeasuring() bool {
 	defer inputMonitor.mutex.Unlock()
 	inputMonitor.isRunning = inputMonitor.userCount > 0
 	if !inputMonitor.isRunning {
-		inputReadUntil.Store(0)
+		inputMeter.Reset()
 	}
 	return inputMonitor.isRunning
 }
 
 func measureInputLag(reader, writer *os.File) {
 	defer func() { _, _ = reader.Close(), writer.Close() }()
-	for dueAt := time.Now(); continueMeasuring(); time.Sleep(time.Until(dueAt)) {
-		sentAt := time.Now()
+	for continueMeasuring() {
+		sentAt := time.Since(clockOrigin)
 		passMarker(reader, writer)
-		if lateness := sentAt.Sub(dueAt); lateness > 2*markerInterval {
-			time.Sleep(min(lateness, maxPauseGrace))
-		}
-		inputReadUntil.Store(int64(sentAt.Sub(clockOrigin) + 2*markerInterval))
-		dueAt = time.Now().Add(max(markerInterval-time.Since(sentAt), 0))
+		passedAt := time.Since(clockOrigin)
+		time.Sleep(inputMeter.RecordMarker(sentAt, passedAt) - passedAt)
 	}
 }
 

@@ -11,7 +11,15 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/zorvanne/cutover/internal/base/inputlag"
 )
+
+// getReadUntil returns the time up to which the input is read, or 0 before the first marker.
+func getReadUntil() time.Duration {
+	const future = 1000 * time.Hour
+	return (future - inputMeter.GetLag(future)) % future
+}
 
 func waitForInputLag(t *testing.T, description string, isExpected func(time.Duration) bool) {
 	t.Helper()
@@ -25,7 +33,7 @@ func waitForInputLag(t *testing.T, description string, isExpected func(time.Dura
 func TestLongRunQueueIsInputLagUntilItEnds(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	defer MonitorInput()()
-	waitForInputLag(t, "a first measurement", func(time.Duration) bool { return inputReadUntil.Load() != 0 })
+	waitForInputLag(t, "a first measurement", func(time.Duration) bool { return getReadUntil() != 0 })
 	var isStopped atomic.Bool
 	var workers sync.WaitGroup
 	for range 200 {
@@ -42,8 +50,8 @@ func TestLongRunQueueIsInputLagUntilItEnds(t *testing.T) {
 	defer workers.Wait()
 	defer isStopped.Store(true)
 	waitForInputLag(t, "over 100ms", func(lag time.Duration) bool { return lag > 100*time.Millisecond })
-	readUntil := inputReadUntil.Load()
-	waitForInputLag(t, "progress in the overload", func(time.Duration) bool { return inputReadUntil.Load() > readUntil })
+	readUntil := getReadUntil()
+	waitForInputLag(t, "progress in the overload", func(time.Duration) bool { return getReadUntil() > readUntil })
 	isStopped.Store(true)
 	waitForInputLag(t, "0", func(lag time.Duration) bool { return lag == 0 })
 }
@@ -52,10 +60,10 @@ func TestPauseIsInputLagUntilPeersHaveHadTimeToAnswer(t *testing.T) {
 	const variable, pauseDuration = "CUTOVER_TEST_PAUSED_PROCESS", 600 * time.Millisecond
 	if os.Getenv(variable) != "" {
 		defer MonitorInput()()
-		waitForInputLag(t, "a first measurement", func(time.Duration) bool { return inputReadUntil.Load() != 0 })
+		waitForInputLag(t, "a first measurement", func(time.Duration) bool { return getReadUntil() != 0 })
 		fmt.Println("ready")
 		_, _ = os.Stdin.Read(make([]byte, 1))
-		time.Sleep(markerInterval / 5)
+		time.Sleep(inputlag.MarkerInterval / 5)
 		if lag := GetInputLag(); lag < pauseDuration/2 {
 			t.Errorf("the input lag is %v after a pause of %v", lag, pauseDuration)
 		}
