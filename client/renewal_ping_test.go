@@ -106,14 +106,13 @@ func TestClientLeavesAOneWayConnectionWithoutALongRequest(t *testing.T) {
 			c := startHeartbeatClient(t, 0)
 			blocked := c.sessions[0]
 			blocked.connection.(*heartbeatConnection).isBlocked.Store(true)
-			// The stall timeout is from 3 to 6 s.
-			for seconds := 1; seconds <= 7; seconds++ {
+			for seconds := 1; seconds <= 2; seconds++ {
 				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 				useClient(ctx, c)
 				<-ctx.Done()
 				cancel()
 				c.mutex.Lock()
-				if hasLeft := c.router.GetActive().ID != blocked.id; seconds < 3 && hasLeft || seconds == 7 && !hasLeft {
+				if hasLeft := c.router.GetActive().ID != blocked.id; hasLeft != (seconds == 2) {
 					t.Errorf("%s: after %d s the client has left the session: %t", name, seconds, hasLeft)
 				}
 				c.mutex.Unlock()

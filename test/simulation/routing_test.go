@@ -239,7 +239,7 @@ func (r *routing) sendRequest(request *kv.Request, handle func(*kv.Response, *kv
 			r.router.ReleaseSession(c.GetTime(), s.id, sentAt)
 		}
 	}
-	c.Schedule(route.RequestCheckDelay, r.stepRouter)
+	c.Schedule(r.router.GetProbeDelay(s.id), r.stepRouter)
 	c.Schedule(callTimeout, endAttempt)
 	if !s.isConnected() {
 		return

@@ -11,8 +11,8 @@ import (
 // See journal/session-acknowledgements.md.
 const (
 	// pingDelay leaves a quiet session time to answer its probe first.
-	pingDelay = probeDelay + responseTimeout
-	// pingTimeout allows for two retransmissions. Requests leave the session then, and watches after minStallTimeout.
+	pingDelay = maxProbeDelay + responseTimeout
+	// pingTimeout allows for two retransmissions. The session then counts as silent.
 	pingTimeout = time.Second
 	// A node's clock may be slower than the client's by this fraction.
 	clockDriftDivisor = 1000
@@ -24,8 +24,6 @@ type acknowledgement struct {
 	lastSentAt   time.Time
 	// pingedAt is zero unless a ping is unacknowledged.
 	pingedAt time.Time
-	// isOverdue is true if the last Step found that ping unanswered for pingTimeout.
-	isOverdue bool
 	// watchID is that of the latest attach, which was sent at attachedAt, or 0 once it is answered.
 	watchID    kv.WatchID
 	attachedAt time.Time
@@ -109,7 +107,5 @@ func (r *Router) checkAcknowledgements(s *Session, margin time.Duration) (hasFai
 		r.hasPassed(getLater(a.waitingSince, s.servingChangedAt).Add(pingDelay+margin)) {
 		r.pingSession(s)
 	}
-	since := getLater(a.pingedAt, a.waitingSince).Add(margin)
-	a.isOverdue = !a.pingedAt.IsZero() && r.hasPassed(since.Add(pingTimeout))
-	return a.isOverdue && r.hasPassed(since.Add(minStallTimeout))
+	return !a.pingedAt.IsZero() && r.hasPassed(getLater(a.pingedAt, a.waitingSince).Add(pingTimeout+margin))
 }

@@ -7,19 +7,27 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-func TestRequestsAndThenWatchesLeaveAOneWayConnection(t *testing.T) {
+func TestRequestsAndWatchesLeaveAOneWayConnection(t *testing.T) {
 	for _, linked := range []bool{false, true} {
 		runFleet(t, linked, func(s *simulation) time.Duration {
 			blocked := s.router.GetActive()
 			s.getActiveNode().isOneWay = true
 			s.startRequest()
 			elapsed := s.runUntil(1700*time.Millisecond, "the request is answered", func() bool { return len(s.requests) == 0 })
-			s.runFor(pingTimeout)
-			s.requireTrue(s.router.GetActive() == blocked, "the watches moved with the request")
-			s.runUntil(minStallTimeout, "the watches have moved", func() bool { return s.router.GetActive() != blocked })
+			s.runUntil(5*tickInterval, "the watches have moved", func() bool { return s.router.GetActive() != blocked })
 			return elapsed
 		})
 	}
+}
+
+func TestWatchesLeaveOneSecondAfterAnUnansweredPing(t *testing.T) {
+	s := startSimulation(t, 1, false)
+	s.getActiveNode().isOneWay = true
+	s.router.HandleWatchAttach(s.now, s.router.GetActive().ID, 1)
+	s.stepRouter()
+	s.runUntil(time.Second, "the client pings", func() bool { return s.pingCount > 0 })
+	elapsed := s.runUntil(time.Second+5*tickInterval, "the watches have moved", func() bool { return s.attachCount > 0 })
+	s.requireTrue(elapsed >= time.Second, "the watches moved %v after the ping, expected 1s", elapsed)
 }
 
 func TestSlowRequestCostsOnePingAndAPromptOneNone(t *testing.T) {
@@ -79,7 +87,6 @@ func TestOnlyEventsThatPrecedeAPingRestartItsTimeout(t *testing.T) {
 			session := s.router.findSession(s.router.GetActive().ID)
 			start := session.dialedAt.Add(24 * time.Hour)
 			s.router.HandleWatchAttach(start, session.ID, 1)
-			isSuspect := false
 			for elapsed := time.Duration(0); elapsed < 2*minStallTimeout+pingTimeout && !session.isBlocked; elapsed += tickInterval {
 				now, age := start.Add(elapsed), initialAge+elapsed
 				if hasBacklog {
@@ -88,9 +95,8 @@ func TestOnlyEventsThatPrecedeAPingRestartItsTimeout(t *testing.T) {
 				s.router.HandleMessage(now, session.ID)
 				s.router.HandleSessionAge(session.ID, age)
 				s.router.Step(now)
-				isSuspect = isSuspect || session.sent.isOverdue
 			}
-			s.requireTrue(session.isBlocked != hasBacklog && isSuspect != hasBacklog,
+			s.requireTrue(session.isBlocked != hasBacklog,
 				"isBlocked is %t with hasBacklog %t and initialAge %v", session.isBlocked, hasBacklog, initialAge)
 		}
 	}

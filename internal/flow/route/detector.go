@@ -16,8 +16,10 @@ const (
 	normalDelay = 50 * time.Millisecond
 	// SilenceTimeout is how long an attached session of an idle node may go without a message.
 	SilenceTimeout = kv.ActiveHeartbeatInterval + responseTimeout
-	// probeDelay is how long a request waits on a quiet session before a probe, so that it need not wait for a heartbeat.
-	probeDelay = 300 * time.Millisecond
+	// A request on a quiet session is followed by a probe, so that it need not wait for a heartbeat. That takes
+	// minProbeDelay plus twice the session's recent latency, up to maxProbeDelay: a slow session would probe for every request.
+	minProbeDelay = 2 * normalDelay
+	maxProbeDelay = 300 * time.Millisecond
 	// suspectTimeout is how long an idle session may leave a probe unanswered before it counts as silent.
 	suspectTimeout = 8 * time.Second
 	// silentRetention is how long a silent session may still prove to have been slow. A later message ends an outage.
@@ -66,7 +68,8 @@ func (r *Router) HandleMessage(now time.Time, id SessionID) {
 	case !s.open:
 		// A dial takes at least two round trips. It is one sample, although HandleNotice repeats this call.
 		if s.receivedAt.IsZero() {
-			r.recordDelay(s, now.Sub(s.dialedAt)/2)
+			s.latency = now.Sub(s.dialedAt) / 2
+			r.recordDelay(s, s.latency)
 		}
 	case s.silent && now.Sub(s.silentAt) >= silentRetention:
 	case s.isProbed:
@@ -102,6 +105,10 @@ func (r *Router) HandleArrivals(id SessionID, dataAt, replyFragmentAt time.Time,
 	}
 }
 
+func (s *Session) getProbeDelay() time.Duration {
+	return min(minProbeDelay+2*s.latency, maxProbeDelay) + 2*s.flow.Delay
+}
+
 // probeSession asks for a message, unless one is awaited already.
 func (r *Router) probeSession(s *Session) {
 	if !s.isProbed {
@@ -112,7 +119,7 @@ func (r *Router) probeSession(s *Session) {
 }
 
 func (r *Router) isSuspect(s *Session) bool {
-	return s.sent.isOverdue || s.isProbed && r.hasPassed(getLater(s.probedAt, s.dataAt).Add(responseTimeout+r.getMargin(s)))
+	return s.isProbed && r.hasPassed(getLater(s.probedAt, s.dataAt).Add(responseTimeout+r.getMargin(s)))
 }
 
 // isStalled does not count the time for which the oldest request of s has waited behind earlier ones that were answered.
@@ -146,7 +153,7 @@ func (r *Router) detectFailures() {
 		s.silent = false
 		if len(s.sendTimes) > 0 && !s.isProbed {
 			// After an answered probe, punctual heartbeats are nearly as frequent as further probes would be.
-			if (s.probedAt.Before(s.sendTimes[0]) || s.isLateAlone()) && r.hasPassed(getLater(s.sendTimes[0], s.receivedAt).Add(probeDelay+2*s.flow.Delay)) ||
+			if (s.probedAt.Before(s.sendTimes[0]) || s.isLateAlone()) && r.hasPassed(getLater(s.sendTimes[0], s.receivedAt).Add(s.getProbeDelay())) ||
 				!r.isAttached(s) && r.hasPassed(getLater(s.sendTimes[0], s.receivedAt).Add(s.flow.HeartbeatInterval+margin)) {
 				r.probeSession(s)
 			}

@@ -206,8 +206,8 @@ func (r *Router) detectSilentGateways() {
 	isDegraded := r.getHealth(r.active) < healthElecting
 	for _, c := range r.gateways.connections {
 		margin := max(r.getMargin(r.active), min(2*c.state.Delay, kv.MaxSilenceTimeout))
-		c.isSilent = isDegraded && c.isOpen &&
-			(r.hasPassed(c.arrivedAt.Add(c.state.HeartbeatInterval+responseTimeout+margin)) || r.pingGateway(c, margin))
+		hasPingTimedOut := r.pingGateway(c, margin)
+		c.isSilent = isDegraded && c.isOpen && (hasPingTimedOut || r.hasPassed(c.arrivedAt.Add(c.state.HeartbeatInterval+responseTimeout+margin)))
 		for _, s := range r.sessions {
 			if c.isSilent && s.Gateway == c.id && s.open && !s.silent {
 				s.silent, s.silentAt = true, r.now
@@ -217,8 +217,8 @@ func (r *Router) detectSilentGateways() {
 	}
 }
 
-// pingGateway tells whether c or the node behind it has left the active session's probe unanswered, since heartbeats
-// show only that one direction of c works. It reports whether the ping has timed out.
+// pingGateway follows each probe of the active session with a ping, which c answers itself. If the probe
+// times out, that tells whether c or the node behind it has failed. It reports whether the ping has timed out.
 func (r *Router) pingGateway(c *gatewayConnection, margin time.Duration) (hasTimedOut bool) {
 	s := r.active
 	if s == nil || s.Gateway != c.id || !s.isProbed {

@@ -9,8 +9,8 @@ import (
 
 // A request is on one session at a time. It has no timer: Step moves all requests of a session when another is healthier.
 
-// RequestCheckDelay is the time from a client's only request until the driver must call Step.
-const RequestCheckDelay = probeDelay
+// GetProbeDelay returns the time from the only request of a session until the driver must call Step.
+func (r *Router) GetProbeDelay(id SessionID) time.Duration { return r.findSession(id).getProbeDelay() }
 
 // AcquireSession returns the session for a request, or 0 if there is none. It
 // returns avoided only if no other is as healthy. Pair it with ReleaseSession.
@@ -44,6 +44,7 @@ func (r *Router) ReleaseSession(now time.Time, id SessionID, acquiredAt time.Tim
 // HandleReply records that a session answered a request that was sent at sentAt.
 func (r *Router) HandleReply(now time.Time, id SessionID, sentAt time.Time) {
 	if s := r.findSession(id); s != nil {
+		s.latency = max(now.Sub(sentAt), s.latency/2)
 		if now.Sub(sentAt) < normalDelay {
 			s.delay.Halve()
 		}

@@ -247,10 +247,7 @@ func TestPauseOfTheClientIsNotSilence(t *testing.T) {
 	result := runFleet(t, true, func(s *simulation) time.Duration {
 		s.now = s.now.Add(45 * time.Second)
 		// The timer runs before the socket is read.
-		s.router.HandleInputLag(45 * time.Second)
 		s.stepRouter()
-		s.runFor(10 * tickInterval)
-		s.router.HandleInputLag(0)
 		s.runFor(5 * time.Second)
 		return 0
 	})
@@ -288,7 +285,7 @@ func TestGrowingOverloadAddsLittleLoad(t *testing.T) {
 func TestLateClientLeavesAFailedNodeOnceItHasReadItsInput(t *testing.T) {
 	const inputLag = 3 * time.Second
 	s := startSimulation(t, 1, true)
-	s.router.HandleInputLag(inputLag)
+	s.minInputLag = inputLag
 	s.getActiveNode().paused = true
 	elapsed := s.runUntil(inputLag+SilenceTimeout+5*tickInterval, "the client dials", func() bool { return s.dialCount > 0 })
 	s.requireTrue(elapsed >= inputLag, "the client dialed after %v, expected at least %v", elapsed, inputLag)

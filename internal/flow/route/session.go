@@ -44,6 +44,8 @@ type Session struct {
 	// delay estimates how late the node's messages arrive, and otherDelay those of other nodes. observedDelay is getCorroboratedDelay at the last message.
 	delay, otherDelay peak.Estimate
 	observedDelay     time.Duration
+	// latency is that of the last reply, or half of its previous value if that is more.
+	latency time.Duration
 
 	dialedAt         time.Time
 	openedAt         time.Time
@@ -74,7 +76,7 @@ const (
 	healthUnusable health = iota
 	// healthSilent has missed a heartbeat.
 	healthSilent
-	// healthSuspect has not answered a probe or a ping.
+	// healthSuspect has not answered a probe.
 	healthSuspect
 	// healthNotServing has been not Serving for longer than an election takes, has a fallback, or is asked to leave.
 	healthNotServing

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/base/inputlag"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -83,6 +84,9 @@ type simulation struct {
 	requests []*simulatedRequest
 	// getReplyTime, if set, replaces the node's delay for each copy of a request.
 	getReplyTime func() time.Time
+	// meter gets a marker at markerAt, after the messages of that tick. minInputLag stands for a long run queue.
+	meter                 inputlag.Meter
+	markerAt, minInputLag time.Duration
 
 	dialCount, attachCount, copyCount  int
 	probeCount, pingCount, reportCount int
@@ -175,6 +179,9 @@ func (s *simulation) advanceTick() {
 		}
 	}
 	s.requests = slices.DeleteFunc(s.requests, s.advanceRequest)
+	if now := time.Duration(s.now.UnixNano()); now >= s.markerAt {
+		s.markerAt = s.meter.RecordMarker(now, now)
+	}
 	if !s.stepAt.IsZero() && !s.now.Before(s.stepAt) {
 		s.stepRouter()
 	}
@@ -261,7 +268,7 @@ func (s *simulation) advanceRequest(request *simulatedRequest) (done bool) {
 			request.replyAt = s.getReplyTime()
 		}
 		if session.requestCount++; session.requestCount == 1 {
-			session.checkAt = s.now.Add(RequestCheckDelay)
+			session.checkAt = s.now.Add(s.router.GetProbeDelay(session.id))
 		}
 	}
 	node := s.nodes[session.cluster][session.endpoint]
@@ -285,6 +292,7 @@ func (s *simulation) endAttempt(session *simulatedSession, request *simulatedReq
 
 func (s *simulation) stepRouter() {
 	epoch := s.router.GetAssignment().Epoch
+	s.router.HandleInputLag(max(s.meter.GetLag(time.Duration(s.now.UnixNano())), s.minInputLag))
 	actions, stepAt := s.router.Step(s.now)
 	s.requireTrue(stepAt.IsZero() || stepAt.After(s.now), "Step at %v scheduled the next at %v", s.now, stepAt)
 	s.stepAt = stepAt

@@ -408,7 +408,7 @@ func (m *siteModel) advanceRequest() {
 		return
 	}
 	if c, _ := m.findNode(s); c == nil || c.isLeaderless {
-		if m.now.Sub(m.sentAt) == RequestCheckDelay {
+		if excess := m.now.Sub(m.sentAt) - m.router.GetProbeDelay(s.id); excess >= 0 && excess < tickInterval {
 			m.stepRouter()
 		}
 		return

@@ -37,8 +37,8 @@ func TestFailoverWaitsForNoHandshake(t *testing.T) {
 				"%s: the client is on %q with counts %+v, expected %q and no dial", name, m.getActiveGateway(), m.modelCounts, standby)
 			maxLatency = max(maxLatency, m.maxLatency)
 		}
-		if t.Logf("%s: longest request %v", name, maxLatency); maxLatency > time.Second {
-			t.Errorf("%s: a request waited %v, expected at most 1s", name, maxLatency)
+		if t.Logf("%s: longest request %v", name, maxLatency); maxLatency > 500*time.Millisecond {
+			t.Errorf("%s: a request waited %v, expected at most 500ms", name, maxLatency)
 		}
 	}
 }
