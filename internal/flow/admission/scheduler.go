@@ -166,7 +166,7 @@ func (s *Scheduler[T]) addTicket(ticket *Ticket[T], g *group[T], class Class, co
 	ticket.flow, ticket.cost = f, cost
 	f.getBacklog().RequestCount++
 	g.isUsed = true
-	if s.canStart(class) && f.waiting.Len() == 0 && s.hasRoom(f) {
+	if s.turnCount > 0 && s.hasSlot(class) && f.waiting.Len() == 0 && s.hasRoom(f) {
 		// Nobody has waited for the group's earlier requests, so they do not count.
 		if !g.hasWaiters() {
 			g.service, g.kinds[class.getKind()].service, f.service = 0, 0, 0
@@ -176,7 +176,7 @@ func (s *Scheduler[T]) addTicket(ticket *Ticket[T], g *group[T], class Class, co
 	}
 	ticket.queuedAt, ticket.element = getTime(), f.waiting.PushBack(ticket)
 	s.updateBacklog(f)
-	return false
+	return f.waiting.Len() == 1 && s.hasTurn(f) && s.findNext() == f && s.TakeNext(getTime) != nil
 }
 
 func (s *Scheduler[T]) getGroup(name string) *group[T] {
@@ -203,9 +203,16 @@ func (g *group[T]) hasWaiters() bool {
 	return false
 }
 
-func (s *Scheduler[T]) canStart(class Class) bool {
+func (s *Scheduler[T]) hasSlot(class Class) bool {
 	slotCount, _ := s.getLimits(class)
-	return s.turnCount > 0 && s.usedSlots[class] < slotCount
+	return s.usedSlots[class] < slotCount
+}
+
+// hasTurn allows the writeOverdraft only to a group that has more reads. An overload of writes must wait here, where it lowers the credit.
+func (s *Scheduler[T]) hasTurn(f *flow[T]) bool {
+	kinds := &f.group.Kinds
+	return s.turnCount > 0 ||
+		f.class.getKind() == WriteKind && s.turnCount > -writeOverdraft && kinds[ReadKind].RequestCount > kinds[WriteKind].RequestCount
 }
 
 func (s *Scheduler[T]) hasRoom(f *flow[T]) bool {
@@ -247,15 +254,20 @@ func (s *Scheduler[T]) chargeFlow(f *flow[T], cost Cost) {
 	}
 }
 
-// TakeNext starts and returns the oldest ticket of the flow that is next, or nil if none can start.
-func (s *Scheduler[T]) TakeNext(getTime func() time.Time) *Ticket[T] {
-	var next *flow[T]
+// findNext returns the first flow in the fair order that has a waiting ticket and a slot for it, or nil.
+func (s *Scheduler[T]) findNext() (next *flow[T]) {
 	for class, backlog := range s.backlogs {
-		if len(backlog) > 0 && s.canStart(Class(class)) && (next == nil || backlog[0].isBefore(next)) {
+		if len(backlog) > 0 && s.hasSlot(Class(class)) && (next == nil || backlog[0].isBefore(next)) {
 			next = backlog[0]
 		}
 	}
-	if next == nil {
+	return next
+}
+
+// TakeNext starts and returns the oldest ticket of the flow that is next, or nil if none can start.
+func (s *Scheduler[T]) TakeNext(getTime func() time.Time) *Ticket[T] {
+	next := s.findNext()
+	if next == nil || !s.hasTurn(next) {
 		return nil
 	}
 	s.clock.advance(next.group.service)

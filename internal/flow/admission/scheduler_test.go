@@ -129,7 +129,7 @@ func TestRandomOperationsConserveWorkAndSlots(t *testing.T) {
 				}
 			}
 			for _, ticket := range open {
-				if ticket.IsWaiting() && f.canStart(ticket.flow.class) && f.hasRoom(ticket.flow) {
+				if ticket.IsWaiting() && f.turnCount > 0 && f.hasSlot(ticket.flow.class) && f.hasRoom(ticket.flow) {
 					t.Fatalf("seed %d: ticket %+v waits although it could start", seed, ticket)
 				}
 			}
@@ -231,5 +231,24 @@ func TestTurnsGrowOnlyWhileABacklogIsServedQuickly(t *testing.T) {
 		if factor != test.expected {
 			t.Errorf("the factor is %d for %+v", factor, test)
 		}
+	}
+}
+
+func TestWritesOverdrawTurnsOnlyAheadOfMoreReads(t *testing.T) {
+	countStarted := func(tickets []*Ticket[string]) int { return len(slices.DeleteFunc(tickets, (*Ticket[string]).IsWaiting)) }
+	var onlyWrites, mostlyReads, lightGroup fixture
+	if count := countStarted(onlyWrites.addTickets(1000, "group", Write, 1)); count != 0 {
+		t.Errorf("%d writes started without a turn and without reads, expected 0", count)
+	}
+	mostlyReads.addTickets(5000, "group", Read, 1)
+	mostlyReads.serveTurns(1000, nil)
+	if count := countStarted(mostlyReads.addTickets(1000, "group", Write, 1)); count != writeOverdraft {
+		t.Errorf("%d writes started ahead of the reads, expected %d", count, writeOverdraft)
+	}
+	lightGroup.addTickets(5000, "group", Read, 1)
+	lightGroup.serveTurns(1000, nil)
+	lightGroup.addTickets(1, "light", Read, 1)
+	if count := countStarted(lightGroup.addTickets(1000, "group", Write, 1)); count != 0 {
+		t.Errorf("%d writes started ahead of another group's read, expected 0", count)
 	}
 }

@@ -15,6 +15,9 @@ const (
 	targetPassDuration = 8 * time.Millisecond
 	// maxTurnFactor bounds the result of GetTurnFactor.
 	maxTurnFactor = 128
+	// writeOverdraft is the turns that writes may take beyond a refill, while no read precedes them in the fair order.
+	// Each write needs two turns, and the next refill can be hundreds of milliseconds away. See journal/write-overdraft.md.
+	writeOverdraft = 512
 )
 
 // NeedsTurns reports whether half of the turns of a process with processorCount processors are used.
@@ -48,7 +51,7 @@ func GetTurnFactor(previous int, passDuration time.Duration, hasBacklog bool) in
 // HasBacklog reports whether a request or a reply waits for nothing but a turn.
 func (s *Scheduler[T]) HasBacklog() bool {
 	for class, backlog := range s.backlogs {
-		if slotCount, _ := s.getLimits(Class(class)); len(backlog) > 0 && s.usedSlots[class] < slotCount {
+		if len(backlog) > 0 && s.hasSlot(Class(class)) {
 			return true
 		}
 	}
