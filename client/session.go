@@ -152,7 +152,7 @@ func (c *Client) executeAction(action route.Action) {
 	case route.CloseGateway:
 		c.removeGateway(c.findGateway(action.Gateway))
 	case route.ActivateGateway:
-		c.findGateway(action.Gateway).opened.Activate()
+		c.findGateway(action.Gateway).opened.RequestState()
 	case route.Close:
 		c.removeSession(s)
 	case route.Attach:

@@ -23,14 +23,14 @@ func DialGateway(ctx context.Context, address string, dial socket.DialFunc, onCh
 	return dialGateway(ctx, address, dial, false, onChange)
 }
 
-// DialStandbyGateway is DialGateway for a connection that gets only rare heartbeats until Activate.
+// DialStandbyGateway is DialGateway for a connection that gets only rare heartbeats until its first session.
 // A gateway that is short of connections refuses or closes it.
 func DialStandbyGateway(ctx context.Context, address string, dial socket.DialFunc, onChange func()) (*Gateway, error) {
 	return dialGateway(ctx, address, dial, true, onChange)
 }
 
-// Activate makes a connection of DialStandbyGateway one of DialGateway. The gateway answers with its state. It does not block.
-func (g *Gateway) Activate() { g.connection.Activate() }
+// RequestState makes the gateway send its state, which causes a call of onChange. It does not block.
+func (g *Gateway) RequestState() { g.connection.RequestState() }
 
 func dialGateway(ctx context.Context, address string, dial socket.DialFunc, isStandby bool, onChange func()) (*Gateway, error) {
 	transport, err := dialTransport(ctx, mux.GatewayFormat, address, true, dial)

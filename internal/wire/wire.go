@@ -65,9 +65,9 @@ func (c *Connection) GetLastPong() time.Time { return c.client.GetLastPong() }
 // LimitUploadDelay is that of mux.Client.
 func (c *Connection) LimitUploadDelay(maxDelay time.Duration) { c.client.LimitUploadDelay(maxDelay) }
 
-// GetArrivals is mux.Client.GetSessionArrivals.
+// GetArrivals is mux.Client.GetArrivals.
 func (c *Connection) GetArrivals() (dataAt, replyFragmentAt time.Time, transferDuration time.Duration) {
-	return c.client.GetSessionArrivals()
+	return c.client.GetArrivals()
 }
 
 // Close ends the session and fails its calls.

@@ -30,8 +30,9 @@ func (s *Session) getCorroboratedDelay(now time.Time) time.Duration {
 }
 
 // isLateAlone reports whether, at its last message, s was later than its node or any other explained.
+// Behind a gateway the client cannot tell which of the two was.
 func (s *Session) isLateAlone() bool {
-	return s.delay.Get(s.receivedAt)-normalDelay > max(s.observedDelay, s.flow.Delay)
+	return s.Gateway == 0 && s.delay.Get(s.receivedAt)-normalDelay > max(s.observedDelay, s.flow.Delay)
 }
 
 // compareDelays samples the other sessions, at most once in each SilenceTimeout.

@@ -118,7 +118,24 @@ func (r *Router) probeSession(s *Session) {
 	}
 }
 
+// checkSession is probeSession for the detection of a failure. A gateway detects that of its nodes,
+// and answers a ping itself. If it is slow, a probe would only show each of them as failed.
+func (r *Router) checkSession(s *Session) {
+	if s.Gateway == 0 {
+		r.probeSession(s)
+		return
+	}
+	s.probedAt = r.now
+	r.pingSession(s)
+	r.isSuspect(s)
+}
+
 func (r *Router) isSuspect(s *Session) bool {
+	if a := &s.sent; s.Gateway != 0 {
+		// A ping waits in a busy gateway as a request does, and the replies show that before the gateway announces it.
+		timeout := responseTimeout + max(r.getMargin(s), 2*(s.latency-normalDelay))
+		return !a.pingedAt.IsZero() && r.hasPassed(getLater(getLater(a.pingedAt, a.waitingSince), s.receivedAt).Add(timeout))
+	}
 	return s.isProbed && r.hasPassed(getLater(s.probedAt, s.dataAt).Add(responseTimeout+r.getMargin(s)))
 }
 
@@ -154,8 +171,8 @@ func (r *Router) detectFailures() {
 		if len(s.sendTimes) > 0 && !s.isProbed {
 			// After an answered probe, punctual heartbeats are nearly as frequent as further probes would be.
 			if (s.probedAt.Before(s.sendTimes[0]) || s.isLateAlone()) && r.hasPassed(getLater(s.sendTimes[0], s.receivedAt).Add(s.getProbeDelay())) ||
-				!r.isAttached(s) && r.hasPassed(getLater(s.sendTimes[0], s.receivedAt).Add(s.flow.HeartbeatInterval+margin)) {
-				r.probeSession(s)
+				!r.isAttached(s) && s.Gateway == 0 && r.hasPassed(getLater(s.sendTimes[0], s.receivedAt).Add(s.flow.HeartbeatInterval+margin)) {
+				r.checkSession(s)
 			}
 		}
 		if s == r.active && s.isLateAlone() {

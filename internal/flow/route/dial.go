@@ -142,7 +142,8 @@ func (r *Router) recordFailure(index int) {
 }
 
 func (r *Router) canDial(index int) bool {
-	return r.gateways.hasPath() && !r.clusters[index].isExcluded
+	g := &r.gateways
+	return (!g.isInUse || g.current != nil && !g.current.isSilent) && !r.clusters[index].isExcluded
 }
 
 func (r *Router) getDemand(index int) demand {

@@ -39,7 +39,9 @@ type gatewayConnection struct {
 	isConnected, isOpen bool
 	// isTrial is true until the connection first becomes current.
 	isTrial, isSilent, wasStandby bool
-	dialedAt, arrivedAt, pingedAt time.Time
+	dialedAt, arrivedAt           time.Time
+	// answeredAt is when the first state arrived, or zero.
+	answeredAt time.Time
 }
 
 // isLive accepts nil, as does isHealthy.
@@ -141,7 +143,10 @@ func (r *Router) HandleGatewayState(now time.Time, id GatewayID, state GatewaySt
 		r.HandleTopology(now, state.Topology)
 	}
 	state.HeartbeatInterval = min(state.HeartbeatInterval, kv.MaxHeartbeatInterval)
-	c.state, c.isOpen, c.arrivedAt = state, true, now
+	c.state, c.arrivedAt, c.isConnected = state, now, true
+	if c.isOpen = c.isOpen || !c.wasStandby; c.answeredAt.IsZero() {
+		c.answeredAt = now
+	}
 }
 
 // HandleGatewayArrival records when the latest bytes arrived from a gateway.
@@ -189,6 +194,7 @@ func (r *Router) maintainPath() {
 		return
 	}
 	r.detectSilentGateways()
+	r.openActivatedStandby()
 	r.adoptTrial()
 	r.returnToActivePath()
 	if r.needsOtherPath() {
@@ -201,34 +207,20 @@ func (r *Router) maintainPath() {
 	r.maintainStandby()
 }
 
-// detectSilentGateways keeps the watches from waiting for a second timeout on another session of the same gateway.
+// detectSilentGateways also marks the sessions of such a gateway, so that the watches wait for no second timeout
+// on another of them. Its next message ends that.
 func (r *Router) detectSilentGateways() {
 	isDegraded := r.getHealth(r.active) < healthElecting
 	for _, c := range r.gateways.connections {
 		margin := max(r.getMargin(r.active), min(2*c.state.Delay, kv.MaxSilenceTimeout))
-		hasPingTimedOut := r.pingGateway(c, margin)
-		c.isSilent = isDegraded && c.isOpen && (hasPingTimedOut || r.hasPassed(c.arrivedAt.Add(c.state.HeartbeatInterval+responseTimeout+margin)))
+		c.isSilent = c.isOpen && (slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.Gateway == c.id && (s.isBlocked || r.isSuspect(s)) }) ||
+			isDegraded && r.hasPassed(c.arrivedAt.Add(c.state.HeartbeatInterval+responseTimeout+margin)))
 		for _, s := range r.sessions {
 			if c.isSilent && s.Gateway == c.id && s.open && !s.silent {
 				s.silent, s.silentAt = true, r.now
-				r.probeSession(s)
 			}
 		}
 	}
-}
-
-// pingGateway follows each probe of the active session with a ping, which c answers itself. If the probe
-// times out, that tells whether c or the node behind it has failed. It reports whether the ping has timed out.
-func (r *Router) pingGateway(c *gatewayConnection, margin time.Duration) (hasTimedOut bool) {
-	s := r.active
-	if s == nil || s.Gateway != c.id || !s.isProbed {
-		return false
-	}
-	if c.pingedAt.Before(s.probedAt) {
-		c.pingedAt = r.now
-		r.pingSession(s)
-	}
-	return r.hasPassed(c.pingedAt.Add(responseTimeout+margin)) && !s.sent.pingedAt.IsZero()
 }
 
 // adoptTrial takes a gateway that is cut off only in place of one that has failed, because all of them may be.

@@ -130,7 +130,7 @@ func (r *Router) scheduleDirectPath() {
 	switch c := g.current; {
 	case c == nil:
 	case c.isSilent:
-		delay -= SilenceTimeout
+		delay -= min(max(r.now.Sub(c.arrivedAt), pingDelay), SilenceTimeout)
 	case c.state.ShouldLeave:
 		delay = drainedDirectDelay
 	case c.state.IsCutOff && len(g.order) > 1:
@@ -175,7 +175,7 @@ func (r *Router) getNextGatewayDialTime() time.Time {
 	switch pending := g.findPendingDial(); {
 	case search.hasFailed && search.dialCount < len(g.order):
 		return search.dialedAt
-	case pending != nil && pending.wasStandby:
+	case pending != nil && pending.wasStandby && pending.answeredAt.IsZero():
 		delay = minDialInterval
 	case pending != nil && !pending.isConnected && search.dialCount <= lostDialCount:
 		delay = connectTimeout
@@ -246,7 +246,7 @@ func (r *Router) endSearch() {
 	if g.search.isRunning() {
 		g.moveAt, g.moveIndex = time.Time{}, 0
 		for g.isInUse && g.findPendingDial() != nil {
-			r.closeGateway(g.findPendingDial())
+			r.cancelGatewayDial(g.findPendingDial())
 		}
 	}
 	g.search = gatewaySearch{}

@@ -71,7 +71,7 @@ const (
 	DialGateway
 	// CloseGateway closes such a connection, which has no session, or cancels its dial.
 	CloseGateway
-	// ActivateGateway ends the standby state of such a connection. The driver answers as for DialGateway.
+	// ActivateGateway requests the state of a standby connection. The driver answers as for DialGateway.
 	ActivateGateway
 )
 

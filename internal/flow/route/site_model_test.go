@@ -54,7 +54,7 @@ type modelConnection struct {
 	address          string
 	dialedAt, sentAt time.Time
 	state            GatewayState
-	// isStandby is true until an ActivateGateway, and isStateRequested from then until the answer.
+	// isStandby is true until the first session. isStateRequested is true from an ActivateGateway until the answer.
 	isStandby, isStateRequested bool
 }
 
@@ -301,7 +301,7 @@ func (m *siteModel) advanceConnection(c *modelConnection) {
 		return
 	}
 	m.router.HandleGatewayConnect(c.id)
-	if g.isPaused || isOpen && c.isStandby || !isOpen && m.now.Sub(c.dialedAt) < g.handshakeDelay {
+	if g.isPaused || isOpen && c.isStandby && !c.isStateRequested || !isOpen && m.now.Sub(c.dialedAt) < g.handshakeDelay {
 		return
 	}
 	state := GatewayState{
@@ -354,6 +354,9 @@ func (m *siteModel) advanceSession(s *modelSession) {
 	if s.isPinged && (c != nil || s.via != nil && m.getGateway(s.via.address).canReceive()) {
 		s.isPinged = false
 		m.router.HandlePong(s.id, m.now)
+		if s.via != nil {
+			s.via.sentAt = m.now
+		}
 	}
 	if isRefused {
 		m.failSession(s)
@@ -427,7 +430,7 @@ func (m *siteModel) stepRouter() {
 		m.router.HandleGatewayArrival(c.id, c.sentAt)
 	}
 	for _, s := range m.sessions {
-		if s.via != nil && s.notice != nil && !s.isProbed {
+		if s.via != nil && s.notice != nil {
 			m.router.HandleArrivals(s.id, s.via.sentAt, time.Time{}, 0)
 		}
 	}
@@ -458,7 +461,7 @@ func (m *siteModel) executeAction(action Action) {
 	case ActivateGateway:
 		c := m.connections[index]
 		m.requireTrue(c.isStandby && c.state.Topology != nil, "action %+v names no open standby connection", action)
-		c.isStandby, c.isStateRequested = false, true
+		c.isStateRequested = true
 	case CloseGateway:
 		m.requireTrue(!slices.ContainsFunc(m.sessions, func(s *modelSession) bool { return s.via == m.connections[index] }),
 			"action %+v closes a gateway that has a session", action)
@@ -467,7 +470,8 @@ func (m *siteModel) executeAction(action Action) {
 		s = &modelSession{id: action.Session, target: action.Target, cursor: m.router.GetTopologyCursor()}
 		if index >= 0 {
 			s.via = m.connections[index]
-			m.requireTrue(s.via.state.Topology != nil && !s.via.isStandby, "action %+v names a gateway that is not open", action)
+			s.via.isStandby = false
+			m.requireTrue(s.via.state.Topology != nil, "action %+v names a gateway that is not open", action)
 		} else {
 			m.directDials = append(m.directDials, s.target.Address)
 		}

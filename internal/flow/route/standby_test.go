@@ -89,3 +89,24 @@ func TestRefusedStandbyDialsBackOff(t *testing.T) {
 	m.runFor(10 * time.Minute)
 	m.requireTrue(m.standbyDialCount >= 2 && m.standbyDialCount <= 6, "%d standby dials in 10 minutes, expected 2 to 6", m.standbyDialCount)
 }
+
+// A gateway that is short of CPU reads each socket once in a pass of its queue.
+func TestEquallySlowGatewaysCauseNoDialAndNoMove(t *testing.T) {
+	for seed := range uint64(modelSeedCount) {
+		m := startGatewayClient(t, seed, 2+int(seed%3), seed%2 == 0)
+		first, standby, sessionCount := m.getActiveGateway(), m.getStandby(), len(m.sessions)
+		for range 10 {
+			for _, g := range m.gateways {
+				g.isPaused = true
+			}
+			m.runFor(600 * time.Millisecond)
+			m.gateways[standby].isPaused = false
+			m.runFor(100 * time.Millisecond)
+			m.gateways[first].isPaused = false
+			m.runFor(5 * tickInterval)
+			m.requireTrue(len(m.sessions) == sessionCount, "the client has %d sessions, expected %d", len(m.sessions), sessionCount)
+		}
+		m.requireTrue(m.getActiveGateway() == first && m.getStandby() == standby &&
+			m.gatewayDialCount+m.standbyDialCount+m.attachCount+len(m.directDials) == 0, "the counts are %+v", m.modelCounts)
+	}
+}

@@ -22,7 +22,7 @@ type client struct {
 	heartbeat  muxserver.Heartbeat
 
 	isStarted, isFlushScheduled, isLeaving atomic.Bool
-	// isStateRequested is true from the end of isStandby until the state is queued.
+	// isStateRequested is true from the client's FrameState until the answer is queued.
 	isStandby, isStateRequested atomic.Bool
 	// needsHeartbeat makes the next flush send something.
 	needsHeartbeat atomic.Bool
@@ -83,7 +83,8 @@ func (c *client) AdmitMessage(header mux.Header, size int) (mux.TransferMeter, b
 // HandleMessage implements muxserver.ProxyClient. A session's messages can cross its FrameClose, and are then dropped.
 func (c *client) HandleMessage(header mux.Header, body mux.Payload) (err error) {
 	if header.Type == mux.FrameState {
-		c.activate()
+		c.isStateRequested.Store(true)
+		c.scheduleFlush(false)
 		return nil
 	}
 	isRelayed := false
@@ -116,6 +117,9 @@ func (c *client) findSession(id mux.SessionID) *session {
 }
 
 func (c *client) openSession(id mux.SessionID, body mux.Payload) {
+	if c.isStandby.Load() {
+		c.activate()
+	}
 	if err := c.addSession(id, body); err != nil {
 		c.proxy.counters.refusedSessionCount.Add(1)
 		c.sendClose(id, kv.ConvertError(err))
@@ -128,8 +132,6 @@ func (c *client) addSession(id mux.SessionID, body mux.Payload) error {
 	switch {
 	case err != nil || opening.Hello == nil || opening.Target == nil:
 		return kv.NewError(kv.CodeInvalidRequest, "the open frame of session %d is invalid, or lacks its Hello or Target", id)
-	case c.isStandby.Load():
-		return kv.NewError(kv.CodeInvalidRequest, "session %d was opened on a standby connection, before its activation", id)
 	case opening.Hello.Identity != "" || opening.Hello.IsMonitor:
 		return kv.NewError(kv.CodePermissionDenied, "a client is not permitted to set Hello.Identity or Hello.IsMonitor")
 	}

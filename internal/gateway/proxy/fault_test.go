@@ -67,24 +67,16 @@ func TestGatewayWithoutAServingNodeTellsItsClients(t *testing.T) {
 	}
 }
 
-func TestHeartbeatsDoNotHideAnUnansweredProbe(t *testing.T) {
+func TestPongsDoNotHideAHungStore(t *testing.T) {
 	t.Parallel()
 	node := startNode(t, codec.V2)
-	connection := dialGateway(t, startGateway(t, node).address, nil)
-	session, backend := openSession(t, connection, node, kv.Hello{})
+	session, _ := openSession(t, dialGateway(t, startDetectingGateway(t, node).address, nil), node, kv.Hello{})
+	stalls, hungAt := testsupport.StartStallMeter(t), time.Now()
 	node.isHung.Store(true)
-	testsupport.RequireNoError(t, session.Send(&kv.SessionMessage{RequestProgress: true}))
-	probedAt := time.Now()
-	hasData := func() bool {
-		dataAt, _, _ := session.GetArrivals()
-		return dataAt.After(probedAt)
+	requireEnd(t, session, kv.CodeUnavailable, "has been silent")
+	if elapsed := time.Since(hungAt) - 3*stalls.SumStalls(hungAt, time.Now()); elapsed > 1600*time.Millisecond {
+		t.Errorf("the session ended after %v; expected at most 1.6s", elapsed)
 	}
-	waitUntil(t, "a heartbeat has arrived", func() bool { return connection.GetLastArrival().After(probedAt) })
-	if hasData() {
-		t.Error("the gateway's heartbeat counts for a session whose node has not answered")
-	}
-	backend.updates <- &kv.Update{}
-	waitUntil(t, "the answer counts", hasData)
 }
 
 func TestStoppedServerEndsTheSessionsBehindIt(t *testing.T) {

@@ -60,7 +60,9 @@ func (n *mockNode) Do(ctx context.Context, request *kv.Request) (*kv.Response, e
 
 func (n *mockNode) Open(hello kv.Hello) (kv.Session, error) {
 	session := &mockSession{node: n, hello: hello, updates: make(chan *kv.Update, 16), closed: make(chan struct{})}
-	session.updates <- &kv.Update{Notice: &kv.Notice{Serving: !n.isNotServing.Load()}}
+	if !n.isHung.Load() {
+		session.updates <- &kv.Update{Notice: &kv.Notice{Serving: !n.isNotServing.Load()}}
+	}
 	if !hello.IsMonitor {
 		n.sessions <- session
 	}

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// activate follows a client's FrameState, which it sends on its standby connection once its own gateway has failed.
+// activate precedes the first session of a standby connection.
 func (c *client) activate() {
 	p := c.proxy
 	p.mutex.Lock()
@@ -15,8 +15,6 @@ func (c *client) activate() {
 	}
 	p.mutex.Unlock()
 	c.isStandby.Store(false)
-	c.isStateRequested.Store(true)
-	c.scheduleFlush(false)
 }
 
 // EvictStandby implements muxserver.Proxy.

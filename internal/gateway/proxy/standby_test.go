@@ -18,33 +18,34 @@ func dialStandby(t *testing.T, address string, onChange func()) *wire.Gateway {
 	return connection
 }
 
-func TestStandbyConnectionGetsHeartbeatsAndSessionsOnlyOnceActivated(t *testing.T) {
+func TestStandbyConnectionGetsHeartbeatsFromItsFirstSessionOn(t *testing.T) {
 	t.Parallel()
 	node := startNode(t, codec.V2)
 	gateway := startGateway(t, node)
 	changes := make(chan struct{}, 64)
 	standby, active := dialStandby(t, gateway.address, func() { changes <- struct{}{} }), dialGateway(t, gateway.address, nil)
 	waitUntil(t, "the gateway serves", func() bool { return !active.GetState().IsCutOff })
-	requireRefusal(t, standby, node, kv.Hello{}, kv.CodeInvalidRequest, "standby")
+	for len(changes) > 0 {
+		<-changes
+	}
+	standby.RequestState()
+	waitUntil(t, "the gateway has answered", func() bool { return len(changes) > 0 })
 	waitForHeartbeats := func(connection *wire.Gateway) {
 		for range 2 {
 			previous := time.Now()
 			waitUntil(t, "a heartbeat has arrived", func() bool { return connection.GetLastArrival().After(previous) })
 		}
 	}
-	refusedAt := time.Now()
+	// A changed state may still be on its way.
 	waitForHeartbeats(active)
-	if status := gateway.GetStatus(); standby.GetLastArrival().After(refusedAt) || status.ClientCount != 1 || status.StandbyCount != 1 {
+	answeredAt := time.Now()
+	waitForHeartbeats(active)
+	if status := gateway.GetStatus(); standby.GetLastArrival().After(answeredAt) || status.ClientCount != 1 || status.StandbyCount != 1 {
 		t.Errorf("the standby connection got a heartbeat, or the status is %+v; expected one connection of each kind", status)
 	}
-	for len(changes) > 0 {
-		<-changes
-	}
-	standby.Activate()
-	waitUntil(t, "the gateway has answered", func() bool { return len(changes) > 0 })
-	waitForHeartbeats(standby)
 	session, _ := openSession(t, standby, node, kv.Hello{})
 	requireEcho(t, session, []byte("value"))
+	waitForHeartbeats(standby)
 	if status := gateway.GetStatus(); status.ClientCount != 2 || status.StandbyCount != 0 {
 		t.Errorf("the status is %+v; expected two clients", status)
 	}
@@ -55,7 +56,6 @@ func TestEvictionAndDrainCloseOnlyStandbyConnections(t *testing.T) {
 	node := startNode(t, codec.V2)
 	gateway := startGateway(t, node)
 	activated := dialStandby(t, gateway.address, func() {})
-	activated.Activate()
 	session, _ := openSession(t, activated, node, kv.Hello{})
 	evicted := dialStandby(t, gateway.address, func() {})
 	gateway.EvictStandby()

@@ -56,6 +56,9 @@ func (c *connection) recordFrame(frame Frame) {
 	c.silentTicks.Store(0)
 	now := time.Now()
 	c.arrivals.anyPart.setTime(now)
+	if frame.Session != 0 && c.multiplexer != nil && c.multiplexer.detector.probedAt.Load() != nil {
+		c.multiplexer.detector.probedAt.Store(nil)
+	}
 	switch c.arrivals.frameAt = now; {
 	case frame.Remaining > 0:
 		c.arrivals.recordPart(now, frame.Type == FrameReply)

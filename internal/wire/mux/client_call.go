@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"time"
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/flow/upstream"
@@ -110,11 +111,10 @@ func (c *Client) Send(next *kv.SessionMessage) error {
 		return c.err
 	}
 	c.window.RecordQueued(encoded.GetSize())
-	if c.carried != nil && next.RequestProgress {
-		dataAt, _, _ := c.GetArrivals()
-		c.carried.recordProbe(dataAt)
-	}
 	if c.isShared() {
+		if next.RequestProgress {
+			c.multiplexer.detector.probedAt.CompareAndSwap(nil, new(time.Now()))
+		}
 		c.outbox.SendMessageInBatch(encoded)
 	} else {
 		c.outbox.SendMessage(encoded)

@@ -146,8 +146,8 @@ func (c *connection) getMessageLimit(header Header) (uint64, error) {
 
 // dispatchMessage handles a message that getMessageLimit has accepted.
 func (c *connection) dispatchMessage(header Header, body Payload) error {
-	if c.gateway != nil && (header.Session != 0 || header.Type == FrameState) {
-		// Each of these postpones the gateway's heartbeat.
+	if c.gateway != nil {
+		// The gateway ends the sessions of a failed node, so each of its messages counts for all sessions.
 		c.arrivals.data.setTime(time.Now())
 	}
 	switch {

@@ -64,11 +64,15 @@ func OpenGateway(ctx context.Context, transport Transport, address string, isSta
 	if err := g.open(ctx, GatewayFormat, transport, address, MaxGatewaySessionCount); err != nil {
 		return nil, err
 	}
+	if isStandby {
+		// Each end's reader holds a goroutine until the first message after the handshake, when it can park.
+		g.connection.SendPing()
+	}
 	return g, nil
 }
 
-// Activate ends the standby state of the connection. The gateway answers with its state.
-func (g *Gateway) Activate() {
+// RequestState makes the gateway send its state, even if that is unchanged.
+func (g *Gateway) RequestState() {
 	g.connection.outbox.SendMessage(Message{Header: Header{Type: FrameState}, Priority: true})
 }
 
@@ -124,8 +128,6 @@ func (g *Gateway) reportChange() {
 type carriedState struct {
 	// nodeFlow is the node's latest kv.Flow, and flow the latest that Receive has returned. Both belong to the receiver.
 	nodeFlow, flow kv.Flow
-	// probedArrival is nil unless a request for progress is unanswered. It then replaces the arrivals of the connection.
-	probedArrival atomic.Pointer[time.Time]
 }
 
 // mergeFlow gives update, which may be nil, the timing of the gateway. It returns a new Update if only that has changed.
@@ -149,34 +151,4 @@ func (s *carriedState) mergeFlow(update *kv.Update, state *GatewayState) *kv.Upd
 	}
 	s.flow, update.Flow = flow, new(flow)
 	return update
-}
-
-// recordProbe follows a request for progress.
-func (s *carriedState) recordProbe(dataAt time.Time) { s.probedArrival.CompareAndSwap(nil, &dataAt) }
-
-// recordMessage follows each message of the session's node.
-func (s *carriedState) recordMessage(frameType FrameType) {
-	switch previous := s.probedArrival.Load(); {
-	case previous == nil:
-	case frameType == FrameSession:
-		s.probedArrival.Store(nil)
-	case frameType == FrameReply:
-		s.probedArrival.CompareAndSwap(previous, new(time.Now()))
-	}
-}
-
-// GetSessionArrivals is GetArrivals, except that a gateway's heartbeats and other sessions do not count
-// while a request for progress is unanswered. They would hide a store that has hung.
-func (c *Client) GetSessionArrivals() (dataAt, replyFragmentAt time.Time, transferDuration time.Duration) {
-	dataAt, replyFragmentAt, transferDuration = c.GetArrivals()
-	if c.carried == nil {
-		return dataAt, replyFragmentAt, transferDuration
-	}
-	if previous := c.carried.probedArrival.Load(); previous != nil && transferDuration > 0 {
-		// The answer may be behind that message.
-		c.carried.probedArrival.CompareAndSwap(previous, new(dataAt))
-	} else if previous != nil {
-		dataAt = *previous
-	}
-	return dataAt, replyFragmentAt, transferDuration
 }

@@ -136,9 +136,6 @@ func (c *Client) HandleSessionMessage(header Header, body Payload) {
 	if c.Err() != nil {
 		return
 	}
-	if c.carried != nil {
-		c.carried.recordMessage(header.Type)
-	}
 	if err := c.handleMessage(header, body); err != nil {
 		c.fail(err)
 	}

@@ -17,6 +17,9 @@ const (
 	defaultSilenceTimeout = 2 * time.Second
 	// A ping may wait behind the messages of a busy connection for pongTimeoutFactor times the silence timeout.
 	pongTimeoutFactor = 5
+	// Pongs come from the server's read loop. Its store has hung if no session gets a message for
+	// probeTimeoutFactor times the silence timeout after a request for progress.
+	probeTimeoutFactor = 3
 )
 
 // silenceDetector decides when the server of a multiplexed connection has failed. It reads no clock.
@@ -25,6 +28,8 @@ type silenceDetector struct {
 	// pingedAt is the time of the oldest ping without an answer, or zero.
 	pingedAt  time.Time
 	roundTrip peak.Estimate
+	// probedAt is the time of the first request for progress since the last message of any session, or nil.
+	probedAt atomic.Pointer[time.Time]
 }
 
 // initialize takes the duration of the handshake as the first round trip.
@@ -52,6 +57,14 @@ func (d *silenceDetector) checkServer(now, readUntil, arrivedAt, pongAt time.Tim
 	return 0
 }
 
+// checkStore is checkServer for the last request for progress.
+func (d *silenceDetector) checkStore(readUntil time.Time) (silence time.Duration) {
+	if probedAt := d.probedAt.Load(); probedAt != nil && readUntil.Sub(*probedAt) > probeTimeoutFactor*time.Duration(d.timeout.Load()) {
+		return readUntil.Sub(*probedAt)
+	}
+	return 0
+}
+
 // SetSilenceTimeout sets for how long, beyond two recent round trips, the server may send nothing after a ping.
 func (m *Multiplexer) SetSilenceTimeout(timeout time.Duration) {
 	m.detector.timeout.Store(int64(timeout))
@@ -71,6 +84,7 @@ func (m *Multiplexer) runPings(conn net.Conn) {
 		now := time.Now()
 		readUntil := now.Add(-socket.GetInputLag())
 		silence := m.detector.checkServer(now, readUntil, c.root.GetLastArrival(), c.root.GetLastPong())
+		silence = max(silence, m.detector.checkStore(readUntil))
 		// The input lag misses a read loop that waits for a lock, whose holder is in the run queue.
 		if silence > 0 && !socket.HasUnreadData(conn) {
 			c.root.fail(kv.NewError(kv.CodeUnavailable,
