@@ -8,7 +8,7 @@ var overloadMutations = []mutation{
 	{"slow start", "flow/admission/credit.go", "limit := min(max(2*useCount,", "limit := min(max(kv.MaxCredit,", "Raft starves"},
 	{"target queueing delay", "flow/admission/credit.go", "if backlog.Capacity > 0 {", "if false {", collapse},
 	{"newest call first", "../internal/flow/route/waiters.go", "next = w.calls.Back()", "", collapse},
-	{"turns", "flow/admission/scheduler.go", "return s.turnCount > 0 &&", "return", "starves"},
+	{"turns", "flow/admission/scheduler.go", "return s.turnCount > 0 ||", "return true ||", "starves"},
 	{"fair queueing", "flow/admission/scheduler.go", "f.group.service < other.group.service", "f.getOldest().queuedAt.Before(other.getOldest().queuedAt)", "the light group starves"},
 	{"margin of the failure detector", "../internal/flow/route/detector.go", "2*max(s.flow.Delay, s.observedDelay)", "0", "clients leave busy nodes"},
 	{"share of background work", "flow/headroom/share.go", "return ratio * ratio", "return max(ratio, 1)", "the copy starves the clients"},

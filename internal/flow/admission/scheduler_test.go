@@ -235,7 +235,9 @@ func TestTurnsGrowOnlyWhileABacklogIsServedQuickly(t *testing.T) {
 }
 
 func TestWritesOverdrawTurnsOnlyAheadOfMoreReads(t *testing.T) {
-	countStarted := func(tickets []*Ticket[string]) int { return len(slices.DeleteFunc(tickets, (*Ticket[string]).IsWaiting)) }
+	countStarted := func(tickets []*Ticket[string]) int {
+		return len(slices.DeleteFunc(tickets, (*Ticket[string]).IsWaiting))
+	}
 	var onlyWrites, mostlyReads, lightGroup fixture
 	if count := countStarted(onlyWrites.addTickets(1000, "group", Write, 1)); count != 0 {
 		t.Errorf("%d writes started without a turn and without reads, expected 0", count)
