@@ -65,6 +65,7 @@ func (c *cluster) newUnownedPut() *state.Command {
 const longRestartCount = 140
 
 func TestRestartLoopKeepsAForcedRollback(t *testing.T) {
+	t.Parallel() // A slow test starts last, so that a mutation is caught sooner.
 	runSequence(t, func(s *site) {
 		s.requireSteps(core.ActionRun)
 		s.source.isolated, s.target.isolated, s.target.hidden = true, true, true
@@ -79,6 +80,7 @@ func TestRestartLoopKeepsAForcedRollback(t *testing.T) {
 }
 
 func TestRestartLoopQuarantinesNoAbsentStandby(t *testing.T) {
+	t.Parallel() // A slow test starts last, so that a mutation is caught sooner.
 	runSequence(t, func(s *site) {
 		if s.drawChance(0.5) {
 			s.upgradeTime = time.Hour
@@ -107,6 +109,7 @@ func (c *cluster) saveDisksWithTail(count int, lastCommands ...*state.Command) b
 }
 
 func TestUncommittedTailOfABackupReplacesNoWrite(t *testing.T) {
+	t.Parallel() // A slow test starts last, so that a mutation is caught sooner.
 	for _, action := range []core.Action{core.ActionSeed, core.ActionRun} {
 		for _, tailCount := range []int{2, 3, 20} {
 			t.Run(fmt.Sprint(action, " ", tailCount), func(t *testing.T) {
@@ -241,6 +244,7 @@ func TestTailWithAnUncommittedHandoverIsNeverReleased(t *testing.T) {
 }
 
 func TestRestartLoopAfterAForcedRollbackQuarantinesNoTarget(t *testing.T) {
+	t.Parallel() // A slow test starts last, so that a mutation is caught sooner.
 	runSequence(t, func(s *site) {
 		s.upgradeTime = 0
 		s.requireSteps(core.ActionRun)
