@@ -130,3 +130,13 @@ Over HTTP that made a body of two JSON values, which Patroni takes for a failed 
 
 Those two runs had two more failures, whose limits are unchanged. `TestSourceOnlyNpmThroughMigration` twice finished four of five rounds in its minute, because each round starts Node.js, which took up to 19 s.
 One call of kube-apiserver took 3 s, with 0.9 s of stalls, while a gateway was removed. That time includes the test's hold on its calls, which no longer covers the search for the leader.
+
+## The duration of CI
+
+A run took 22 to 23 minutes on 32 cores. Running more packages at once is what made tests fail above, so no timing-sensitive test got fewer cores.
+
+| Change | Gain |
+|---|---|
+| The linters, the tools and all test binaries build at once, before any test. `-p 4` and `-p 1` had limited the compilers too. | not measured |
+| A mutation's run ends at its first report, and the slowest sequences start last. | Three sampled mutations took 15 s of CPU instead of 75 s, partly through a warmer build cache. |
+| The mutations, which took 230 s alone, follow the audit on its third of the cores. | That third was idle for 160 s. |
