@@ -89,7 +89,7 @@ func (c *Client) reportGatewayState(g *gatewayConnection) {
 	}
 	c.router.HandleGatewayState(now, g.id, route.GatewayState{
 		Topology: state.Topology, HeartbeatInterval: state.HeartbeatInterval, Delay: state.Delay,
-		IsCutOff: state.IsCutOff, ShouldLeave: state.ShouldLeave,
+		IsCutOff: state.IsCutOff, ShouldLeave: state.ShouldLeave, IsSlow: state.IsSlow, ShouldMove: state.ShouldMove,
 	})
 	c.stepRouter(now)
 }

@@ -155,6 +155,8 @@ type SessionMessage struct {
 	Report *Report   `field:"3"`
 	// RequestProgress asks for an Update at once.
 	RequestProgress bool `field:"4"`
+	// Slowness is the gateway's own, in a session with Hello.IsMonitor.
+	Slowness time.Duration `field:"5"`
 }
 
 // WatchEvents holds whole revisions of one watch, in revision order.
@@ -209,6 +211,8 @@ type Flow struct {
 	// WriteCredit and ReadCredit replace Credit for their kind of request if they are higher.
 	WriteCredit int64 `field:"5"`
 	ReadCredit  int64 `field:"6"`
+	// GatewaySlowness is the median SessionMessage.Slowness of the node's gateways, in a session with Hello.IsMonitor.
+	GatewaySlowness time.Duration `field:"7"`
 }
 
 // GetCredit returns the number of writes, or of each kind of read, that the client may have in progress.

@@ -1,6 +1,8 @@
 # The keys and rates of zorvanne-short.yaml with five times the clients, watches and leases: 200,000, 2,000,000 and
 # 300,000. The services keyspace has five times the prefixes, so that one prefix keeps its 30 keys and 40 watches.
 gateway_count: 12
+# At the default of 4,000 clients a second, a rollback of all groups would take 50 s.
+plan: {pace: {clients_per_second: 14000}}
 compaction_interval_s: 30
 keyspaces:
   state: {key_count: 1900000, prefix_count: 10000, value_bytes: {128: 60, 512: 30, 2048: 9.9, 65536: 0.1}, zipf_exponent: 0.6}

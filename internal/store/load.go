@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/base/hoststat"
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/flow/admission"
 	"github.com/zorvanne/cutover/internal/network/socket"
@@ -17,13 +16,8 @@ const loadInterval = 100 * time.Millisecond
 func (n *Node) runLoadMeasurements(ctx context.Context) {
 	meter := admission.NewMeter()
 	wakeup.RunEvery(ctx, loadInterval, func() {
-		now := time.Now()
-		// A host without these counters is judged by its timers and its queue alone.
-		host, _ := hoststat.ReadCounters()
-		sample := admission.Sample{
-			At: now, Interval: loadInterval, SharedSlowness: n.raft.GetState().SharedSlowness, SentCount: host.SentCount, RetransmittedCount: host.RetransmittedCount,
-			BusyTime: time.Duration(host.BusySeconds * float64(time.Second)), StolenTime: time.Duration(host.StolenSeconds * float64(time.Second)),
-		}
+		sample := admission.ReadSample(loadInterval)
+		sample.SharedSlowness = n.raft.GetState().SharedSlowness
 		sample.ResponsiveSentCount, sample.ResponsiveRetransmittedCount = socket.GetResponsiveCounts()
 		sample.QueueDelay = n.admission.GetLocalDelay()
 		load := meter.RecordSample(sample)
@@ -36,8 +30,8 @@ func (n *Node) runLoadMeasurements(ctx context.Context) {
 // GetFlow implements muxserver.FlowSource.
 func (s *session) GetFlow(previous kv.Flow, demand admission.SessionLoad) kv.Flow {
 	load := s.node.load.Load()
-	if s.hello.IsMonitor && s.hello.IsMultiplexed {
-		return kv.Flow{Delay: load.Delay.Truncate(loadInterval)}
+	if s.isMonitor() {
+		return kv.Flow{Delay: load.Delay.Truncate(loadInterval), GatewaySlowness: s.node.gateways.getMedian()}
 	}
 	flow := admission.GetFlow(s.hello.Client, previous, demand, s.node.admission.RecordSession(s.hello.Group, demand), *load)
 	flow.ShouldLeave = flow.ShouldLeave || s.node.IsDegraded()

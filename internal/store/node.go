@@ -75,6 +75,7 @@ type Node struct {
 
 	admission     *admission.Queue
 	load          atomic.Pointer[admission.NodeLoad]
+	gateways      gatewaySlowness
 	proposals     proposalTable
 	ownWriter     kv.WriterID
 	ownWrites     pendingList

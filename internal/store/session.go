@@ -99,6 +99,9 @@ func (s *session) scheduleTick(delay time.Duration) {
 	}
 }
 
+// isMonitor is true for a gateway's own session.
+func (s *session) isMonitor() bool { return s.hello.IsMonitor && s.hello.IsMultiplexed }
+
 func (s *session) wake() { s.ready.Send() }
 
 // Send implements kv.Session.
@@ -122,6 +125,9 @@ func (s *session) Send(message *kv.SessionMessage) error {
 	if message.Report != nil {
 		s.active = message.Report.Active
 		s.group.recordEpoch(message.Report.Epoch)
+	}
+	if s.isMonitor() && !s.isClosed {
+		s.node.gateways.recordReport(s, message.Slowness)
 	}
 	if becameActive || message.RequestProgress {
 		s.requestUpdate()
@@ -213,6 +219,7 @@ func (s *session) Close() {
 		s.updateTally(time.Now())
 		s.mutex.Unlock()
 		s.node.sessions.remove(s)
+		s.node.gateways.removeReport(s)
 		s.stream.Close()
 		if s.progressTimer != nil {
 			s.progressTimer.Stop()
@@ -228,7 +235,7 @@ func (s *session) updateTally(now time.Time) {
 	}
 	next := tally{tallyWatches: int64(s.watchCount)}
 	switch {
-	case s.isClosed || s.hello.Unmanaged || s.hello.IsMonitor && s.hello.IsMultiplexed:
+	case s.isClosed || s.hello.Unmanaged || s.isMonitor():
 		next = tally{}
 	case !s.active:
 		next[tallyIdle] = 1

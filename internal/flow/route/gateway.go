@@ -28,6 +28,8 @@ type GatewayState struct {
 	HeartbeatInterval, Delay time.Duration
 	// IsCutOff means that the gateway reaches no serving node, and ShouldLeave that it is shutting down.
 	IsCutOff, ShouldLeave bool
+	// IsSlow means that it asks some clients to use another gateway, and ShouldMove that this is one of them.
+	IsSlow, ShouldMove bool
 }
 
 type gatewayConnection struct {
@@ -72,6 +74,9 @@ type gatewayRoute struct {
 	// moveAt is when to try the gateway at moveIndex of the better ones, or zero.
 	moveAt    time.Time
 	moveIndex int
+	// leaveAt is the earliest time of the next attempt to leave a slow gateway, after leaveCount attempts.
+	leaveAt    time.Time
+	leaveCount int
 }
 
 // updateOrder puts configured addresses first if none was ever listed, since those may be the only reachable ones.
@@ -201,6 +206,7 @@ func (r *Router) maintainPath() {
 		r.searchPath()
 	} else {
 		r.endSearch()
+		r.leaveSlowGateway()
 		r.rebalanceGateways()
 	}
 	r.closeSurplusGateways()
@@ -223,10 +229,13 @@ func (r *Router) detectSilentGateways() {
 	}
 }
 
-// adoptTrial takes a gateway that is cut off only in place of one that has failed, because all of them may be.
+// adoptTrial takes a gateway that is slow or cut off only in place of one that has failed, because all of them may be.
 func (r *Router) adoptTrial() {
 	g := &r.gateways
 	for _, c := range g.connections {
+		if c.state.IsSlow && g.isInUse && !r.needsOtherPath() {
+			continue
+		}
 		if c.isTrial && (c.isHealthy() || c.isLive() && g.isInUse && !g.current.isLive() && !g.unservedAt.IsZero()) {
 			r.setPath(c)
 			if g.search.isRunning() {

@@ -39,6 +39,8 @@ type modelGateway struct {
 	isOneWay, isDraining bool
 	// isFull refuses a standby connection after its handshake.
 	isFull bool
+	// isSlow asks other clients to move, and shedsClient this one too.
+	isSlow, shedsClient bool
 	// From cutOffAt on, unless that is zero, it reaches no node but those of reachedCluster.
 	cutOffAt       time.Time
 	reachedCluster kv.ClusterName
@@ -306,6 +308,7 @@ func (m *siteModel) advanceConnection(c *modelConnection) {
 	}
 	state := GatewayState{
 		Topology: m.topology, HeartbeatInterval: kv.ActiveHeartbeatInterval, ShouldLeave: g.isDraining,
+		IsSlow: g.isSlow, ShouldMove: g.shedsClient && !c.isStandby,
 		IsCutOff: m.now.Sub(m.servedAt) > cutOffTimeout || g.reachedCluster == "" && m.hasNoticedCutOff(g) ||
 			!slices.ContainsFunc(m.clusters, func(c *modelCluster) bool { return !c.isDown }),
 	}

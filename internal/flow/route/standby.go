@@ -124,7 +124,7 @@ func (r *Router) maintainStandby() {
 		return
 	}
 	// A handshake would add to an overload.
-	if s.dialAt.IsZero() || r.hasPassed(s.dialAt) && r.active.flow.Delay > 0 {
+	if s.dialAt.IsZero() || r.hasPassed(s.dialAt) && (r.active.flow.Delay > 0 || g.current.state.IsSlow) {
 		s.dialAt = r.now.Add(r.drawStandbyDelay(betterCount))
 	}
 	if r.hasPassed(s.dialAt) {

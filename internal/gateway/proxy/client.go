@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,16 +21,19 @@ type client struct {
 	proxy      *Proxy
 	connection muxserver.ProxyConnection
 	heartbeat  muxserver.Heartbeat
+	// rank is random, below rankCount.
+	rank uint32
 
 	isStarted, isFlushScheduled, isLeaving atomic.Bool
 	// isStateRequested is true from the client's FrameState until the answer is queued.
 	isStandby, isStateRequested atomic.Bool
 	// needsHeartbeat makes the next flush send something.
 	needsHeartbeat atomic.Bool
-	// isStateQueued is true while a FrameState is in the outbox. Whoever sets it may change the next two fields.
+	// isStateQueued is true while a FrameState is in the outbox. Whoever sets it may change the next three fields.
 	isStateQueued  atomic.Bool
 	sentState      atomic.Pointer[mux.GatewayState]
 	wasToldToLeave atomic.Bool
+	wasToldToMove  atomic.Bool
 
 	mutex sync.Mutex
 	// sessions holds each one until its node has ended it, so a client cannot fill a link with sessions that are closing.
@@ -37,7 +41,7 @@ type client struct {
 }
 
 func newClient(p *Proxy, connection muxserver.ProxyConnection) *client {
-	c := &client{proxy: p, connection: connection}
+	c := &client{proxy: p, connection: connection, rank: rand.Uint32N(rankCount)}
 	c.heartbeat.Sender = c
 	c.isStandby.Store(connection.IsStandby)
 	c.sentState.Store(p.state.Load())
@@ -93,7 +97,10 @@ func (c *client) HandleMessage(header mux.Header, body mux.Payload) (err error) 
 		err = mux.NewMalformedError("session %d is already open", header.Session)
 	case header.Type == mux.FrameOpen:
 		c.openSession(header.Session, body)
+	case s == nil && header.Type == mux.FrameClose:
 	case s == nil:
+		// The session's FrameClose may still be queued.
+		c.scheduleFlush(false)
 	case header.Type == mux.FrameClose:
 		s.close()
 	default:
@@ -122,7 +129,8 @@ func (c *client) openSession(id mux.SessionID, body mux.Payload) {
 	}
 	if err := c.addSession(id, body); err != nil {
 		c.proxy.counters.refusedSessionCount.Add(1)
-		c.sendClose(id, kv.ConvertError(err))
+		c.queueClose(id, kv.ConvertError(err))
+		c.scheduleFlush(false)
 	}
 }
 

@@ -39,11 +39,11 @@ func (c *client) sendMessage(next mux.Message, kind budget.Kind) {
 	c.scheduleFlush(next.Priority)
 }
 
-// sendClose has no priority, so that it follows the session's updates.
-func (c *client) sendClose(id mux.SessionID, cause *kv.Error) {
+// queueClose has no priority, so that it follows the session's updates.
+func (c *client) queueClose(id mux.SessionID, cause *kv.Error) {
 	reason := *cause
 	reason.Message = reason.Message[:min(len(reason.Message), maxCloseMessageBytes)]
-	c.sendMessage(mux.EncodeMessage(mux.GatewayFormat, mux.Header{Type: mux.FrameClose, Session: id}, &reason), budget.Requests)
+	c.queueMessage(mux.EncodeMessage(mux.GatewayFormat, mux.Header{Type: mux.FrameClose, Session: id}, &reason), budget.Requests)
 }
 
 // scheduleFlush leaves the system call to a worker, so that a link's read loop makes none.
@@ -84,8 +84,11 @@ func (c *client) RunTask() {
 	c.connection.Outbox.Flush()
 }
 
+func (c *client) shouldMove() bool { return c.rank < c.proxy.leavingRank.Load() }
+
 func (c *client) hasNewState() bool {
-	return c.sentState.Load() != c.proxy.state.Load() || c.isLeaving.Load() != c.wasToldToLeave.Load() || c.isStateRequested.Load()
+	return c.sentState.Load() != c.proxy.state.Load() || c.isLeaving.Load() != c.wasToldToLeave.Load() ||
+		c.shouldMove() != c.wasToldToMove.Load() || c.isStateRequested.Load()
 }
 
 // encodeState returns a FrameState, which is empty if the client has the current state.
@@ -95,11 +98,12 @@ func (c *client) encodeState() mux.Message {
 		c.isStateRequested.Store(false)
 		current := c.proxy.state.Load()
 		state := *current
-		state.ShouldLeave = c.isLeaving.Load()
+		state.ShouldLeave, state.ShouldMove = c.isLeaving.Load(), c.shouldMove()
 		if c.sentState.Swap(current).Topology == current.Topology {
 			state.Topology = nil
 		}
 		c.wasToldToLeave.Store(state.ShouldLeave)
+		c.wasToldToMove.Store(state.ShouldMove)
 		next = mux.EncodeMessage(mux.GatewayFormat, next.Header, &state)
 	}
 	next.Priority, next.Receipt = true, (*stateReceipt)(c)

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"slices"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
@@ -16,6 +17,8 @@ const (
 	maxStartupWait = time.Second
 	// startupPollInterval is the period in which Start looks at the nodes.
 	startupPollInterval = 2 * time.Millisecond
+	// rankCount is the resolution of the share of its clients that a slow gateway asks to move.
+	rankCount = 1 << 16
 )
 
 // waitForFirstAttempts keeps the first clients from being refused by a gateway that has not dialed yet.
@@ -34,13 +37,38 @@ func (p *Proxy) waitForFirstAttempts() {
 
 func (p *Proxy) runChecks() {
 	meter := admission.NewMeter()
+	meter.ShedsStolenTime = true
 	wakeup.RunEvery(p.ctx, admission.SweepInterval, func() {
 		// The sample is as late as a heartbeat would be.
 		passed := make(chan struct{})
 		socket.Readers.StartTask(wakeup.TaskFunc(func() { close(passed) }))
 		<-passed
-		p.updateState(meter.RecordSample(admission.Sample{At: time.Now(), Interval: admission.SweepInterval}))
+		sample := admission.ReadSample(admission.SweepInterval)
+		sample.ResponsiveSentCount, sample.ResponsiveRetransmittedCount = socket.GetResponsiveCounts()
+		p.addLinks(&sample)
+		load := meter.RecordSample(sample)
+		p.slowness.Store(int64(load.Slowness))
+		// A gateway does not decode requests, so it delays no read. Its clients wait longer only if most gateways are late.
+		load.ReadDelay, load.Delay = 0, load.SharedDelay
+		p.updateState(load)
 	})
+}
+
+// addLinks adds what the probes show. Even the shortest round trip includes the queues of this machine's network.
+// The highest median counts, since a node may have heard from few gateways.
+func (p *Proxy) addLinks(sample *admission.Sample) {
+	var roundTrips []time.Duration
+	for _, known := range *p.nodes.Load() {
+		if connected, err := known.getLink(); err == nil {
+			sample.SharedSlowness = max(sample.SharedSlowness, time.Duration(connected.medianSlowness.Load()))
+			if roundTrip := connected.getRoundTrip(); roundTrip > 0 {
+				roundTrips = append(roundTrips, roundTrip)
+			}
+		}
+	}
+	if len(roundTrips) > 0 {
+		sample.QueueDelay = slices.Min(roundTrips) / 2
+	}
 }
 
 // updateState also sweeps the backlog of each link.
@@ -61,13 +89,17 @@ func (p *Proxy) updateState(load admission.NodeLoad) {
 	previous := p.state.Load()
 	state := *previous
 	state.HeartbeatInterval, state.Delay, state.IsCutOff = flow.HeartbeatInterval, flow.Delay, isCutOff
+	state.IsSlow = load.LeavingShare > 0
+	p.leavingRank.Store(uint32(load.LeavingShare * rankCount))
 	if state != *previous {
 		p.state.Store(&state)
 	}
 	p.mutex.Unlock()
-	if isCutOff != previous.IsCutOff {
+	if isCutOff != previous.IsCutOff || state.IsSlow {
 		for _, connected := range p.listClients() {
-			connected.scheduleFlush(false)
+			if isCutOff != previous.IsCutOff || connected.shouldMove() && !connected.wasToldToMove.Load() {
+				connected.scheduleFlush(false)
+			}
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,6 +32,13 @@ type link struct {
 	isFlushScheduled atomic.Bool
 	pacer            mux.WritePacer
 	sessionCount     atomic.Int64
+	// medianSlowness is the node's latest kv.Flow.GatewaySlowness.
+	medianSlowness atomic.Int64
+	// probedAt is when the unanswered probe was sent, or nil. roundTrip is that of the latest answered one.
+	probedAt  atomic.Pointer[time.Time]
+	roundTrip atomic.Int64
+	// ctx ends when the topology drops the node.
+	ctx context.Context
 
 	// mutex also guards the link's sessions and their calls.
 	mutex sync.Mutex
@@ -40,12 +48,21 @@ type link struct {
 	queueDelay   time.Duration
 }
 
-func newLink(p *Proxy, connection wire.Multiplexer, format codec.Format) *link {
-	l := &link{proxy: p, connection: connection, outbox: connection.GetOutbox(), format: format}
+func newLink(ctx context.Context, p *Proxy, connection wire.Multiplexer, format codec.Format) *link {
+	l := &link{ctx: ctx, proxy: p, connection: connection, outbox: connection.GetOutbox(), format: format}
 	l.pacer.Outbox = l.outbox
 	l.servedAt.Store(new(time.Time))
 	l.backlog.RefillTurns(unlimitedProcessorCount)
 	return l
+}
+
+// getRoundTrip counts an unanswered probe as if its answer arrived now.
+func (l *link) getRoundTrip() time.Duration {
+	roundTrip := time.Duration(l.roundTrip.Load())
+	if probedAt := l.probedAt.Load(); probedAt != nil {
+		return max(roundTrip, time.Since(*probedAt))
+	}
+	return roundTrip
 }
 
 // scheduleFlush writes the queued messages after the readers that are ready have run, so that theirs share the write.

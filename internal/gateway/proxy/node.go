@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -78,7 +79,7 @@ func (n *node) maintainLink(ctx context.Context) {
 func (n *node) serveLink(ctx context.Context, connection wire.Multiplexer) error {
 	defer context.AfterFunc(ctx, connection.Close)()
 	connection.SetSilenceTimeout(n.proxy.config.SilenceTimeout)
-	connected := newLink(n.proxy, connection, n.target.Format)
+	connected := newLink(ctx, n.proxy, connection, n.target.Format)
 	n.current.Store(&dialResult{link: connected})
 	for {
 		// A retired node ends the session, and keeps the connection.
@@ -96,17 +97,31 @@ func (n *node) serveLink(ctx context.Context, connection wire.Multiplexer) error
 	}
 }
 
-// probeNode keeps connected.servedAt current, until its own session has ended.
+// probeNode keeps the times in connected current, until its own session has ended.
 func (n *node) probeNode(ctx context.Context, connected *link) {
 	session, err := connected.connection.OpenSession(kv.Hello{IsMonitor: true}, version.Current)
 	if err != nil {
 		return
 	}
 	defer session.Close()
+	// The first update answers the opening.
+	connected.probedAt.Store(new(time.Now()))
+	timer := time.AfterFunc(math.MaxInt64, func() {
+		connected.probedAt.Store(new(time.Now()))
+		// An error also ends Receive.
+		_ = session.Send(&kv.SessionMessage{RequestProgress: true, Slowness: time.Duration(n.proxy.slowness.Load())})
+	})
+	defer timer.Stop()
 	for isServing := false; ; {
 		update, err := session.Receive(ctx)
 		if err != nil {
+			connected.probedAt.Store(nil)
+			connected.roundTrip.Store(0)
 			return
+		}
+		if probedAt := connected.probedAt.Swap(nil); probedAt != nil {
+			connected.roundTrip.Store(int64(time.Since(*probedAt)))
+			timer.Reset(probeInterval)
 		}
 		if update.Notice != nil {
 			isServing = update.Notice.Serving
@@ -115,12 +130,9 @@ func (n *node) probeNode(ctx context.Context, connected *link) {
 			connected.servedAt.Store(new(time.Now()))
 		}
 		if update.Flow != nil {
+			connected.medianSlowness.Store(int64(update.Flow.GatewaySlowness))
 			connected.connection.SetSilenceTimeout(n.proxy.config.SilenceTimeout + min(2*update.Flow.Delay, maxSilenceMargin))
 		}
 		n.wasTried.Store(true)
-		if wakeup.WaitForSignal(ctx, session.Done(), probeInterval) != nil ||
-			session.Send(&kv.SessionMessage{RequestProgress: true}) != nil {
-			return
-		}
 	}
 }

@@ -131,6 +131,8 @@ func (s *session) close() {
 // HandleSessionEnd implements mux.SessionHandler.
 func (s *session) HandleSessionEnd(reason *kv.Error) {
 	s.link.mutex.Lock()
+	// At a retire every client loses a session. If none waits for that news, it goes with the next message or heartbeat.
+	isUrgent := !s.isClosing && (s.link.ctx.Err() == nil || !s.calls.IsEmpty())
 	if !s.isClosing {
 		s.releaseResources()
 	}
@@ -138,7 +140,10 @@ func (s *session) HandleSessionEnd(reason *kv.Error) {
 	s.link.mutex.Unlock()
 	// The client may reuse the session's slot once it has the frame.
 	s.client.removeSession(s)
-	s.client.sendClose(s.id, reason)
+	s.client.queueClose(s.id, reason)
+	if isUrgent {
+		s.client.scheduleFlush(false)
+	}
 }
 
 // releaseResources begins the session's end. The caller holds link.mutex.

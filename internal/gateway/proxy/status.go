@@ -15,6 +15,9 @@ type Status struct {
 	ClientCount, StandbyCount int64
 	// IsCutOff is that of mux.GatewayState.
 	IsCutOff bool
+	// Slowness and LeavingShare are those of admission.NodeLoad.
+	Slowness     time.Duration
+	LeavingShare float64
 	// Nodes is sorted by cluster and address.
 	Nodes []NodeStatus
 	// The remaining counts are totals since Start. RequestCount excludes renewals, and includes ShedCount, the
@@ -45,6 +48,7 @@ type counters struct {
 func (p *Proxy) GetStatus() Status {
 	status := Status{
 		ClientCount: p.countClients(), StandbyCount: p.countStandbys(), IsCutOff: p.state.Load().IsCutOff,
+		Slowness: time.Duration(p.slowness.Load()), LeavingShare: float64(p.leavingRank.Load()) / rankCount,
 		RequestCount: p.counters.requestCount.Load(), RenewalCount: p.counters.renewalCount.Load(),
 		ShedCount: p.counters.shedCount.Load(), UpdateCount: p.counters.updateCount.Load(),
 		RefusedSessionCount: p.counters.refusedSessionCount.Load(), LostNodeCount: p.counters.lostNodeCount.Load(),

@@ -38,6 +38,10 @@ type GatewayState struct {
 	IsCutOff bool `field:"4"`
 	// ShouldLeave is true if the gateway is shutting down. It still carries sessions meanwhile.
 	ShouldLeave bool `field:"5"`
+	// IsSlow is true while the gateway asks some clients to use another, for lack of CPU or through packet loss.
+	// ShouldMove is true if this client is one of them.
+	IsSlow     bool `field:"6"`
+	ShouldMove bool `field:"7"`
 }
 
 // Target names the node of a session that a gateway carries.
