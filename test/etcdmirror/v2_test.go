@@ -17,6 +17,7 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
@@ -281,4 +282,24 @@ func TestInspectionRefusesWhatV2CannotCarry(t *testing.T) {
 			other.Err != nil && strings.Contains(other.Err.Error(), "no imported snapshot")
 	})
 	requireFailures(t, adapter, "quota", "request limit", "transaction limit")
+}
+
+// Before 3.4.34 and 3.5.16 the snapshot lacks the delete, so v2 itself would return the put without it.
+func TestWatchOnV2RefusesTheRevisionOfAnImportedCompaction(t *testing.T) {
+	s := startV2Site(t, 1)
+	_, err := s.gateway.Txn(t.Context(), newTxn(newPut("a", "", 0)))
+	testsupport.RequireNoError(t, err)
+	written, err := s.gateway.Txn(t.Context(), newTxn(newDelete("a", ""), newPut("b", "", 0)))
+	testsupport.RequireNoError(t, err)
+	compaction := written.Header.Revision
+	_, err = s.clusters[protocol.Source].direct.Compact(t.Context(), compaction, clientv3.WithCompactPhysical())
+	testsupport.RequireNoError(t, err)
+	s.seedV2Target(t)
+	for after, expected := range map[int64]error{compaction - 1: rpctypes.ErrGRPCCompacted, compaction: nil} {
+		reader := s.director.Clusters[protocol.Target].OpenWatch(t.Context(), after, false)
+		if revisions, err := reader.Read(t.Context(), waitTimeout); !errors.Is(err, expected) {
+			t.Errorf("after revision %d, Read returned %v with error %v, expected %v", after, revisions, err, expected)
+		}
+		reader.Close()
+	}
 }

@@ -51,6 +51,8 @@ type watchReader struct {
 	withPrevious bool
 	// mayOmitDeletes is true if a lagging watch may silently omit the deletes of the last compaction's revision.
 	mayOmitDeletes bool
+	// isImported is true for v2, whose snapshot may come from a release that has dropped those deletes.
+	isImported bool
 	// ctx ends when the member fails, or with endCall.
 	ctx     context.Context
 	endCall func()
@@ -74,8 +76,8 @@ func (c *Client) openReader(ctx context.Context, after int64, isForClients, with
 	reader := c.newReader(ctx, isForClients, withPrevious)
 	go func() {
 		defer close(reader.responses)
-		if reader.err == nil && c.v2Nodes != nil {
-			// One watch of v2 catches up fast enough and omits nothing. A jump of its revision has no event.
+		if reader.err == nil && reader.isImported {
+			// One watch of v2 catches up fast enough. A jump of its revision has no event.
 			reader.err = reader.readRange(kv.Prefix(""), after)
 		}
 		for reader.err == nil {
@@ -88,9 +90,9 @@ func (c *Client) openReader(ctx context.Context, after int64, isForClients, with
 // newReader sets the reader's err if there is no member.
 func (c *Client) newReader(ctx context.Context, isForClients, withPrevious bool) *watchReader {
 	reader := &watchReader{responses: make(chan queuedResponse, maxResponseCount),
-		withPrevious: withPrevious, freeBytes: semaphore.NewWeighted(maxQueuedBytes)}
+		withPrevious: withPrevious, isImported: c.v2Nodes != nil, freeBytes: semaphore.NewWeighted(maxQueuedBytes)}
 	reader.ctx, reader.member, reader.endCall, reader.err = c.beginCall(ctx)
-	if reader.err == nil && c.v2Nodes == nil {
+	if reader.err == nil && !reader.isImported {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		reader.mayOmitDeletes = !isForClients || hasCompactionBug(reader.member.status.Version)

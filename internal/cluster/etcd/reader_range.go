@@ -2,10 +2,12 @@ package etcd
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -40,6 +42,12 @@ func (c *Client) OpenRangeWatch(ctx context.Context, keys kv.KeyRange, after int
 }
 
 func (r *watchReader) readRange(keys kv.KeyRange, after int64) error {
+	var startErr error
+	if r.isImported {
+		if _, startErr = r.readHead(r.ctx, after); startErr != nil && !errors.Is(startErr, rpctypes.ErrGRPCCompacted) {
+			return startErr
+		}
+	}
 	stream, err := r.openWatch(r.ctx, keys, after+1)
 	if err != nil {
 		return err
@@ -57,6 +65,10 @@ func (r *watchReader) readRange(keys kv.KeyRange, after int64) error {
 		revisions, err := groupEvents(response)
 		if err != nil {
 			return fmt.Errorf("watch after revision %d: %w", after, err)
+		}
+		if startErr != nil && !response.Created {
+			// v2 has accepted the watch, so it starts at exactly the compaction revision.
+			return CompactedError{FirstRevision: after + 2}
 		}
 		if len(revisions) == 0 && !response.Created && response.Header.Revision > after {
 			revisions = []protocol.Revision{{Number: response.Header.Revision}}
