@@ -180,7 +180,7 @@ func (r *routing) stepRouter() {
 		r.router.HandleGatewayArrival(connection.id, connection.sentAt)
 	}
 	for _, s := range r.sessions {
-		if s.via != nil && !s.isProbed {
+		if s.via != nil {
 			r.router.HandleArrivals(s.id, s.via.sentAt, time.Time{}, 0)
 		}
 	}
@@ -213,6 +213,10 @@ func (r *routing) executeAction(action route.Action) {
 	case route.DialGateway:
 		g := c.gateways[slices.IndexFunc(c.gateways, func(g *gateway) bool { return g.address == action.Target.Address })]
 		r.connections = append(r.connections, &gatewayConnection{id: action.Gateway, gateway: g, incarnation: g.incarnation})
+	case route.ActivateGateway:
+		// pollGateway delivers a state that differs.
+		index := slices.IndexFunc(r.connections, func(connection *gatewayConnection) bool { return connection.id == action.Gateway })
+		r.connections[index].state = route.GatewayState{}
 	case route.CloseGateway:
 		r.removeConnection(action.Gateway)
 	case route.Close:
