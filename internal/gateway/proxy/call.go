@@ -37,6 +37,8 @@ type call struct {
 	// request has no payload once isSent is true.
 	request             mux.Message
 	isSent, isCancelled bool
+	// isUrgent marks a write or a renewal, which waits behind no reader in either direction.
+	isUrgent bool
 }
 
 // startCall reports whether the call has taken over the charge for body.
@@ -60,6 +62,7 @@ func (s *session) startCall(header mux.Header, body mux.Payload) (isStarted bool
 	}
 	started := &call{session: s, request: mux.NewRelayedMessage(header, body)}
 	started.request.Priority, started.ticket.Value = method.HasPriority(), started
+	started.isUrgent = started.request.Priority || class == mux.ClassWrite
 	s.calls.AddCall(header.ID, started)
 	if started.request.Priority || started.enterBacklog(getClass(class)) {
 		started.sendRequest()
@@ -82,7 +85,9 @@ func (k *call) enterBacklog(class admission.Class) bool {
 
 func (k *call) sendRequest() {
 	k.session.sendToNode(k.request)
-	k.request, k.isSent = mux.Message{}, true
+	if k.request, k.isSent = (mux.Message{}), true; k.isUrgent {
+		k.session.link.scheduleFlush(true)
+	}
 }
 
 // cancelCall reports whether it has passed a FrameCancel to the node, which then ends the call.
@@ -113,11 +118,14 @@ func (s *session) sendError(request mux.Header, cause *kv.Error) {
 }
 
 // finishCall follows the node's reply.
-func (s *session) finishCall(id mux.CallID) {
-	if finished := s.calls.RemoveCall(id); finished != nil {
-		finished.releaseResources()
-		s.link.startWaitingCalls()
+func (s *session) finishCall(id mux.CallID) (isUrgent bool) {
+	finished := s.calls.RemoveCall(id)
+	if finished == nil {
+		return false
 	}
+	finished.releaseResources()
+	s.link.startWaitingCalls()
+	return finished.isUrgent
 }
 
 func (k *call) releaseResources() {

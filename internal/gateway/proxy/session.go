@@ -35,7 +35,7 @@ type session struct {
 
 func openSession(c *client, id mux.SessionID, l *link, opening *mux.Opening) (*session, error) {
 	s := &session{client: c, link: l, id: id, group: cmp.Or(opening.Hello.Group, kv.DefaultGroup)}
-	l.mutex.Lock()
+	l.lockForClient()
 	defer l.mutex.Unlock()
 	var err error
 	s.linkID, err = l.connection.OpenRelayedSession(opening.Hello, opening.Version, s)
@@ -43,13 +43,13 @@ func openSession(c *client, id mux.SessionID, l *link, opening *mux.Opening) (*s
 		return nil, err
 	}
 	l.sessionCount.Add(1)
-	l.scheduleFlush()
+	l.scheduleFlush(false)
 	return s, nil
 }
 
 // handleClientMessage reports whether the session has taken over the message's charge.
 func (s *session) handleClientMessage(header mux.Header, body mux.Payload) (isRelayed bool, _ error) {
-	s.link.mutex.Lock()
+	s.link.lockForClient()
 	defer s.link.mutex.Unlock()
 	switch {
 	case s.isClosing:
@@ -70,7 +70,7 @@ func (s *session) sendToNode(next mux.Message) {
 	s.unsentBytes.Add(int64(next.GetSize() + messageOverheadBytes))
 	next.Session, next.Receipt = s.linkID, s
 	s.link.outbox.QueueMessage(next)
-	s.link.scheduleFlush()
+	s.link.scheduleFlush(false)
 }
 
 // RecordFrame implements mux.Receipt for the messages of sendToNode.
@@ -98,7 +98,9 @@ func (s *session) HandleSessionMessage(header mux.Header, body mux.Payload) {
 		return
 	case mux.FrameReply, mux.FrameError:
 		next.Method, next.Priority = header.Method, header.Method == mux.MethodRenew
-		s.finishCall(header.ID)
+		if s.finishCall(header.ID) {
+			defer c.scheduleFlush(true)
+		}
 	case mux.FrameCredit:
 		next.Priority = true
 	case mux.FrameSession:
@@ -119,12 +121,12 @@ func (s *session) HandleSessionMessage(header mux.Header, body mux.Payload) {
 
 // close asks the node to end the session.
 func (s *session) close() {
-	s.link.mutex.Lock()
+	s.link.lockForClient()
 	defer s.link.mutex.Unlock()
 	if !s.isClosing {
 		s.releaseResources()
 		s.link.outbox.QueueMessage(mux.Message{Header: mux.Header{Type: mux.FrameClose, Session: s.linkID}, Priority: true})
-		s.link.scheduleFlush()
+		s.link.scheduleFlush(false)
 	}
 }
 
