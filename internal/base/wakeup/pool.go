@@ -30,11 +30,11 @@ type Pool struct {
 
 	workers sync.WaitGroup
 
-	mutex                     sync.Mutex
-	urgent, preferred, normal fifo.Queue[Task]
+	mutex          sync.Mutex
+	urgent, normal fifo.Queue[Task]
 	// hasSpare is true while a worker has been woken and has not yet looked at the queues.
 	hasSpare bool
-	// burstCount counts the tasks that have left preferred and normal since the last yield. None leaves them while isYielding is true.
+	// burstCount counts the tasks that have left normal since the last yield. None leaves it while isYielding is true.
 	burstCount int
 	isYielding bool
 	// idle is a stack, because the most recently idle worker has the best chance of being in the CPU's cache.
@@ -45,10 +45,7 @@ type Pool struct {
 // StartTask queues task. It never blocks.
 func (p *Pool) StartTask(task Task) { p.queueTask(&p.normal, task) }
 
-// StartPreferredTask queues task before those of StartTask. It counts toward MaxBurstCount as they do.
-func (p *Pool) StartPreferredTask(task Task) { p.queueTask(&p.preferred, task) }
-
-// StartUrgentTask queues task before all others.
+// StartUrgentTask queues task before those of StartTask.
 func (p *Pool) StartUrgentTask(task Task) { p.queueTask(&p.urgent, task) }
 
 func (p *Pool) queueTask(queue *fifo.Queue[Task], task Task) {
@@ -59,7 +56,7 @@ func (p *Pool) queueTask(queue *fifo.Queue[Task], task Task) {
 
 // unlockWithSpare releases the mutex, and wakes a spare worker if a task may start and there is none.
 func (p *Pool) unlockWithSpare() {
-	if p.hasSpare || p.urgent.IsEmpty() && !p.hasBurstTask() {
+	if p.hasSpare || p.urgent.IsEmpty() && (p.normal.IsEmpty() || p.isYielding) {
 		p.mutex.Unlock()
 		return
 	}
@@ -95,25 +92,18 @@ func (p *Pool) runWorker() {
 	}
 }
 
-// hasBurstTask reports whether a task that is not urgent may start. The caller holds the mutex.
-func (p *Pool) hasBurstTask() bool {
-	return !p.isYielding && (!p.preferred.IsEmpty() || !p.normal.IsEmpty())
-}
-
 // popTask returns nil if no task may start. The caller holds the mutex.
 func (p *Pool) popTask() Task {
 	switch {
 	case !p.urgent.IsEmpty():
 		return p.urgent.PopFront()
-	case !p.hasBurstTask():
+	case p.normal.IsEmpty() || p.isYielding:
 		return nil
 	case p.MaxBurstCount > 0 && p.burstCount == p.MaxBurstCount:
 		p.isYielding = true
 		return TaskFunc(p.yieldProcessor)
 	}
-	if p.burstCount++; !p.preferred.IsEmpty() {
-		return p.preferred.PopFront()
-	}
+	p.burstCount++
 	return p.normal.PopFront()
 }
 

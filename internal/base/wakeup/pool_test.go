@@ -55,18 +55,18 @@ func TestBlockingTasksDoNotStarveRunnableGoroutines(t *testing.T) {
 	}
 }
 
-func TestUrgentAndThenPreferredTasksStartFirst(t *testing.T) {
+func TestUrgentTasksStartFirst(t *testing.T) {
 	// With hasSpare set, no worker starts until the test runs one.
 	pool := Pool{hasSpare: true}
 	var order []int
-	for index := range 6 {
-		start := []func(Task){pool.StartTask, pool.StartPreferredTask, pool.StartUrgentTask}[index%3]
+	for index := range 4 {
+		start := []func(Task){pool.StartTask, pool.StartUrgentTask}[index%2]
 		start(TaskFunc(func() { order = append(order, index) }))
 	}
 	for task := pool.popTask(); task != nil; task = pool.popTask() {
 		task.RunTask()
 	}
-	if expected := []int{2, 5, 1, 4, 0, 3}; !slices.Equal(order, expected) {
+	if expected := []int{1, 3, 0, 2}; !slices.Equal(order, expected) {
 		t.Fatalf("the order is %v; expected %v", order, expected)
 	}
 }

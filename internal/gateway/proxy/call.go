@@ -37,8 +37,6 @@ type call struct {
 	// request has no payload once isSent is true.
 	request             mux.Message
 	isSent, isCancelled bool
-	// isUrgent marks a write or a renewal, which waits behind no reader in either direction.
-	isUrgent bool
 }
 
 // startCall reports whether the call has taken over the charge for body.
@@ -62,7 +60,6 @@ func (s *session) startCall(header mux.Header, body mux.Payload) (isStarted bool
 	}
 	started := &call{session: s, request: mux.NewRelayedMessage(header, body)}
 	started.request.Priority, started.ticket.Value = method.HasPriority(), started
-	started.isUrgent = started.request.Priority || class == mux.ClassWrite
 	s.calls.AddCall(header.ID, started)
 	if started.request.Priority || started.enterBacklog(getClass(class)) {
 		started.sendRequest()
@@ -85,9 +82,7 @@ func (k *call) enterBacklog(class admission.Class) bool {
 
 func (k *call) sendRequest() {
 	k.session.sendToNode(k.request)
-	if k.request, k.isSent = (mux.Message{}), true; k.isUrgent {
-		k.session.link.scheduleFlush(true)
-	}
+	k.request, k.isSent = mux.Message{}, true
 }
 
 // cancelCall reports whether it has passed a FrameCancel to the node, which then ends the call.
@@ -118,14 +113,11 @@ func (s *session) sendError(request mux.Header, cause *kv.Error) {
 }
 
 // finishCall follows the node's reply.
-func (s *session) finishCall(id mux.CallID) (isUrgent bool) {
-	finished := s.calls.RemoveCall(id)
-	if finished == nil {
-		return false
+func (s *session) finishCall(id mux.CallID) {
+	if finished := s.calls.RemoveCall(id); finished != nil {
+		finished.releaseResources()
+		s.link.startWaitingCalls()
 	}
-	finished.releaseResources()
-	s.link.startWaitingCalls()
-	return finished.isUrgent
 }
 
 func (k *call) releaseResources() {

@@ -40,8 +40,6 @@ type link struct {
 	// ctx ends when the topology drops the node.
 	ctx context.Context
 
-	// clientMutex is held while lockForClient waits for mutex.
-	clientMutex sync.Mutex
 	// mutex also guards the link's sessions and their calls.
 	mutex sync.Mutex
 	// backlog decides when a call goes to the node. No renewal is in it; also see maxTicketCount.
@@ -67,20 +65,9 @@ func (l *link) getRoundTrip() time.Duration {
 	return roundTrip
 }
 
-// lockForClient locks the mutex. The read loop needs that for each reply, and would
-// otherwise queue behind hundreds of clients' readers whenever a holder has been descheduled.
-func (l *link) lockForClient() {
-	l.clientMutex.Lock()
-	defer l.clientMutex.Unlock()
-	l.mutex.Lock()
-}
-
 // scheduleFlush writes the queued messages after the readers that are ready have run, so that theirs share the write.
-// With isUrgent it does not wait for them: in a gateway that is short of CPU they take a second.
-func (l *link) scheduleFlush(isUrgent bool) {
-	if isUrgent {
-		socket.Readers.StartUrgentTask(l)
-	} else if !l.isFlushScheduled.Load() && !l.isFlushScheduled.Swap(true) {
+func (l *link) scheduleFlush() {
+	if !l.isFlushScheduled.Load() && !l.isFlushScheduled.Swap(true) {
 		socket.Readers.StartTask(l)
 	}
 }

@@ -51,5 +51,5 @@ func (s *session) sendGrant(id mux.CallID, size int64) {
 	}
 	s.grants[id] = size
 	s.link.outbox.QueueMessage(mux.Message{Header: mux.Header{Type: mux.FrameGrant, Session: s.linkID, ID: id}, Priority: true})
-	s.link.scheduleFlush(false)
+	s.link.scheduleFlush()
 }

@@ -35,7 +35,7 @@ type session struct {
 
 func openSession(c *client, id mux.SessionID, l *link, opening *mux.Opening) (*session, error) {
 	s := &session{client: c, link: l, id: id, group: cmp.Or(opening.Hello.Group, kv.DefaultGroup)}
-	l.lockForClient()
+	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	var err error
 	s.linkID, err = l.connection.OpenRelayedSession(opening.Hello, opening.Version, s)
@@ -43,13 +43,13 @@ func openSession(c *client, id mux.SessionID, l *link, opening *mux.Opening) (*s
 		return nil, err
 	}
 	l.sessionCount.Add(1)
-	l.scheduleFlush(false)
+	l.scheduleFlush()
 	return s, nil
 }
 
 // handleClientMessage reports whether the session has taken over the message's charge.
 func (s *session) handleClientMessage(header mux.Header, body mux.Payload) (isRelayed bool, _ error) {
-	s.link.lockForClient()
+	s.link.mutex.Lock()
 	defer s.link.mutex.Unlock()
 	switch {
 	case s.isClosing:
@@ -70,7 +70,7 @@ func (s *session) sendToNode(next mux.Message) {
 	s.unsentBytes.Add(int64(next.GetSize() + messageOverheadBytes))
 	next.Session, next.Receipt = s.linkID, s
 	s.link.outbox.QueueMessage(next)
-	s.link.scheduleFlush(false)
+	s.link.scheduleFlush()
 }
 
 // RecordFrame implements mux.Receipt for the messages of sendToNode.
@@ -98,9 +98,7 @@ func (s *session) HandleSessionMessage(header mux.Header, body mux.Payload) {
 		return
 	case mux.FrameReply, mux.FrameError:
 		next.Method, next.Priority = header.Method, header.Method == mux.MethodRenew
-		if s.finishCall(header.ID) {
-			defer c.scheduleFlush(true)
-		}
+		s.finishCall(header.ID)
 	case mux.FrameCredit:
 		next.Priority = true
 	case mux.FrameSession:
@@ -121,12 +119,12 @@ func (s *session) HandleSessionMessage(header mux.Header, body mux.Payload) {
 
 // close asks the node to end the session.
 func (s *session) close() {
-	s.link.lockForClient()
+	s.link.mutex.Lock()
 	defer s.link.mutex.Unlock()
 	if !s.isClosing {
 		s.releaseResources()
 		s.link.outbox.QueueMessage(mux.Message{Header: mux.Header{Type: mux.FrameClose, Session: s.linkID}, Priority: true})
-		s.link.scheduleFlush(false)
+		s.link.scheduleFlush()
 	}
 }
 

@@ -36,10 +36,10 @@ type batchTable struct {
 	open  map[batchKey]*batch
 }
 
-// decodeEarly sets call.request if that is a small one of a session, whose kind decides its batch and its queue. The read loop calls it.
+// decodeEarly sets call.request if the call may join a batch. The read loop calls it.
 func (call *serverCall) decodeEarly() {
 	h := call.channel
-	if h.session == nil || call.body.GetSize() > maxBatchedBytes {
+	if !h.isMultiplexed() || h.connection.server.batchService == nil || call.body.GetSize() > maxBatchedBytes {
 		return
 	}
 	request := new(kv.Request)

@@ -64,10 +64,7 @@ func (h *channel) startCall(header mux.Header, body mux.Payload) error {
 		return nil
 	}
 	h.calls.AddCall(header.ID, call)
-	switch {
-	case call.isMetered && call.kind == admission.WriteKind:
-		c.server.workers.StartPreferredTask(call)
-	case !h.isMultiplexed() || c.server.batchService == nil || !c.multiplexer.batches.addCall(call):
+	if !h.isMultiplexed() || !c.multiplexer.batches.addCall(call) {
 		c.server.startTask(call, method)
 	}
 	return nil
