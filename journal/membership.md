@@ -68,7 +68,10 @@ A seed adds or removes seven members on average.
 
 The first four have a scripted counterexample. Without the last, the log and the stored record still carry the membership in every history that the model tried; the argument above needs it.
 
-Two seeds failed for faults of the model. One proposed on a leader that had just stepped down. In the other both disks of a two-node cluster went back to before its first entry, and the new cluster reused a term.
+Seed 17,329 ended with two empty disks among four voters. The released rule let them join, and then nobody could be elected. A changed cluster now needs a majority of intact disks, and says so.
+The model had allowed that state because it overlooked a pending record in a backup.
+
+Two other seeds failed for faults of the model. One proposed on a leader that had just stepped down. In the other both disks of a two-node cluster went back to before its first entry, and the new cluster reused a term.
 
 **Wrong guesses.** That a node may judge a change by its own record: a voter that had not yet heard of its promotion refused the removal that followed, in the tests on real disks.
 It now passes a read barrier first. And that `seed` runs the preflight checks: the gate for an outdated plan was at first only there.

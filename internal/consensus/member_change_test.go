@@ -219,6 +219,17 @@ func TestChangeWaitsUntilItCostsNoQuorum(t *testing.T) {
 	requireObstacle(0, RoleLeaving, "no quorum")
 }
 
+// Two complete disks of four could elect no leader, so the nodes say that they need an operator.
+func TestHalfOfEvenVotersIsNotEnough(t *testing.T) {
+	members := newTestTable(1, 4).current.Load()
+	members.Entry = entryID{Term: 1, Index: 1}
+	complete := report{Identity: identity{Instance: 1, IsComplete: true}, Last: members.Entry, MembersEntry: members.Entry, CanVouch: true}
+	empty := report{MembersEntry: members.Entry}
+	if _, err := decideJoin(members, empty, map[nodeID]report{2: empty, 3: complete, 4: complete}, 0, declaration{}); !errors.Is(err, errNeedsRestore) {
+		t.Errorf("the decision is %v, expected errNeedsRestore", err)
+	}
+}
+
 func TestChangePeersRefusesInvalidChanges(t *testing.T) {
 	peers := []Peer{
 		newTestPeer(1, RoleVoter), newTestPeer(2, RoleRemoved), newTestPeer(3, RoleVoter), newTestPeer(4, RoleVoter), newTestPeer(5, RoleLearner),

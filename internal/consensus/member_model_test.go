@@ -3,7 +3,6 @@ package consensus
 import (
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -101,26 +100,7 @@ func (m *model) recordLatest(entry *raftpb.Entry) {
 	if changeCount > 1 {
 		panic(fmt.Sprintf("the membership %v follows %v", describeRoles(next), describeRoles(m.latest)))
 	}
-	m.latest = next
-}
-
-// listVoterSets returns the voters of the latest membership, and of each that may follow it.
-func (m *model) listVoterSets() [][]nodeID {
-	sets := [][]nodeID{m.latest.voters}
-	for _, node := range m.nodes {
-		lastIndex, _ := node.storage.LastIndex()
-		if lastIndex <= m.latest.Entry.Index {
-			continue
-		}
-		entries, err := node.storage.Entries(m.latest.Entry.Index+1, lastIndex+1, math.MaxUint64)
-		checkError(err)
-		for _, entry := range entries {
-			if isMemberEntry(entry) {
-				sets = append(sets, decodeMembership(entry).voters)
-			}
-		}
-	}
-	return sets
+	m.latest, m.proposedVoters = next, nil
 }
 
 // proposeRole lets leader propose that member id takes role, if a quorum of the resulting voters has complete disks.
@@ -145,7 +125,9 @@ func (m *model) proposeRole(leader *modelNode, id nodeID, role Role) {
 	if m.omitted == ruleOwnTerm {
 		leader.table.committed.Term = leader.replica.raft.BasicStatus().GetTerm()
 	}
-	_ = leader.replica.proposeMembers(m.getInstance(), peers) // the refusals are part of the protocol
+	if leader.replica.proposeMembers(m.getInstance(), peers) == nil {
+		m.proposedVoters = append(m.proposedVoters, voters)
+	}
 	leader.table.committed = committed
 	m.flush(leader)
 }

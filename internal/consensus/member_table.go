@@ -19,7 +19,7 @@ const memberEntryMarker = 0xff
 // A node learns it from its log or from any peer, and stores it before it next writes a vote or an entry.
 // Stamps name the sender's membership, a peer that lacks it gets it in the same envelope, and adopting one starts
 // a new generation. So all members of a quorum had the same membership when they answered, and a membership
-// has no further quorum once the second after it is committed. See getRequiredVoucherCount for restarts.
+// has no further quorum once the second after it is committed. See getRequiredCount for restarts.
 type memberTable struct {
 	name    string
 	format  codec.Format

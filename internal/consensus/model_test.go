@@ -85,6 +85,8 @@ type model struct {
 	// size is the number of members at the creation, and latest the newest committed membership.
 	size   int
 	latest *Membership
+	// proposedVoters holds those of each membership that may follow latest.
+	proposedVoters [][]nodeID
 	// isolated lists the nodes that a script leaves out of its changes.
 	isolated []nodeID
 }

@@ -61,7 +61,7 @@ type memberProposal struct {
 
 // proposeMembers appends a record with peers, a result of ChangePeers for r.members.
 //
-// The first record of a group keeps its voters, whatever peers says; see getRequiredVoucherCount.
+// The first record of a group keeps its voters, whatever peers says; see getRequiredCount.
 func (r *replica) proposeMembers(instance instanceID, peers []Peer) error {
 	status := r.raft.BasicStatus()
 	proposal := memberProposal{term: status.GetTerm(), base: r.members.Entry}

@@ -151,14 +151,14 @@ func decideJoin(members *Membership, own report, answers map[nodeID]report, miss
 		decision.identity.InitialCommand = cmp.Or(decision.identity.InitialCommand, other.Identity.InitialCommand)
 		logs, decision.floor = append(logs, other), getLaterEntry(decision.floor, other.Last)
 	}
-	requiredCount, isVouchedFor := size-getQuorumSize(size)+1, voucherCount >= getRequiredVoucherCount(members)
+	requiredCount := getRequiredCount(members)
 	decision.isCreation = isUnused && missingCount == 0
-	decision.isUnproven = !isVouchedFor && !decision.isCreation
+	decision.isUnproven = voucherCount < requiredCount && !decision.isCreation
 	decision.isFromCopies = decision.isUnproven && countOriginals(logs) < requiredCount
 	decision.committed = findCommittedEntry(size, members.Entry, logs)
 	decision.declarations = decision.declarations.withDeclaration(declared)
 	switch completeCount := countComplete(logs, instance); {
-	case isVouchedFor, missingCount == 0 && completeCount >= requiredCount:
+	case voucherCount >= requiredCount, missingCount == 0 && completeCount >= requiredCount:
 		// The complete disks intersect every quorum, so no committed entry is known to be lost.
 		return decision, nil
 	case decision.isCreation && (instance != 0 || self == members.voters[0]):
@@ -173,12 +173,12 @@ func decideJoin(members *Membership, own report, answers map[nodeID]report, miss
 	return joinDecision{}, errMembersMissing
 }
 
-// getRequiredVoucherCount returns how many voters of members must vouch for a starting node.
+// getRequiredCount returns how many voters of members must vouch for a starting node, or else have complete disks.
 //
 // The node may have answered under the previous membership, or under a next one of which no voucher knows yet. A majority
 // intersects the quorums of both, because each differs in one voter; it also shows that no later one is committed.
 // Half of an even number suffices before any change, because the first record keeps the voters.
-func getRequiredVoucherCount(members *Membership) int {
+func getRequiredCount(members *Membership) int {
 	if members.isChanged() {
 		return members.getQuorumSize()
 	}

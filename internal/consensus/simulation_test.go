@@ -50,7 +50,7 @@ func (m *model) restart(node *modelNode) {
 // canReplaceDisk reports whether the protocol's assumptions hold if node gets contents: a quorum of complete disks, and
 // at least one voter's disk for each entry that is committed, or that a leader may commit with the answers in flight.
 func (m *model) canReplaceDisk(node *modelNode, contents modelDisk) bool {
-	for _, voters := range m.listVoterSets() {
+	for _, voters := range append(slices.Clip(m.proposedVoters), m.latest.voters) {
 		var disks []modelDisk
 		completeCount := 0
 		for _, id := range voters {
