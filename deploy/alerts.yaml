@@ -41,11 +41,18 @@ groups:
           summary: No step or automatic recovery runs. Restart the orchestrator replicas.
       # The database has rules of its own below, which also cover a site without a migration.
       - alert: CutoverSiteAlert
-        expr: min by (site, kind) (cutover_site_alert{kind!~"database_.*"} and on (job, instance) cutover:reporting_replica) == 1
+        expr: min by (site, kind) (cutover_site_alert{kind!~"database_.*|members_differ"} and on (job, instance) cutover:reporting_replica) == 1
         for: 15s
         labels: {severity: critical}
         annotations:
           summary: "Site {{ $labels.site }} has the alert {{ $labels.kind }}. cutover status gives the cause and the next command."
+      # A new member may take minutes to catch up.
+      - alert: CutoverMembersDiffer
+        expr: min by (site) (cutover_site_alert{kind="members_differ"} and on (job, instance) cutover:reporting_replica) == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "A change of the members of site {{ $labels.site }} is unfinished, or its plan lacks it. cutover status gives the next command."
       - alert: CutoverMirrorBroken
         expr: count by (site) (cutover_site_state{link="broken"} and on (job, instance) cutover:reporting_replica) > 0
         for: 30s

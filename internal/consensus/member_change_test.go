@@ -219,6 +219,30 @@ func TestChangeWaitsUntilItCostsNoQuorum(t *testing.T) {
 	requireObstacle(0, RoleLeaving, "no quorum")
 }
 
+func TestChangedClusterWithMostDisksEmptyNeedsRestore(t *testing.T) {
+	t.Parallel()
+	c := newGrowingCluster(t, codec.V2, 4)
+	c.changeMember(0, 3, RoleLearner, RoleLeaving, RoleRemoved)
+	c.stopAll()
+	c.eraseDirectory(1)
+	c.eraseDirectory(2)
+	c.startNodes(0, 1, 2)
+	testsupport.WaitUntil(t, testTimeout, "the intact node needs a restore", func() bool { return c.getProcess(0).GetState().Wait.NeedsRestore })
+}
+
+// The peers of a new cluster have the names of another one, and the address of one of its nodes.
+func TestWrongAddressLeadsIntoNoChangedCluster(t *testing.T) {
+	configured := newTestTable(1, 3).current.Load()
+	record := &memberRecord{Instance: 7, Entry: entryID{Term: 1, Index: 1}, Peers: append(configured.Peers[:3:3], newTestPeer(4, RoleVoter))}
+	answers := map[string]welcome{"n2": {}, "n3": {Instance: 7, Record: record}}
+	if chosen := chooseRecord(configured, answers); chosen != nil {
+		t.Errorf("one of two peers made the node choose %+v", chosen)
+	}
+	if answers["n2"] = answers["n3"]; chooseRecord(configured, answers) != record {
+		t.Error("the node did not choose the record of both peers")
+	}
+}
+
 // Two complete disks of four could elect no leader, so the nodes say that they need an operator.
 func TestHalfOfEvenVotersIsNotEnough(t *testing.T) {
 	members := newTestTable(1, 4).current.Load()

@@ -215,10 +215,13 @@ func (n *Node) decideFromAnswers(members *Membership, answers map[string]welcome
 	}
 	reports := map[nodeID]report{}
 	var refusal string
+	var emptyCount int
 	for _, peer := range n.listPolled(members) {
 		answer, hasAnswered := answers[peer.Name]
 		if peer.ID != 0 && answer.Refusal != "" {
-			hasAnswered, refusal = false, answer.Refusal
+			if hasAnswered, refusal = false, answer.Refusal; answer.Instance == 0 && members.isChanged() {
+				emptyCount++
+			}
 		}
 		switch isDeclared := slices.Contains(declared.members, nodeID(peer.ID)); {
 		case hasAnswered && isDeclared:
@@ -238,6 +241,12 @@ func (n *Node) decideFromAnswers(members *Membership, answers map[string]welcome
 		}
 	}
 	result.decision, result.err = decideJoin(members, n.reporter.getReport(), reports, len(result.missing), declared)
+	// An empty node takes a changed membership only from most of its voters, and refuses polls until then.
+	if errors.Is(result.err, errMembersMissing) && emptyCount > 0 {
+		if _, err := decideJoin(members, n.reporter.getReport(), reports, len(result.missing)-emptyCount, declared); errors.Is(err, errNeedsRestore) {
+			result.err = err
+		}
+	}
 	if errors.Is(result.err, errTooFewReports) && refusal != "" && n.GetInstance() == 0 && !members.isChanged() {
 		result.err = fmt.Errorf("%w; %s; a new member needs `%s`", result.err, refusal, AddCommand)
 	}

@@ -180,7 +180,8 @@ func (o observation) describeResult(members replication.Membership, steps []repl
 
 // getNextTopology returns the cluster's topology with its voters as its nodes, or nil if it has those.
 // Its version is a Unix time, as with the orchestrator, so that it outranks one that a restore has lost.
-func (o observation) getNextTopology() *kv.Topology {
+// The first topology of a site gets etcdGroups, because gateways prefer any topology's to their plan's.
+func (o observation) getNextTopology(etcdGroups []kv.EtcdGroup) *kv.Topology {
 	status := o.current
 	topology := status.Control.Topology
 	previous := topology.ListNodes(status.Cluster)
@@ -188,6 +189,9 @@ func (o observation) getNextTopology() *kv.Topology {
 	nodes := status.Membership.SelectVoters(previous, o.listServers())
 	if !status.Membership.IsChanged || slices.Equal(nodes, previous) {
 		return nil
+	}
+	if topology.Version == 0 {
+		topology.EtcdGroups = etcdGroups
 	}
 	topology.Version = max(topology.Version+1, uint64(max(status.UnixMicroseconds, 0)/1e6))
 	topology.Keyspace = status.Control.Link.Keyspace

@@ -27,6 +27,8 @@ type application struct {
 	name      string
 	stepCount atomic.Int64
 	stop      func()
+	// library is nil for a stock client.
+	library *client.Client
 }
 
 func (s *site) startApplication(name string, step func(ctx context.Context, version int64) error) *application {
@@ -68,7 +70,7 @@ func (s *site) startLibraryApplication(name string, config client.Config) *appli
 	testsupport.RequireNoError(s.t, err)
 	watch, err := library.Watch(s.t.Context(), kv.SingleKey(name), client.WatchOptions{})
 	testsupport.RequireNoError(s.t, err)
-	return s.startApplication(name, func(ctx context.Context, version int64) error {
+	a := s.startApplication(name, func(ctx context.Context, version int64) error {
 		revision, err := library.Put(ctx, name, nil)
 		if err != nil {
 			return err
@@ -82,6 +84,8 @@ func (s *site) startLibraryApplication(name string, config client.Config) *appli
 		}
 		return lease.Err()
 	})
+	a.library = library
+	return a
 }
 
 // startStockApplication does the same with etcd's own client, which repeats no write.

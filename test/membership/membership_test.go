@@ -87,6 +87,7 @@ func TestClusterGrowsAndThenMigrates(t *testing.T) {
 		s.repeatCommand("preflight")
 		testsupport.RequireNoError(t, os.WriteFile(s.getPlanPath(), earlierPlan, 0o600))
 		s.requireRefusal("has the voters n1, n2, n3, n4, n5", "seed")
+		s.requireRefusal("members_differ", "status", "--check")
 		s.savePlan()
 		s.repeatCommand("seed")
 		s.requireRefusal("in a migration", "member", "remove", "n1", "--cluster", "old")
@@ -114,6 +115,8 @@ func TestEveryNodeIsReplaced(t *testing.T) {
 			direct.stop()
 		}
 		s.waitForVoters()
+		// The command's topology lists no gateway, which must not send its clients to the nodes.
+		testsupport.WaitUntil(s.t, waitTimeout, "the client uses its gateway", func() bool { return applications[1].library.GetStatus().Gateway != "" })
 
 		paused := s.findOther("n4")
 		removed = s.dropNode(paused)

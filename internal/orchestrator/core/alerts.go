@@ -27,6 +27,7 @@ const (
 	AlertCopyMismatched     AlertKind = "copy_mismatched"
 	AlertGatewayDown        AlertKind = "gateway_down"
 	AlertSeedRefused        AlertKind = "seed_refused"
+	AlertMembersDiffer      AlertKind = "members_differ"
 )
 
 const (
@@ -59,6 +60,7 @@ var alertChecks = []struct {
 	{AlertMirrorUnknown, (*statusFacts).checkMirrorReported},
 	{AlertGatewayDown, (*statusFacts).checkGateways},
 	{AlertDatabaseNearlyFull, (*statusFacts).checkDatabaseHeadroom},
+	{AlertMembersDiffer, (*statusFacts).checkMemberships},
 	{AlertPlanDiffers, (*statusFacts).checkPlan},
 }
 

@@ -172,7 +172,7 @@ func (f *siteFacts) checkSeed() *refusal {
 	if !f.capabilities.InstallsSeeds {
 		return f.checkSnapshotSeed()
 	}
-	return cmp.Or(f.checkIdentity(), f.source.checkMembership(), f.target.checkMembership(), f.checkClusters(),
+	return cmp.Or(f.checkIdentity(), f.checkMemberships(), f.checkClusters(),
 		f.checkOwnership(), f.checkQuarantine(), f.checkDiskSpace(), f.checkMemory(), f.checkBuilds())
 }
 

@@ -1,11 +1,16 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
 	"github.com/zorvanne/cutover/internal/replication"
 )
+
+func (f *siteFacts) checkMemberships() *refusal {
+	return cmp.Or(f.source.checkMembership(), f.target.checkMembership())
+}
 
 // checkMembership fails unless the plan lists exactly the voters of a cluster whose members have changed.
 // Every quorum of a migration is counted among the plan's endpoints.
@@ -27,7 +32,7 @@ func (c *clusterFacts) checkMembership() *refusal {
 		}
 	}
 	if len(c.Endpoints) != len(voters) || !slices.Equal(planned, voters) {
-		return refusePermanently("list the endpoints that cutover member list shows, and restart the bridges with that plan",
+		return refusePermanently("put the addresses of cutover member list in the plan, run cutover resume, and restart the bridges",
 			"cluster %s has the voters %s, but the plan has %d endpoints, of which %d are known to be theirs",
 			c.Name, strings.Join(voters, ", "), len(c.Endpoints), len(planned))
 	}
