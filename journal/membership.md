@@ -74,4 +74,5 @@ The model had allowed that state because it overlooked a pending record in a bac
 Two other seeds failed for faults of the model. One proposed on a leader that had just stepped down. In the other both disks of a two-node cluster went back to before its first entry, and the new cluster reused a term.
 
 **Wrong guesses.** That a node may judge a change by its own record: a voter that had not yet heard of its promotion refused the removal that followed, in the tests on real disks.
-It now passes a read barrier first. And that `seed` runs the preflight checks: the gate for an outdated plan was at first only there.
+It now passes a read barrier first. That a site's first topology may omit its gateways: their library clients then moved to the nodes. Such a topology now says that it knows only nodes.
+And that `seed` runs the preflight checks: the gate for an outdated plan was at first only there.

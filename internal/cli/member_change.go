@@ -106,7 +106,7 @@ func newMemberChangeCommand(command *cobra.Command, newRequest func(names []stri
 		case options.isDryRun:
 			report.Result, err = changer.PreviewChange(ctx, newRequest(names))
 		default:
-			changer.OnProgress, changer.EtcdGroups = newMemberProgressPrinter(command.ErrOrStderr()), group.site.EtcdGroups
+			changer.OnProgress = newMemberProgressPrinter(command.ErrOrStderr())
 			if report.Result, err = changer.RunChange(ctx, newRequest(names)); err == nil {
 				report.Next = listFollowUps(ctx, group, report.Result)
 			}

@@ -127,6 +127,9 @@ func (c *Client) hasAddress(address Address) bool {
 // mergeTopologies returns record with what only the plan may know, since no orchestrator need be running: the target
 // of a migration that has not begun, and each node in plannedViews that answers for a listed cluster.
 func mergeTopologies(record, planned kv.Topology, plannedViews []View) kv.Topology {
+	if record.IsNodesOnly {
+		record.Gateways, record.IsNodesOnly = planned.Gateways, false
+	}
 	record.Clusters = slices.Clone(record.Clusters)
 	for index := range record.Clusters {
 		listed := &record.Clusters[index]

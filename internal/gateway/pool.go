@@ -169,8 +169,9 @@ func (s *Service) UpdateGroups(ctx context.Context, rules []kv.EtcdGroup) error 
 // followTopology gives the pools the site's topology and applies its groups, or planned while there is none.
 func (s *Service) followTopology(ctx context.Context, planned []kv.EtcdGroup, logger *slog.Logger) {
 	if site := s.getSite(); site != nil && site.Topology.Version != 0 {
-		s.topology.Store(&site.Topology)
-		planned = site.Topology.EtcdGroups
+		if s.topology.Store(&site.Topology); !site.Topology.IsNodesOnly {
+			planned = site.Topology.EtcdGroups
+		}
 	}
 	if err := s.UpdateGroups(ctx, planned); err != nil && ctx.Err() == nil {
 		logger.Warn("the stock clients keep their previous groups for now", "error", err)

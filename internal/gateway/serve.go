@@ -86,6 +86,9 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	if site.Source.Version == codec.V1 {
 		sourceURLs = security.ListURLs(listener, site.Source.Endpoints...)
 	}
+	listVoterURLs := func() []string {
+		return security.ListURLs(listener, tracker.findChangedV1Cluster(site.Source.Name).ListAddresses()...)
+	}
 	member := etcdapi.Member{
 		ProgressNotifyInterval: config.ProgressInterval,
 		Cluster:                string(site.Source.Name), Name: config.Own.Name, ClientURLs: []string{security.GetURL(listener, config.Own.Address)},
@@ -93,8 +96,14 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		WriteSnapshot: func(ctx context.Context, output io.Writer) error {
 			return cluster.WriteBackup(ctx, output, tracker.ListClients()...)
 		},
+		ListAddedURLs: listVoterURLs,
 		IsRetired: func(siteURL string) bool {
-			return slices.Contains(sourceURLs, siteURL) && mayBeRetired(site, target.GetView(), service.defaultPool.clients[0].GetStatus())
+			if !slices.Contains(sourceURLs, siteURL) {
+				return false
+			}
+			voterURLs := listVoterURLs()
+			return len(voterURLs) > 0 && !slices.Contains(voterURLs, siteURL) ||
+				mayBeRetired(site, target.GetView(), service.defaultPool.clients[0].GetStatus())
 		},
 		GetName: func(siteURL string) string {
 			for _, known := range ListMembers(site, source.GetView()) {

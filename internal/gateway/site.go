@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
@@ -34,6 +35,19 @@ func (t *siteTracker) updateState() {
 		t.setTopology(topology)
 	}
 	t.state.Store(findSiteState(t.keyspace, t.ListViews()...))
+}
+
+// findChangedV1Cluster returns the topology's entry for name if that is a v1 cluster whose members have changed, or else an empty one.
+func (t *siteTracker) findChangedV1Cluster(name kv.ClusterName) *kv.ClusterTopology {
+	state := t.state.Load()
+	for _, view := range t.ListViews() {
+		for _, status := range view.GetFresh() {
+			if state != nil && status.Cluster == name && status.Version == codec.V1.String() && status.Membership.IsChanged {
+				return &kv.ClusterTopology{Nodes: state.Topology.ListNodes(name)}
+			}
+		}
+	}
+	return new(kv.ClusterTopology)
 }
 
 // findSiteState returns the newest state of keyspace in views, with the newest topology, or nil.

@@ -35,8 +35,6 @@ var (
 type Changer struct {
 	// OnProgress, if set, gets each step with an empty wait when it starts, and again with what it waits for.
 	OnProgress func(step, wait string)
-	// EtcdGroups are those of the plan, if there is one.
-	EtcdGroups []kv.EtcdGroup
 
 	planned plan.Cluster
 	client  *cluster.Client
@@ -231,7 +229,7 @@ func (c *Changer) reportProgress(step, wait string) {
 // It repeats that if the orchestrator has taken the same version.
 func (c *Changer) publishTopology(ctx context.Context, observed *observation) (err error) {
 	for err == nil {
-		topology := observed.getNextTopology(c.EtcdGroups)
+		topology := observed.getNextTopology()
 		if status := observed.current; topology == nil || status.Control.CheckVotersMayChange(status.Cluster) != nil {
 			return nil
 		}

@@ -107,7 +107,21 @@ func (o observation) planSteps(request Request) (steps []replication.RaftMember,
 			addStep(replication.RaftMember{Name: name, Role: replication.NodeRemoved})
 		}
 	}
+	if err == nil && len(steps) > 0 {
+		err = o.checkAddressesKnown(members)
+	}
 	return steps, members, err
+}
+
+// checkAddressesKnown fails if the topology would omit a running voter of members, and so send its clients to the others.
+func (o observation) checkAddressesKnown(members replication.Membership) error {
+	servers := o.listServers()
+	for _, name := range members.ListNames(replication.NodeVoter) {
+		if o.isRunning(name) && !slices.ContainsFunc(servers, func(server kv.Server) bool { return server.Name == name }) {
+			return fmt.Errorf("no endpoint answers as node %s, which runs; add its client address to the cluster's endpoints", name)
+		}
+	}
+	return nil
 }
 
 // applyStep applies the cluster's own rules to members.
@@ -180,8 +194,7 @@ func (o observation) describeResult(members replication.Membership, steps []repl
 
 // getNextTopology returns the cluster's topology with its voters as its nodes, or nil if it has those.
 // Its version is a Unix time, as with the orchestrator, so that it outranks one that a restore has lost.
-// The first topology of a site gets etcdGroups, because gateways prefer any topology's to their plan's.
-func (o observation) getNextTopology(etcdGroups []kv.EtcdGroup) *kv.Topology {
+func (o observation) getNextTopology() *kv.Topology {
 	status := o.current
 	topology := status.Control.Topology
 	previous := topology.ListNodes(status.Cluster)
@@ -190,9 +203,7 @@ func (o observation) getNextTopology(etcdGroups []kv.EtcdGroup) *kv.Topology {
 	if !status.Membership.IsChanged || slices.Equal(nodes, previous) {
 		return nil
 	}
-	if topology.Version == 0 {
-		topology.EtcdGroups = etcdGroups
-	}
+	topology.IsNodesOnly = topology.IsNodesOnly || topology.Version == 0
 	topology.Version = max(topology.Version+1, uint64(max(status.UnixMicroseconds, 0)/1e6))
 	topology.Keyspace = status.Control.Link.Keyspace
 	topology.Clusters = slices.Clone(topology.Clusters)

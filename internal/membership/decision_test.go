@@ -55,6 +55,10 @@ func TestStepsContinueFromTheMembership(t *testing.T) {
 			func(o *observation) { o.current.Control.FeatureVersion = version.Version3 }, "cluster old cannot change its members: it is at feature version 3",
 		},
 		{
+			[]replication.NodeRole{voter, voter, voter}, Request{Added: []string{"n9"}},
+			func(o *observation) { o.nodes = o.nodes[:2] }, "no endpoint answers as node n2, which runs",
+		},
+		{
 			[]replication.NodeRole{voter, voter, voter, voter, voter}, Request{Removed: []string{"n2"}},
 			func(o *observation) { o.current.ConnectedPeers = []string{"n2", "n3"} }, "the voters n1, n3, n4, n5 would have no quorum without n4 and n5",
 		},
@@ -80,12 +84,12 @@ func TestTopologyListsTheVotersAndKeepsTheRest(t *testing.T) {
 	o.current.Control.Topology = kv.Topology{Version: 2000, Gateways: []kv.Server{{Name: "g", Address: "gateway"}}, Clusters: []kv.ClusterTopology{
 		{Name: "old", Protocol: "v1", Nodes: []kv.Server{{Name: "n1", Address: "alias1"}, {Name: "n2", Address: "alias2"}}},
 	}}
-	next := o.getNextTopology([]kv.EtcdGroup{{Group: "tools"}})
+	next := o.getNextTopology()
 	expected := []kv.Server{{Name: "n1", Address: "alias1"}, {Name: "n3", Address: "client3"}}
-	if !slices.Equal(next.ListNodes("old"), expected) || next.Version != 2001 || len(next.Gateways) != 1 || next.EtcdGroups != nil {
+	if !slices.Equal(next.ListNodes("old"), expected) || next.Version != 2001 || len(next.Gateways) != 1 || next.IsNodesOnly {
 		t.Errorf("the topology is %+v, expected version 2001 with the gateway and the nodes %v", next, expected)
 	}
-	if o.current.Control.Topology = *next; o.getNextTopology(nil) != nil {
+	if o.current.Control.Topology = *next; o.getNextTopology() != nil {
 		t.Error("a current topology is published again")
 	}
 }

@@ -3,7 +3,9 @@ package membership
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -110,17 +112,25 @@ func (s *site) startStockApplication(name string, endpoints ...string) *applicat
 	})
 }
 
-// requireMemberList fails unless the v1 node called name lists every node of the plan to etcd's client.
-func (s *site) requireMemberList(name string) {
-	stock, err := clientv3.New(clientv3.Config{Endpoints: []string{s.nodes[name].address}, Logger: zap.NewNop()})
+// requireMemberList fails unless the server at address lists itself and the plan's nodes to etcd's client.
+func (s *site) requireMemberList(address string) {
+	expected := slices.Compact(slices.Sorted(slices.Values(append([]string{address}, s.plan.Sites[0].Source.Endpoints...))))
+	stock, err := clientv3.New(clientv3.Config{Endpoints: []string{address}, Logger: zap.NewNop()})
 	testsupport.RequireNoError(s.t, err)
 	defer stock.Close()
 	s.waitUntil(func(ctx context.Context) error {
-		if err := stock.Sync(ctx); err != nil || len(stock.Endpoints()) == len(s.nodes) {
+		list, err := stock.MemberList(ctx)
+		if err != nil {
 			return err
 		}
-		defer stock.SetEndpoints(s.nodes[name].address)
-		return fmt.Errorf("node %s lists %q, expected %d nodes", name, stock.Endpoints(), len(s.nodes))
+		var actual []string
+		for _, member := range list.Members {
+			actual = append(actual, strings.TrimPrefix(member.ClientURLs[0], "http://"))
+		}
+		if slices.Sort(actual); !slices.Equal(actual, expected) {
+			return fmt.Errorf("%s lists %q, expected %q", address, actual, expected)
+		}
+		return nil
 	})
 }
 

@@ -70,7 +70,7 @@ func TestClusterGrowsAndThenMigrates(t *testing.T) {
 			t.Errorf("the repeated command took the steps %q", steps)
 		}
 		if s.plan.Sites[0].Source.Version == codec.V1 {
-			s.requireMemberList("n3")
+			s.requireMemberList(s.nodes["n3"].address)
 		}
 		// Only the added nodes make a quorum possible.
 		s.nodes["n1"].Kill()
@@ -113,9 +113,11 @@ func TestEveryNodeIsReplaced(t *testing.T) {
 			// A node that crashes fails the writes that it has taken from such a client.
 			s.requireProgress(direct)
 			direct.stop()
+			s.requireMemberList(s.plan.Sites[0].Gateways[0].Address)
 		}
 		s.waitForVoters()
 		// The command's topology lists no gateway, which must not send its clients to the nodes.
+		s.requireProgress(applications...)
 		testsupport.WaitUntil(s.t, waitTimeout, "the client uses its gateway", func() bool { return applications[1].library.GetStatus().Gateway != "" })
 
 		paused := s.findOther("n4")

@@ -112,7 +112,7 @@ func (g *gatewayRoute) isOnPath(s *Session) bool { return g.hasPath() && s.Gatew
 
 func (r *Router) listGateways(topology *kv.Topology) {
 	g := &r.gateways
-	if g.isDisabled {
+	if g.isDisabled || topology.IsNodesOnly {
 		return
 	}
 	var addresses []string
