@@ -144,13 +144,16 @@ func newMemberProgressPrinter(writer io.Writer) func(step, wait string) {
 // listFollowUps gives the orchestrator the plan if that lists the new voters, and returns what remains to be done.
 func listFollowUps(ctx context.Context, group selectedGroup, result membership.Result) (next []string) {
 	var peers, endpoints []string
+	isPlanCurrent := len(result.Members) == len(group.cluster.Endpoints)
 	for _, member := range result.Members {
-		peers, endpoints = append(peers, member.Name+"="+member.PeerAddress), append(endpoints, cmp.Or(member.Address, member.Name))
+		peers = append(peers, member.Name+"="+member.PeerAddress)
+		endpoints = append(endpoints, cmp.Or(member.Address, "the address of "+member.Name))
+		isPlanCurrent = isPlanCurrent && (member.Address == "" || slices.Contains(group.cluster.Endpoints, member.Address))
 	}
 	next = append(next, "set --peers "+strings.Join(peers, ",")+" for the next start of every node; none needs a restart now")
 	switch {
 	case group.migration == nil:
-	case !slices.Equal(slices.Sorted(slices.Values(endpoints)), slices.Sorted(slices.Values(group.cluster.Endpoints))):
+	case !isPlanCurrent:
 		next = append(next, fmt.Sprintf("set the endpoints of cluster %s in the plan to [%s], and run cutover resume",
 			result.Cluster, strings.Join(endpoints, ", ")))
 	default:

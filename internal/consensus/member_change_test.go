@@ -228,6 +228,9 @@ func TestChangedClusterWithMostDisksEmptyNeedsRestore(t *testing.T) {
 	c.eraseDirectory(2)
 	c.startNodes(0, 1, 2)
 	testsupport.WaitUntil(t, testTimeout, "the intact node needs a restore", func() bool { return c.getProcess(0).GetState().Wait.NeedsRestore })
+	testsupport.WaitUntil(t, testTimeout, "an empty node says why it waits", func() bool {
+		return strings.Contains(c.nodes[1].log.String(), "do not confirm") && len(c.getProcess(1).GetState().Wait.MissingMembers) == 0
+	})
 }
 
 // The peers of a new cluster have the names of another one, and the address of one of its nodes.
@@ -265,7 +268,7 @@ func TestChangePeersRefusesInvalidChanges(t *testing.T) {
 		"never used again":  newTestPeer(2, RoleLearner),
 		"needs a new name":  {Name: "n5", Address: "other", Role: RoleLearner},
 		"cannot change to":  newTestPeer(1, RoleRemoved),
-		"needs 3":           newTestPeer(1, RoleLeaving),
+		"2 of the 3 voters": newTestPeer(1, RoleLeaving),
 	} {
 		if _, err := ChangePeers(peers, change); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("the change %+v returned %v, expected %q", change, err, expected)

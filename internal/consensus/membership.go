@@ -110,6 +110,11 @@ func (r *memberRecord) findPeer(name string) (_ Peer, found bool) {
 	return Peer{Role: RoleRemoved}, false
 }
 
+func (r *memberRecord) hasPeer(name string) bool {
+	_, found := r.findPeer(name)
+	return found
+}
+
 // isChanged reports whether the membership comes from the log.
 func (m *Membership) isChanged() bool { return m.Entry != entryID{} }
 

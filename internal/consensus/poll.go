@@ -154,7 +154,7 @@ func (n *Node) listPolled(members *Membership) (polled []Peer) {
 		polled = append(polled, members.getPeer(id))
 	}
 	for _, peer := range n.configured.Peers {
-		if _, isKnown := members.findPeer(peer.Name); !isKnown {
+		if !members.hasPeer(peer.Name) {
 			polled = append(polled, Peer{Name: peer.Name, Address: peer.Address})
 		}
 	}
@@ -230,6 +230,12 @@ func (n *Node) decideFromAnswers(members *Membership, answers map[string]welcome
 			result.missing = append(result.missing, peer.Name)
 		case hasAnswered && peer.ID != 0:
 			reports[nodeID(peer.ID)] = answer.Report
+		}
+	}
+	for name, answer := range answers {
+		if answer.Record != nil && n.GetInstance() == 0 && !members.isChanged() && answer.Record.hasPeer(n.members.name) {
+			return pollResult{err: fmt.Errorf("%w: the members have changed according to %s, but most voters in --peers do not confirm that; "+
+				"check their addresses, and that they run and are not empty", errTooFewReports, name)}
 		}
 	}
 	if mismatch := n.getGroupMismatch(); mismatch != nil && len(answers) == len(members.listPolled()) {

@@ -45,7 +45,7 @@ func ChangePeers(peers []Peer, change Peer) ([]Peer, error) {
 	case peer.Role != change.Role && !isNext:
 		return nil, fmt.Errorf("member %s has the role %v, which cannot change to %v", peer.Name, peer.Role, change.Role)
 	case peer.Role == RoleVoter && isNext && voterCount <= MinVoterCount:
-		return nil, fmt.Errorf("without %s the cluster would have %d voters, and it needs %d; add a node first, or replace this one", peer.Name, voterCount-1, MinVoterCount)
+		return nil, fmt.Errorf("without %s the cluster would have %d of the %d voters that it needs; add nodes first", peer.Name, voterCount-1, MinVoterCount)
 	}
 	peers = slices.Clone(peers)
 	peers[index].Role = change.Role

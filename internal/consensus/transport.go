@@ -294,6 +294,8 @@ func (t *transport) decideWelcome(greeting hello) welcome {
 	switch own := t.node.GetInstance(); {
 	case theirs.Entry != members.Entry && own != 0 && greeting.Instance != 0 && uint64(greeting.Instance) != own:
 		return refuse("node %s belongs to instance %d of cluster %q, not %d", name, own, t.cluster, greeting.Instance)
+	case own == 0 && !members.isChanged() && theirs.hasPeer(name):
+		return refuse("node %s has an empty directory, and has not learned the members from its --peers yet", name)
 	case theirs.Entry != members.Entry || theirs.Instance != members.Instance || !slices.Equal(greeting.Members, members.getNames()):
 		return refuse("node %s has the peers %q, not %q", name, members.getNames(), greeting.Members)
 	case t.node.getGroupMismatch() != nil:

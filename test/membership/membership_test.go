@@ -51,7 +51,7 @@ func TestClusterGrowsAndThenMigrates(t *testing.T) {
 		earlierPlan, err := os.ReadFile(s.getPlanPath())
 		testsupport.RequireNoError(t, err)
 		s.requireRefusal("no endpoint answers as node n4", "member", "add", "n4", "--cluster", "old")
-		s.requireRefusal("needs 3", "member", "remove", "n1", "--cluster", "old")
+		s.requireRefusal("2 of the 3 voters", "member", "remove", "n1", "--cluster", "old")
 		s.startNodes("n4", "n5")
 		s.repeatCommand("member", "add", "n4", "n5", "--cluster", "old", "--dry-run")
 		if members := s.runMemberCommand(nil, "list").Members; len(members) != 3 {

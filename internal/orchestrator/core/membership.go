@@ -24,17 +24,14 @@ func (c *clusterFacts) checkMembership() *refusal {
 			"cluster %s has not finished adding or removing %s", c.Name, strings.Join(names, " and "))
 	}
 	voters := membership.ListNames(replication.NodeVoter)
-	// A silent endpoint is a voter's only if the topology says so.
-	var planned []string
-	for _, node := range c.describeTopology(&c.latest.Control.Topology).Nodes {
-		if slices.Contains(c.Endpoints, node.Address) {
-			planned = append(planned, node.Name)
-		}
-	}
-	if len(c.Endpoints) != len(voters) || !slices.Equal(planned, voters) {
+	// A silent endpoint may be that of a voter whose address no topology has had.
+	isUnplanned := func(node replication.Server) bool { return !slices.Contains(c.Endpoints, node.Address) }
+	isNoVoter := func(status *replication.Status) bool { return !slices.Contains(voters, status.Node) }
+	if len(c.Endpoints) != len(voters) || slices.ContainsFunc(c.fresh, isNoVoter) ||
+		slices.ContainsFunc(c.describeTopology(&c.latest.Control.Topology).Nodes, isUnplanned) {
 		return refusePermanently("put the addresses of cutover member list in the plan, run cutover resume, and restart the bridges",
-			"cluster %s has the voters %s, but the plan has %d endpoints, of which %d are known to be theirs",
-			c.Name, strings.Join(voters, ", "), len(c.Endpoints), len(planned))
+			"cluster %s has the voters %s, but the plan's endpoints %s are not exactly theirs",
+			c.Name, strings.Join(voters, ", "), strings.Join(c.Endpoints, ", "))
 	}
 	return nil
 }
