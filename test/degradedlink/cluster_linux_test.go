@@ -152,14 +152,25 @@ func (n *node) readLog() string {
 	return string(text)
 }
 
-func (n *node) isLeader() bool {
-	response, err := (&http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true}}).Get("http://" + n.host + ":2390/metrics")
+// fetchPage returns a page of the node's debug listener, and whether its status was OK.
+func (n *node) fetchPage(path string) (text string, isOK bool) {
+	response, err := (&http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true}}).Get("http://" + n.host + ":2390" + path)
 	if err != nil {
-		return false
+		return "", false
 	}
 	defer response.Body.Close()
-	text, _ := io.ReadAll(response.Body) // a truncated page lacks the line
-	for line := range strings.Lines(string(text)) {
+	body, err := io.ReadAll(response.Body)
+	return string(body), err == nil && response.StatusCode == http.StatusOK
+}
+
+func (n *node) isReady() bool {
+	_, isOK := n.fetchPage("/readyz")
+	return isOK
+}
+
+func (n *node) isLeader() bool {
+	text, _ := n.fetchPage("/metrics")
+	for line := range strings.Lines(text) {
 		if strings.Contains(line, "_is_leader") && strings.HasSuffix(line, " 1\n") {
 			return true
 		}

@@ -10,9 +10,16 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-const maxWait = 2 * time.Second
+const (
+	maxWait = 2 * time.Second
+	// These are instructions of classic BPF.
+	loadLength       = "128 0 0 0"
+	loadRandomNumber = "32 0 0 4294963256"
+)
 
 var (
 	faultDelay    = flag.Duration("fault-delay", 2*time.Second, "duration of the load before the fault")
@@ -28,7 +35,6 @@ func newDropFilter(loadInstruction string, limit uint32) string {
 }
 
 func newLossFilter(percent uint32) string {
-	const loadRandomNumber = "32 0 0 4294963256"
 	return newDropFilter(loadRandomNumber, (100-percent)*(1<<32/100))
 }
 
@@ -37,7 +43,7 @@ var faults = []fault{
 	{name: "buffered", tokenBucket: "rate 500kbit burst 32k latency 300ms"},
 	{name: "loss5", filter: newLossFilter(5)},
 	{name: "loss20", filter: newLossFilter(20)},
-	{name: "mtu", filter: newDropFilter("128 0 0 0", 1400)},
+	{name: "mtu", filter: newDropFilter(loadLength, 1400)},
 }
 
 func (f fault) inject(t *testing.T, n *node, isInbound bool) {
@@ -50,7 +56,7 @@ func (f fault) inject(t *testing.T, n *node, isInbound bool) {
 		return
 	}
 	runCommand(t, prefix, "tc", "qdisc", "add", "dev", device, "clsact")
-	runCommand(t, prefix, "tc", "filter", "add", "dev", device, "ingress", "bpf", "direct-action", "bytecode", f.filter)
+	runCommand(t, prefix, "tc", "filter", "add", "dev", device, "ingress", "protocol", "ip", "bpf", "direct-action", "bytecode", f.filter)
 }
 
 func TestDegradedLinkDelaysNoRequestByTwoSeconds(t *testing.T) {
@@ -60,10 +66,11 @@ func TestDegradedLinkDelaysNoRequestByTwoSeconds(t *testing.T) {
 				t.Run(f.name+"_"+role+"_"+direction, func(t *testing.T) {
 					t.Parallel()
 					c := startCluster(t)
-					c.measureWaits(func() {
+					c.measureWaits(c.openClientSets(), largeValueBytes, func() {
 						n := c.nodes[(c.waitForLeader()+offset)%nodeCount]
 						f.inject(t, n, direction == "inbound")
 						t.Logf("the fault of %s began at %s", n.name, time.Now().Format(time.StampMilli))
+						time.Sleep(*faultDuration)
 					})
 				})
 			}
@@ -71,30 +78,60 @@ func TestDegradedLinkDelaysNoRequestByTwoSeconds(t *testing.T) {
 	}
 }
 
-func (c *cluster) measureWaits(injectFault func()) {
-	sets := []*clientSet{newClientSet("clientv3", 10, c.openStockClient)}
-	if *etcdPath == "" {
-		sets = append(sets, newClientSet("library", 20, c.openLibraryClient))
-	} else {
-		sets[0] = newClientSet("clientv3", 30, c.openStockClient)
+// TestCutOffNodeReturnsOverBusyLinks loads the leader's uplink by half, so that the catch-up can fill it.
+// It has no clientv3, which leaves a silent server only by its own pings.
+func TestCutOffNodeReturnsOverBusyLinks(t *testing.T) {
+	for offset, role := range []string{"leader", "follower"} {
+		t.Run(role, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t)
+			for _, n := range c.nodes {
+				fault{tokenBucket: "rate 100mbit burst 64k latency 20ms"}.inject(t, n, false)
+			}
+			set := newClientSet("library", 30, c.openLibraryClient)
+			c.measureWaits([]*clientSet{set}, 20<<10, func() {
+				n := c.nodes[(c.waitForLeader()+offset)%nodeCount]
+				cut := fault{filter: newDropFilter(loadLength, 0)}
+				cut.inject(t, n, true)
+				cut.inject(t, n, false)
+				time.Sleep(40 * time.Second)
+				runCommand(t, nil, "tc", "qdisc", "delete", "dev", n.routerDevice, "clsact")
+				runCommand(t, n.namespacePrefix, "tc", "qdisc", "delete", "dev", "eth0", "clsact")
+				returnTime, ownSet := time.Now(), &clientSet{name: "return", stores: set.stores[:5]}
+				c.measureWaits([]*clientSet{ownSet}, 0, func() {
+					testsupport.WaitUntil(t, setupTimeout, "the node is ready", n.isReady)
+					t.Logf("%s was ready %.1f s after its return", t.Name(), time.Since(returnTime).Seconds())
+				})
+			})
+		})
 	}
+}
+
+func (c *cluster) openClientSets() []*clientSet {
+	if *etcdPath != "" {
+		return []*clientSet{newClientSet("clientv3", 30, c.openStockClient)}
+	}
+	return []*clientSet{newClientSet("clientv3", 10, c.openStockClient), newClientSet("library", 20, c.openLibraryClient)}
+}
+
+// measureWaits loads sets from faultDelay before runFault until it returns.
+func (c *cluster) measureWaits(sets []*clientSet, valueBytes int, runFault func()) {
 	func() {
 		var group sync.WaitGroup
 		defer group.Wait()
 		ctx, cancel := context.WithCancel(c.t.Context())
 		defer cancel()
 		for _, set := range sets {
-			set.startLoad(ctx, &group)
+			set.startLoad(ctx, &group, valueBytes)
 		}
 		time.Sleep(*faultDelay)
-		injectFault()
-		time.Sleep(*faultDuration)
+		runFault()
 	}()
 	for _, set := range sets {
 		lostCount := set.countLostLeases()
 		c.t.Logf("%s %s: longest write %v, read %v, %d leases lost, %d terms", c.t.Name(), set.name, &set.writes, &set.reads, lostCount, c.countElections())
 		// clientv3 does not repeat a write with an unknown outcome.
-		hasFailure := set.reads.failureCount > 0 || set.name == "library" && set.writes.failureCount > 0
+		hasFailure := set.reads.failureCount > 0 || set.name != "clientv3" && set.writes.failureCount > 0
 		if max(set.writes.longestWait, set.reads.longestWait) > maxWait || lostCount > 0 || hasFailure {
 			c.t.Errorf("%s: expected no wait over %v, no failed request and no lost lease", set.name, maxWait)
 		}

@@ -127,15 +127,15 @@ func newClientSet(name string, count int, open func() store) *clientSet {
 	return set
 }
 
-// startLoad sends requests on goroutines of group until ctx ends. Every second put is larger than a packet.
-func (s *clientSet) startLoad(ctx context.Context, group *sync.WaitGroup) {
+// startLoad sends requests on goroutines of group until ctx ends. Every second put has valueBytes.
+func (s *clientSet) startLoad(ctx context.Context, group *sync.WaitGroup, valueBytes int) {
 	for index, opened := range s.stores {
 		key, requestCount := fmt.Sprint(s.name, index), 0
 		group.Go(func() {
 			wakeup.Sleep(ctx, rand.N(requestInterval))
 			wakeup.RunEvery(ctx, requestInterval, func() {
 				requestCount++
-				value := strings.Repeat("v", 10+requestCount%2*largeValueBytes)
+				value := strings.Repeat("v", 10+requestCount%2*valueBytes)
 				group.Go(func() {
 					s.writes.measureRequest(func(ctx context.Context) error { return opened.put(ctx, key, value) })
 				})
