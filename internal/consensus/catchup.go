@@ -13,8 +13,6 @@ const (
 	// catchUpBytesPerSecond is the rate at which a lagging follower gains on the leader.
 	catchUpBytesPerSecond = 16 << 20
 	catchUpBytesPerTick   = catchUpBytesPerSecond * int64(tickInterval) / int64(time.Second)
-	// congestionDivisor divides that rate while the leader's network is congested.
-	congestionDivisor = 16
 	// After commitStallTicks without a commit, the quorum is taken to need the lagging followers.
 	commitStallTicks = 10
 )
@@ -50,18 +48,13 @@ func (t *catchUpThrottle) getRecentIndex() uint64 {
 	return t.commitIndexes[(t.position+lagTicks-2)%lagTicks]
 }
 
-// tick takes progressVerdict.isCongested. Then the catch-up may be what delays the commits.
-func (t *catchUpThrottle) tick(lastIndex, commitIndex uint64, isCongested bool) {
-	if t.stalledTickCount++; isCongested || commitIndex == lastIndex || commitIndex > t.commitIndexes[(t.position+lagTicks-1)%lagTicks] {
+func (t *catchUpThrottle) tick(lastIndex, commitIndex uint64) {
+	if t.stalledTickCount++; commitIndex == lastIndex || commitIndex > t.commitIndexes[(t.position+lagTicks-1)%lagTicks] {
 		t.stalledTickCount = 0
 	}
 	t.commitIndexes[t.position] = commitIndex
 	t.position = (t.position + 1) % lagTicks
-	if isCongested {
-		t.addCredit(catchUpBytesPerTick / congestionDivisor)
-	} else {
-		t.addCredit(catchUpBytesPerTick)
-	}
+	t.addCredit(catchUpBytesPerTick)
 }
 
 // addCredit is called for each tick and each new entry, so that a follower gains at any write rate.

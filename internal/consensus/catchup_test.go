@@ -27,7 +27,7 @@ func newAppend(index uint64) *raftpb.Message {
 func newBackloggedThrottle() *catchUpThrottle {
 	throttle := newCatchUpThrottle(3)
 	for range lagTicks {
-		throttle.tick(throttledEntries, throttledEntries, false)
+		throttle.tick(throttledEntries, throttledEntries)
 	}
 	for index := range uint64(throttledEntries) {
 		throttle.add(newAppend(index + 1))
@@ -50,7 +50,7 @@ func TestLaggingFollowerGainsAtTheSameRateUnderAnyLoad(t *testing.T) {
 		for range tickCount {
 			commitIndex += uint64(entriesPerTick)
 			throttle.addCredit(entriesPerTick * testAppendBytes)
-			throttle.tick(commitIndex+uint64(entriesPerTick), commitIndex, false)
+			throttle.tick(commitIndex+uint64(entriesPerTick), commitIndex)
 			sentCount += countAdmitted(throttle)
 		}
 		gain, expected := sentCount-tickCount*entriesPerTick, tickCount*catchUpBytesPerTick/testAppendBytes
@@ -63,7 +63,7 @@ func TestLaggingFollowerGainsAtTheSameRateUnderAnyLoad(t *testing.T) {
 func TestThrottleAdmitsEverythingWhileCommitsStall(t *testing.T) {
 	throttle := newBackloggedThrottle()
 	for tickCount := 1; tickCount <= commitStallTicks; tickCount++ {
-		throttle.tick(throttledEntries+1, throttledEntries, false)
+		throttle.tick(throttledEntries+1, throttledEntries)
 		countAdmitted(throttle)
 		if heldCount := len(throttle.followers[laggingPeer].messages); (heldCount == 0) != (tickCount == commitStallTicks) {
 			t.Fatalf("%d appends are held after %d ticks without a commit", heldCount, tickCount)

@@ -323,7 +323,7 @@ func (l *loop) tick(now time.Time) {
 	l.replica.isDiskSlow = max(l.node.GetLogWriteAge(), time.Duration(l.node.logWriteDuration.Load())) >= slowThreshold
 	l.node.lateCheckCount.Store(0)
 	l.node.isDiskStalled.Store(l.stall.isOutpaced)
-	l.throttle.tick(lastIndex, l.node.commitIndex.Load(), l.progress.isCongested)
+	l.throttle.tick(lastIndex, l.node.commitIndex.Load())
 	l.appender.tick(l.node.getHighestCommitIndex())
 	l.isRefusing = false
 	for peer := range l.sent {

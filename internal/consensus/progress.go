@@ -123,8 +123,6 @@ type progressVerdict struct {
 	hasTimelyQuorum bool
 	// isLateToQuorum means that the links to a quorum are late.
 	isLateToQuorum bool
-	// isCongested means that the links to a quorum lose segments, or have bytes that the previous tick already found unacknowledged.
-	isCongested bool
 	// isDegraded is State.IsDegraded.
 	isDegraded bool
 	// rejectedLeader is the LateLeader of a quorum that includes this node, or 0. That leader may be unable to say that it has stepped down.
@@ -147,7 +145,7 @@ func (t *progressTable) getRecord(peer nodeID) *peerProgress {
 func (t *progressTable) tick(otherVoters []nodeID, own ownProgress) {
 	t.own = own
 	quorumSize := getQuorumSize(len(otherVoters) + 1)
-	var successorCount, lateCount, timelyCount, rejectingCount, congestedCount int
+	var successorCount, lateCount, timelyCount, rejectingCount int
 	delays, appliedIndexes := []time.Duration{own.delay}, make([]uint64, quorumSize)
 	for _, peer := range otherVoters {
 		if record := t.records[peer]; record != nil {
@@ -157,9 +155,6 @@ func (t *progressTable) tick(otherVoters []nodeID, own ownProgress) {
 			}
 			if record.report.LateLeader == own.leader {
 				rejectingCount++
-			}
-			if record.awaitedAge > 2*record.previous.MinRoundTrip || record.lossExcess > 0 {
-				congestedCount++
 			}
 			if record.isLinkLate() {
 				lateCount++
@@ -173,7 +168,7 @@ func (t *progressTable) tick(otherVoters []nodeID, own ownProgress) {
 	oldest := &t.quorumIndexes[t.tickCount%lagTicks]
 	t.progressVerdict = progressVerdict{
 		hasSuccessor: successorCount >= quorumSize, hasTimelyQuorum: timelyCount+1 >= quorumSize, isLateToQuorum: lateCount >= quorumSize,
-		isCongested: congestedCount >= quorumSize, lagIndex: *oldest, medianDelay: delays[(len(delays)-1)/2], sharedDelay: delays[max(len(delays)-2, 0)],
+		lagIndex: *oldest, medianDelay: delays[(len(delays)-1)/2], sharedDelay: delays[max(len(delays)-2, 0)],
 	}
 	leaderRecord := t.records[own.leader]
 	t.isDegraded = t.isLateToQuorum && t.hasSuccessor || leaderRecord != nil && leaderRecord.report.IsOnlyLate
