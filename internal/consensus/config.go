@@ -112,7 +112,7 @@ type State struct {
 	// partition, until the node has applied all such entries. It is also true while the node has not applied
 	// an entry that a quorum had applied a second ago. Its reads and writes wait meanwhile.
 	IsLagging bool
-	// IsDiskStalled means that a quorum has overtaken a stalled write of this node, which will soon stop applying.
+	// IsDiskStalled means that a log write is stalled while a quorum has fast disks. The node will soon stop applying.
 	IsDiskStalled bool
 	// IsDegraded means that data between this node and a quorum, or its leader, is late, and that a quorum of other nodes has no such fault.
 	IsDegraded bool

@@ -23,12 +23,15 @@ func (l *loop) tickProgress() {
 			if c := link.current.Load(); c != nil {
 				sample = socket.GetDelivery(c.socket)
 			}
-			table.getRecord(key.peer).recordDelivery(sample)
+			control := node.transport.getLink(key.peer, purposeControl).current.Load()
+			table.getRecord(key.peer).recordDelivery(sample, control == nil || control.silentTickCount.Load() > maxHeardTicks)
 		}
 	}
 	// A peer that is cut off or removed is absent, not late.
 	maps.DeleteFunc(table.records, func(peer nodeID, _ *peerProgress) bool { return !node.transport.isConnected(peer) })
 	own := ownProgress{leader: l.replica.liveness.leader, appliedIndex: node.reads.appliedIndex.Load(), delay: time.Duration(node.delay.Load())}
+	own.isDiskStalled = node.GetLogWriteAge() > diskStallTimeout
+	l.replica.isDiskSlow = max(node.GetLogWriteAge(), time.Duration(node.logWriteDuration.Load())) >= slowThreshold
 	isBehind := l.replica.isBehind || node.recovery.isActive() || node.lacksCommittedEntries() || l.snapshots.isFetching
 	own.isReady = !isBehind && !l.replica.isDiskSlow && own.delay < outlierMargin
 	table.tick(l.replica.others, own)
@@ -36,7 +39,8 @@ func (l *loop) tickProgress() {
 		node.transport.getLink(peer, purposeControl).report.Store(new(table.getReport(peer)))
 	}
 	node.quorumLagIndex.Store(table.lagIndex)
-	l.replica.isAbstaining = l.stall.isStalled() || table.mustAbstain()
+	node.isDiskStalled.Store(own.isDiskStalled && table.hasSuccessor)
+	l.replica.isAbstaining = table.mustAbstain()
 	if l.leader == table.rejectedLeader {
 		l.replica.startFailover()
 	}

@@ -68,10 +68,10 @@ func (l *loop) transferLeadership(successor nodeID) nodeID {
 	return successor
 }
 
-// resignIfUnfit ends the term of a leader that cannot apply, whose disk a quorum has left behind, or that l.progress finds unfit.
+// resignIfUnfit ends the term of a leader that cannot apply, or that l.progress finds unfit.
 func (l *loop) resignIfUnfit(now time.Time) {
 	isFetching, isUnfit := l.applier.isFetching.Load(), l.progress.hasSuccessor && l.progress.isUnfit()
-	if !l.stall.isOutpaced && !isFetching && !isUnfit || now.Sub(l.resignTime) < resignInterval {
+	if !isFetching && !isUnfit || now.Sub(l.resignTime) < resignInterval {
 		return
 	}
 	l.resignTime = now
@@ -80,7 +80,7 @@ func (l *loop) resignIfUnfit(now time.Time) {
 	} else if l.transferLeadership(0) == 0 {
 		return
 	}
-	l.node.logger.Warn("giving up leadership", "links_late", l.progress.isDegraded, "disk_stalled", l.stall.isOutpaced,
+	l.node.logger.Warn("giving up leadership", "links_late", l.progress.isDegraded, "disk_stalled", l.progress.own.isDiskStalled,
 		"fetching_checkpoint", isFetching, "lagging", l.node.isLagging(), "delay", time.Duration(l.node.delay.Load()))
 	if isUnfit {
 		l.progress.recordResignation()

@@ -3,7 +3,6 @@ package consensus
 import (
 	"errors"
 	"testing"
-	"time"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/test/testsupport"
@@ -45,27 +44,4 @@ func TestTransferWithoutSuccessorFails(t *testing.T) {
 		}
 	}
 	c.write(0, 1)
-}
-
-func TestOnlyQuorumThatOvertakesStalledWriteOutpacesIt(t *testing.T) {
-	var detector stallDetector
-	first, second := time.Unix(100, 0), time.Unix(103, 0)
-	for _, step := range []struct {
-		elapsed                time.Duration
-		writeStart             *time.Time
-		lastIndex, commitIndex uint64
-		isStalled, isOutpaced  bool
-	}{
-		{900 * time.Millisecond, &first, 10, 10, false, false},
-		{1100 * time.Millisecond, &first, 12, 11, true, false},
-		{2 * time.Second, &first, 20, 12, true, false},
-		{3 * time.Second, &first, 30, 13, true, true},
-		{5 * time.Second, &second, 50, 40, true, false},
-		{6 * time.Second, nil, 60, 60, false, false},
-	} {
-		detector.update(first.Add(step.elapsed), step.writeStart, step.lastIndex, step.commitIndex)
-		if detector.isStalled() != step.isStalled || detector.isOutpaced != step.isOutpaced {
-			t.Fatalf("detector = %+v, expected the result of step %+v", detector, step)
-		}
-	}
 }

@@ -56,7 +56,6 @@ type loop struct {
 	leaderlessTickCount int
 	// electionCount counts the changes of term since the commit index last advanced.
 	electionCount int
-	stall         stallDetector
 	progress      progressTable
 	tickCount     uint64
 	readRounds    readRounds
@@ -319,10 +318,7 @@ func (l *loop) startGeneration() {
 
 func (l *loop) tick(now time.Time) {
 	lastIndex, _ := l.node.storage.LastIndex() // MemoryStorage never fails here
-	l.stall.update(now, l.node.logWriteStart.Load(), lastIndex, l.node.commitIndex.Load())
-	l.replica.isDiskSlow = max(l.node.GetLogWriteAge(), time.Duration(l.node.logWriteDuration.Load())) >= slowThreshold
 	l.node.lateCheckCount.Store(0)
-	l.node.isDiskStalled.Store(l.stall.isOutpaced)
 	l.throttle.tick(lastIndex, l.node.commitIndex.Load())
 	l.appender.tick(l.node.getHighestCommitIndex())
 	l.isRefusing = false

@@ -13,9 +13,11 @@ const (
 	acknowledgementDelay = 60 * time.Millisecond
 	// Each acknowledged byte offsets the time that it takes at minLinkBytesPerSecond, so a backlog that drains is not late.
 	minLinkBytesPerSecond = 1 << 20
-	// A link is lossy once it has lost more than one segment in lossDivisor during about lossyTickCount ticks more than not.
+	// A link is lossy once its losses exceed one segment in lossDivisor by lossyTickCount, of which each tick adds at most one.
 	lossDivisor    = 10
 	lossyTickCount = 5
+	// A peer is silent once its control connection has missed two keepalives.
+	maxHeardTicks = int32(3 * keepaliveInterval / tickInterval)
 	// A link is late above maxLinkLateness. Its lateness falls by one tick in recoveryDivisor, so the
 	// node of a brief fault returns at once, and that of a lasting one after holdTime.
 	maxLinkLateness = electionTicks * tickInterval
@@ -61,7 +63,8 @@ type peerProgress struct {
 
 // recordDelivery takes each tick's sample of the data connection, which is zero while there is none.
 // The peer's kernel acknowledges bytes whether or not its process runs, so a lack of CPU makes no link late.
-func (p *peerProgress) recordDelivery(sample socket.Delivery) {
+// Nor does a partition: a peer whose keepalives do not arrive either is left to the failureDetector.
+func (p *peerProgress) recordDelivery(sample socket.Delivery, isSilent bool) {
 	previous := p.previous
 	if sample.AcknowledgedBytes < previous.AcknowledgedBytes {
 		previous, p.awaitedBytes = sample, 0
@@ -74,7 +77,7 @@ func (p *peerProgress) recordDelivery(sample socket.Delivery) {
 	lossChange := lossDivisor*int32(sample.LostCount-previous.LostCount) - max(int32(sample.SentCount-previous.SentCount), 1)
 	p.lossExcess = min(max(p.lossExcess+min(lossChange, lossDivisor), 0), 2*lossDivisor*lossyTickCount)
 	change := -tickInterval / recoveryDivisor
-	if p.awaitedAge > acknowledgementDelay+2*sample.MinRoundTrip || p.lossExcess > lossDivisor*lossyTickCount {
+	if !isSilent && (p.awaitedAge > acknowledgementDelay+2*sample.MinRoundTrip || p.lossExcess > lossDivisor*lossyTickCount) {
 		change = tickInterval - time.Duration(sample.AcknowledgedBytes-previous.AcknowledgedBytes)*time.Second/minLinkBytesPerSecond
 	}
 	p.previous, p.lateness = sample, min(max(p.lateness+change, 0), heldLinkLateness)
@@ -108,9 +111,10 @@ type progressTable struct {
 // ownProgress is the state of this node at a tick.
 type ownProgress struct {
 	// leader is the latest one, also during an election.
-	leader       nodeID
-	appliedIndex uint64
-	delay        time.Duration
+	leader        nodeID
+	appliedIndex  uint64
+	delay         time.Duration
+	isDiskStalled bool
 	// isReady means that only the progressTable could keep the node from leading.
 	isReady bool
 }
@@ -202,7 +206,7 @@ func (t *progressTable) recordResignation() {
 
 // isUnfit reports whether this node would be a worse leader than a peer that can lead.
 func (t *progressTable) isUnfit() bool {
-	return t.isLateToQuorum || t.own.appliedIndex < t.lagIndex || t.outlierTime >= maxOutlierTime
+	return t.isLateToQuorum || t.own.isDiskStalled || t.own.appliedIndex < t.lagIndex || t.outlierTime >= maxOutlierTime
 }
 
 func (t *progressTable) canLead() bool {
@@ -211,7 +215,7 @@ func (t *progressTable) canLead() bool {
 
 // mustAbstain reports whether this node must not campaign.
 func (t *progressTable) mustAbstain() bool {
-	return t.hasSuccessor && (t.isUnfit() || t.isDegraded || t.remainingHoldTime > 0)
+	return t.own.isDiskStalled || t.hasSuccessor && (t.isUnfit() || t.isDegraded || t.remainingHoldTime > 0)
 }
 
 func (t *progressTable) getLateLeader() nodeID {

@@ -17,10 +17,10 @@ const ticksPerSecond = int(time.Second / tickInterval)
 type linkModel struct {
 	writtenPerSecond, capacityPerSecond uint64
 	// delayTicks pass before written bytes can be acknowledged.
-	delayTicks     int
-	minRoundTrip   time.Duration
-	lossPercent    int
-	isReceiverFull bool
+	delayTicks               int
+	minRoundTrip             time.Duration
+	lossPercent              int
+	isReceiverFull, isSilent bool
 
 	sample    socket.Delivery
 	tickCount int
@@ -56,6 +56,7 @@ func TestOnlyAFaultyLinkIsLate(t *testing.T) {
 		"distant peer":           {linkModel{writtenPerSecond: load, capacityPerSecond: fast, delayTicks: 20, minRoundTrip: 300 * time.Millisecond}, 0},
 		"draining backlog":       {linkModel{writtenPerSecond: 100 << 20, capacityPerSecond: 2 << 20}, 0},
 		"peer without CPU":       {linkModel{writtenPerSecond: load, isReceiverFull: true}, 0},
+		"partition":              {linkModel{writtenPerSecond: load, isSilent: true}, 0},
 		"3% loss":                {linkModel{writtenPerSecond: load, capacityPerSecond: fast, lossPercent: 3}, 0},
 		"loss of a busy network": {linkModel{writtenPerSecond: 7 << 20, capacityPerSecond: fast, lossPercent: 20}, 0},
 		"20% loss":               {linkModel{writtenPerSecond: load, capacityPerSecond: fast, lossPercent: 20}, time.Second},
@@ -66,7 +67,7 @@ func TestOnlyAFaultyLinkIsLate(t *testing.T) {
 		var lateTime time.Duration
 		random := rand.New(rand.NewPCG(1, 1))
 		for tickCount := 1; tickCount < 60*ticksPerSecond && lateTime == 0; tickCount++ {
-			if record.recordDelivery(test.link.advance(random)); record.isLinkLate() {
+			if record.recordDelivery(test.link.advance(random), test.link.isSilent); record.isLinkLate() {
 				lateTime = time.Duration(tickCount) * tickInterval
 			}
 		}
@@ -80,12 +81,12 @@ func TestLinkStaysLateInProportionToItsFault(t *testing.T) {
 	for faultTime, expected := range map[time.Duration]time.Duration{450 * time.Millisecond: 600 * time.Millisecond, time.Minute: holdTime} {
 		var record peerProgress
 		for range faultTime / tickInterval {
-			record.recordDelivery(socket.Delivery{AcknowledgedBytes: 5000, WrittenBytes: 9000})
+			record.recordDelivery(socket.Delivery{AcknowledgedBytes: 5000, WrittenBytes: 9000}, false)
 		}
 		var actual time.Duration
 		// The connection is replaced.
 		for ; record.isLinkLate(); actual += tickInterval {
-			record.recordDelivery(socket.Delivery{AcknowledgedBytes: 100, WrittenBytes: 100})
+			record.recordDelivery(socket.Delivery{AcknowledgedBytes: 100, WrittenBytes: 100}, false)
 		}
 		if (actual - expected).Abs() > tickInterval {
 			t.Errorf("after a fault of %v the link stayed late for %v, expected %v", faultTime, actual, expected)
@@ -120,7 +121,7 @@ func (m *progressModel) runTicks(tickCount int) {
 				if m.isBlocked != nil && m.isBlocked(id, peer) {
 					sample.WrittenBytes = 1
 				}
-				record.recordDelivery(sample)
+				record.recordDelivery(sample, false)
 				m.tables[peer].getRecord(id)
 				record.report, record.delay = m.tables[peer].getReport(id), m.delays[peer]
 			}

@@ -9,31 +9,6 @@ const (
 	maxElectionBackoffShift = 4
 )
 
-// stallDetector compares this node's disk with a quorum's. It does no I/O.
-type stallDetector struct {
-	// stalledWrite is the start of the write in progress if that is stalled, and otherwise zero.
-	stalledWrite time.Time
-	// stallIndex is the last index of the log when stalledWrite became stalled.
-	stallIndex uint64
-	// isOutpaced means that a quorum has begun and finished writes since then. Disks of
-	// equal latency finish in the order in which they began, so they never cause this.
-	isOutpaced bool
-}
-
-func (d *stallDetector) isStalled() bool { return !d.stalledWrite.IsZero() }
-
-// update takes the start of the write in progress, which is nil if the disk is idle.
-func (d *stallDetector) update(now time.Time, writeStart *time.Time, lastIndex, commitIndex uint64) {
-	switch {
-	case writeStart == nil || now.Sub(*writeStart) <= diskStallTimeout:
-		*d = stallDetector{}
-	case !writeStart.Equal(d.stalledWrite):
-		*d = stallDetector{stalledWrite: *writeStart, stallIndex: lastIndex}
-	default:
-		d.isOutpaced = commitIndex > d.stallIndex
-	}
-}
-
 // getTickDivisor returns the factor by which the election timeout is extended in the electionCount-th election since
 // the last commit. A vote takes a log write, so a quorum of disks slower than a fixed timeout would never elect one.
 func getTickDivisor(electionCount int) uint64 {
