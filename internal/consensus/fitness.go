@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"maps"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/network/socket"
@@ -19,16 +18,13 @@ func (l *loop) tickProgress() {
 	node, table := l.node, &l.progress
 	for key, link := range node.transport.getLinks() {
 		if link.tick(); key.purpose == purposeData {
-			var sample socket.Delivery
-			if c := link.current.Load(); c != nil {
-				sample = socket.GetDelivery(c.socket)
+			control, record := node.transport.getLink(key.peer, purposeControl), table.getRecord(key.peer)
+			record.recordDelivery(link.getDelivery(), control.getDelivery().IdleTime)
+			if record.isConnected = control.isConnected(); !record.isConnected {
+				record.report = progressReport{}
 			}
-			control := node.transport.getLink(key.peer, purposeControl).current.Load()
-			table.getRecord(key.peer).recordDelivery(sample, control == nil || control.silentTickCount.Load() > maxHeardTicks)
 		}
 	}
-	// A peer that is cut off or removed is absent, not late.
-	maps.DeleteFunc(table.records, func(peer nodeID, _ *peerProgress) bool { return !node.transport.isConnected(peer) })
 	own := ownProgress{leader: l.replica.liveness.leader, appliedIndex: node.reads.appliedIndex.Load(), delay: time.Duration(node.delay.Load())}
 	own.isDiskStalled = node.GetLogWriteAge() > diskStallTimeout
 	l.replica.isDiskSlow = max(node.GetLogWriteAge(), time.Duration(node.logWriteDuration.Load())) >= slowThreshold
@@ -46,16 +42,12 @@ func (l *loop) tickProgress() {
 	}
 	if node.isDegraded.Swap(table.isDegraded) != table.isDegraded && table.isDegraded {
 		node.logger.Warn("not serving, because data between this node and its peers is late; check its network and its MTU")
-	}
-}
-
-// stepDownAsDegraded replaces a transfer, which would need the entries to arrive. It discards their backlog, to free the network for the clients' notices.
-func (l *loop) stepDownAsDegraded() {
-	l.replica.stepDown()
-	for key, link := range l.node.transport.getLinks() {
-		if c := link.current.Load(); c != nil && key.purpose == purposeData {
-			socket.ResetOnClose(c.socket)
-			c.cancel(errResigned)
+		// The backlog would delay what tells the clients to leave.
+		for key, link := range node.transport.getLinks() {
+			if c := link.current.Load(); c != nil && key.purpose == purposeData {
+				socket.ResetOnClose(c.socket)
+				c.cancel(errDegraded)
+			}
 		}
 	}
 }

@@ -57,7 +57,7 @@ func (l *loop) transferLeadership(successor nodeID) nodeID {
 		var bestMatch uint64
 		l.replica.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			record, match := l.progress.records[nodeID(id)], min(progress.Match, max(l.throttle.getRecentIndex(), 1))
-			if record != nil && !progress.IsLearner && (match > bestMatch || match == bestMatch && best != nil && record.isBetterSuccessor(best)) {
+			if record != nil && record.isConnected && !progress.IsLearner && (match > bestMatch || match == bestMatch && best != nil && record.isBetterSuccessor(best)) {
 				successor, best, bestMatch = nodeID(id), record, match
 			}
 		})
@@ -76,7 +76,8 @@ func (l *loop) resignIfUnfit(now time.Time) {
 	}
 	l.resignTime = now
 	if l.progress.isDegraded {
-		l.stepDownAsDegraded()
+		// A transfer would need the entries to arrive.
+		l.replica.stepDown()
 	} else if l.transferLeadership(0) == 0 {
 		return
 	}

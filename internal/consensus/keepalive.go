@@ -3,8 +3,6 @@ package consensus
 import (
 	"context"
 	"time"
-
-	"github.com/zorvanne/cutover/internal/network/socket"
 )
 
 const (
@@ -33,10 +31,10 @@ func (t *transport) sendKeepalives(ctx context.Context, checkCount int) {
 	}
 	current := t.node.leadership.Load()
 	for key, link := range t.getLinks() {
-		c, sent := link.current.Load(), new(keepalive)
+		sent := new(keepalive)
 		hasLeader := current.leader == t.node.getMembers().self || current.leader == key.peer
 		switch {
-		case c == nil || key.purpose == purposeData && checkCount%dataKeepaliveDivisor != 0:
+		case key.purpose == purposeData && checkCount%dataKeepaliveDivisor != 0:
 			continue
 		case key.purpose == purposeControl:
 			sent.Clock, sent.Report = t.node.clocks.readOwn().UnixMicro(), link.report.Load()
@@ -44,7 +42,7 @@ func (t *transport) sendKeepalives(ctx context.Context, checkCount int) {
 				sent.Term = current.term
 			}
 		case hasLeader:
-			sent.Padding = padding[:min(socket.GetDelivery(c.socket).MaxSegmentBytes, len(padding))]
+			sent.Padding = padding[:min(link.getDelivery().MaxSegmentBytes, len(padding))]
 		}
 		link.enqueue(envelope{Keepalive: sent})
 		link.flush()

@@ -28,7 +28,7 @@ const (
 
 var (
 	errSilent   = errors.New("the peer has sent nothing within the longest failure timeout")
-	errResigned = errors.New("this node has stepped down, because its links are late")
+	errDegraded = errors.New("this node is degraded")
 	errReplaced = errors.New("the peer has opened a newer connection")
 )
 
@@ -189,6 +189,14 @@ func (l *link) tick() {
 	case c.peerVersion < node.disk.GetRequiredVersion():
 		c.cancel(node.checkPeerVersion(l.key.peer, c.peerVersion))
 	}
+}
+
+// getDelivery is zero while the link is down.
+func (l *link) getDelivery() socket.Delivery {
+	if c := l.current.Load(); c != nil {
+		return socket.GetDelivery(c.socket)
+	}
+	return socket.Delivery{}
 }
 
 // writeEnvelopes writes what flush has left.

@@ -16,13 +16,12 @@ const (
 	// A link is lossy once its losses exceed one segment in lossDivisor by lossyTickCount, of which each tick adds at most one.
 	lossDivisor    = 10
 	lossyTickCount = 5
-	// A peer is silent once its control connection has missed two keepalives.
-	maxHeardTicks = int32(3 * keepaliveInterval / tickInterval)
-	// A link is late above maxLinkLateness. Its lateness falls by one tick in recoveryDivisor, so the
-	// node of a brief fault returns at once, and that of a lasting one after holdTime.
+	// A peer is silent once no packet has arrived on either connection for maxIdleTime.
+	maxIdleTime = 3 * keepaliveInterval
+	// A link is late above maxLinkLateness. Its lateness falls by one tick in recoveryDivisor.
 	maxLinkLateness = electionTicks * tickInterval
 	recoveryDivisor = 8
-	// holdTime is also for how long a node that has resigned leaves the leadership to the others.
+	// A link stays late for holdTime, because it recovers as soon as its load has moved. A node that has resigned abstains for as long.
 	holdTime         = 10 * time.Second
 	heldLinkLateness = maxLinkLateness + holdTime/recoveryDivisor
 
@@ -45,9 +44,11 @@ type progressReport struct {
 	LateLeader nodeID `field:"5"`
 }
 
-// peerProgress is a node's record of one connected peer.
+// peerProgress is a node's record of one peer.
 type peerProgress struct {
-	report progressReport
+	// report is zero unless isConnected.
+	isConnected bool
+	report      progressReport
 	// delay is the peer's SetDelay, as of its last response to a heartbeat.
 	delay time.Duration
 
@@ -63,8 +64,8 @@ type peerProgress struct {
 
 // recordDelivery takes each tick's sample of the data connection, which is zero while there is none.
 // The peer's kernel acknowledges bytes whether or not its process runs, so a lack of CPU makes no link late.
-// Nor does a partition: a peer whose keepalives do not arrive either is left to the failureDetector.
-func (p *peerProgress) recordDelivery(sample socket.Delivery, isSilent bool) {
+// Nor does a partition: a silent peer is left to the failureDetector.
+func (p *peerProgress) recordDelivery(sample socket.Delivery, controlIdleTime time.Duration) {
 	previous := p.previous
 	if sample.AcknowledgedBytes < previous.AcknowledgedBytes {
 		previous, p.awaitedBytes = sample, 0
@@ -77,10 +78,14 @@ func (p *peerProgress) recordDelivery(sample socket.Delivery, isSilent bool) {
 	lossChange := lossDivisor*int32(sample.LostCount-previous.LostCount) - max(int32(sample.SentCount-previous.SentCount), 1)
 	p.lossExcess = min(max(p.lossExcess+min(lossChange, lossDivisor), 0), 2*lossDivisor*lossyTickCount)
 	change := -tickInterval / recoveryDivisor
+	isSilent := min(sample.IdleTime, controlIdleTime) > maxIdleTime
 	if !isSilent && (p.awaitedAge > acknowledgementDelay+2*sample.MinRoundTrip || p.lossExcess > lossDivisor*lossyTickCount) {
 		change = tickInterval - time.Duration(sample.AcknowledgedBytes-previous.AcknowledgedBytes)*time.Second/minLinkBytesPerSecond
 	}
-	p.previous, p.lateness = sample, min(max(p.lateness+change, 0), heldLinkLateness)
+	p.previous, p.lateness = sample, max(p.lateness+change, 0)
+	if change > 0 && p.lateness > maxLinkLateness {
+		p.lateness = heldLinkLateness
+	}
 }
 
 // getLateness returns that of the link's worse direction.
@@ -145,14 +150,14 @@ func (t *progressTable) getRecord(peer nodeID) *peerProgress {
 	return t.records[peer]
 }
 
-// tick follows each peer's recordDelivery. otherVoters includes those that are disconnected.
+// tick follows each peer's recordDelivery.
 func (t *progressTable) tick(otherVoters []nodeID, own ownProgress) {
 	t.own = own
 	quorumSize := getQuorumSize(len(otherVoters) + 1)
 	var successorCount, lateCount, timelyCount, rejectingCount int
 	delays, appliedIndexes := []time.Duration{own.delay}, make([]uint64, quorumSize)
 	for _, peer := range otherVoters {
-		if record := t.records[peer]; record != nil {
+		if record := t.getRecord(peer); record.isConnected {
 			delays, appliedIndexes = append(delays, record.delay), append(appliedIndexes, record.report.AppliedIndex)
 			if record.report.CanLead {
 				successorCount++
@@ -194,15 +199,7 @@ func (t *progressTable) recordStep(interval, machineDelay time.Duration) {
 	}
 }
 
-// recordResignation keeps the late links late, although they recover as soon as their load has moved.
-func (t *progressTable) recordResignation() {
-	t.remainingHoldTime, t.outlierTime = holdTime, 0
-	for _, record := range t.records {
-		if record.isLinkLate() {
-			record.lateness = heldLinkLateness
-		}
-	}
-}
+func (t *progressTable) recordResignation() { t.remainingHoldTime, t.outlierTime = holdTime, 0 }
 
 // isUnfit reports whether this node would be a worse leader than a peer that can lead.
 func (t *progressTable) isUnfit() bool {

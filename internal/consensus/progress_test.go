@@ -38,6 +38,9 @@ func (m *linkModel) advance(random *rand.Rand) socket.Delivery {
 			s.LostCount++
 		}
 	}
+	if m.isSilent {
+		s.IdleTime += tickInterval
+	}
 	if m.isReceiverFull {
 		s.ReceiverLimitedTime += tickInterval
 	}
@@ -67,7 +70,7 @@ func TestOnlyAFaultyLinkIsLate(t *testing.T) {
 		var lateTime time.Duration
 		random := rand.New(rand.NewPCG(1, 1))
 		for tickCount := 1; tickCount < 60*ticksPerSecond && lateTime == 0; tickCount++ {
-			if record.recordDelivery(test.link.advance(random), test.link.isSilent); record.isLinkLate() {
+			if record.recordDelivery(test.link.advance(random), test.link.sample.IdleTime); record.isLinkLate() {
 				lateTime = time.Duration(tickCount) * tickInterval
 			}
 		}
@@ -77,16 +80,16 @@ func TestOnlyAFaultyLinkIsLate(t *testing.T) {
 	}
 }
 
-func TestLinkStaysLateInProportionToItsFault(t *testing.T) {
-	for faultTime, expected := range map[time.Duration]time.Duration{450 * time.Millisecond: 600 * time.Millisecond, time.Minute: holdTime} {
+func TestLinkStaysLateForTheHoldTime(t *testing.T) {
+	for faultTime, expected := range map[time.Duration]time.Duration{300 * time.Millisecond: 0, 450 * time.Millisecond: holdTime, time.Minute: holdTime} {
 		var record peerProgress
 		for range faultTime / tickInterval {
-			record.recordDelivery(socket.Delivery{AcknowledgedBytes: 5000, WrittenBytes: 9000}, false)
+			record.recordDelivery(socket.Delivery{AcknowledgedBytes: 5000, WrittenBytes: 9000}, 0)
 		}
 		var actual time.Duration
 		// The connection is replaced.
 		for ; record.isLinkLate(); actual += tickInterval {
-			record.recordDelivery(socket.Delivery{AcknowledgedBytes: 100, WrittenBytes: 100}, false)
+			record.recordDelivery(socket.Delivery{AcknowledgedBytes: 100, WrittenBytes: 100}, 0)
 		}
 		if (actual - expected).Abs() > tickInterval {
 			t.Errorf("after a fault of %v the link stayed late for %v, expected %v", faultTime, actual, expected)
@@ -121,9 +124,9 @@ func (m *progressModel) runTicks(tickCount int) {
 				if m.isBlocked != nil && m.isBlocked(id, peer) {
 					sample.WrittenBytes = 1
 				}
-				record.recordDelivery(sample, false)
+				record.recordDelivery(sample, 0)
 				m.tables[peer].getRecord(id)
-				record.report, record.delay = m.tables[peer].getReport(id), m.delays[peer]
+				record.isConnected, record.report, record.delay = true, m.tables[peer].getReport(id), m.delays[peer]
 			}
 			own := ownProgress{leader: 1, appliedIndex: m.appliedIndexes[id], delay: m.delays[id], isReady: m.delays[id] < outlierMargin}
 			m.tables[id].tick(excludeID(voters, id), own)

@@ -11,6 +11,8 @@ type Delivery struct {
 	IsInFlight bool
 	// ReceiverLimitedTime is for how long the peer's receive window has held back bytes, in total.
 	ReceiverLimitedTime time.Duration
+	// IdleTime has passed since the last segment from the peer that carried an ACK.
+	IdleTime time.Duration
 	// MinRoundTrip is the shortest round trip of the last minutes.
 	MinRoundTrip    time.Duration
 	MaxSegmentBytes int

@@ -20,8 +20,8 @@ func GetDelivery(conn net.Conn) (delivery Delivery) {
 		delivery = Delivery{
 			AcknowledgedBytes: info.Bytes_acked, WrittenBytes: info.Bytes_acked + uint64(unacknowledgedBytes), IsInFlight: info.Unacked > 0,
 			SentCount: info.Data_segs_out, LostCount: info.Total_retrans - info.Dsack_dups,
-			ReceiverLimitedTime: time.Duration(info.Rwnd_limited) * time.Microsecond,
-			MinRoundTrip:        time.Duration(info.Min_rtt) * time.Microsecond, MaxSegmentBytes: int(info.Snd_mss),
+			ReceiverLimitedTime: time.Duration(info.Rwnd_limited) * time.Microsecond, IdleTime: time.Duration(info.Last_ack_recv) * time.Millisecond,
+			MinRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond, MaxSegmentBytes: int(info.Snd_mss),
 		}
 	})
 	return delivery
