@@ -1,4 +1,6 @@
-# A leader whose entries did not arrive stayed in office (partly fixed)
+# A leader whose entries did not arrive stayed in office
+
+[One progress record for each peer](raft-progress-record.md) has fixed this, and replaced the rules, tests and scripts below with `test/degradedlink`.
 
 A model tester of the store let the leader's interface drop packets over 1,400 bytes, or carry only 2 Mbit/s. No put completed for 30 s and every lease lapsed, although four nodes were healthy.
 

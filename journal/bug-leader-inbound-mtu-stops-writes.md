@@ -1,4 +1,6 @@
-# A wrong MTU toward the leader stops large writes (partly fixed)
+# A wrong MTU toward the leader stops large writes
+
+[One progress record for each peer](raft-progress-record.md) has fixed this, and replaced the rules, tests and scripts below with `test/degradedlink`.
 
 A model tester of faults under load dropped packets of over 1,400 bytes on their way to the leader for 15 s, with 45 library clients.
 In three runs of three the leader stayed, puts of 3,000 bytes reached their timeout of 10 s, and other clients' puts of 10 bytes waited 5.8 to 10 s.

@@ -11,4 +11,6 @@ one node lost 4% of its packets for a second and sent away half its clients, whi
 
 **Not tried.** Stopping seeds, catch-up and rebalancing during loss.
 
-**Test.** None.
+**Since then.** A node whose links lose a tenth of their segments [stops serving](raft-progress-record.md), unless they carry 1 MiB/s.
+
+**Test.** `test/degradedlink` injects 5% and 20% loss under a light load. None has the full load.

@@ -1,4 +1,6 @@
-# A follower with a slow inbound link holds requests for over 2 s (open)
+# A follower with a slow inbound link holds requests for over 2 s
+
+[One progress record for each peer](raft-progress-record.md) has fixed this, and replaced the rules, tests and scripts below with `test/degradedlink`.
 
 **Found by** a model tester of the clients, on real processes.
 

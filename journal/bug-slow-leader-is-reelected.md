@@ -1,4 +1,6 @@
-# A leader with a slow interface stays, or is elected again (open)
+# A leader with a slow interface stays, or is elected again
+
+[One progress record for each peer](raft-progress-record.md) has fixed this, and replaced the rules, tests and scripts below with `test/degradedlink`.
 
 A model tester of faults under load limited the leader's outgoing traffic to 1 Mbit/s for 15 s, with 45 library clients.
 In five runs of five, reads waited 6.3 to 10 s, and puts from 6.7 s to their timeout of 10 s. The README said 2 to 6 s, and only of writes.

@@ -29,7 +29,7 @@ func (l *loop) tickProgress() {
 	own.isDiskStalled = node.GetLogWriteAge() > diskStallTimeout
 	l.replica.isDiskSlow = max(node.GetLogWriteAge(), time.Duration(node.logWriteDuration.Load())) >= slowThreshold
 	isBehind := l.replica.isBehind || node.recovery.isActive() || node.lacksCommittedEntries() || l.snapshots.isFetching
-	own.isReady = !isBehind && !l.replica.isDiskSlow && own.delay < outlierMargin
+	own.isReady = !isBehind && !l.replica.isDiskSlow
 	table.tick(l.replica.others, own)
 	for peer := range table.records {
 		node.transport.getLink(peer, purposeControl).report.Store(new(table.getReport(peer)))

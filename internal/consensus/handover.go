@@ -70,7 +70,7 @@ func (l *loop) transferLeadership(successor nodeID) nodeID {
 
 // resignIfUnfit ends the term of a leader that cannot apply, or that l.progress finds unfit.
 func (l *loop) resignIfUnfit(now time.Time) {
-	isFetching, isUnfit := l.applier.isFetching.Load(), l.progress.hasSuccessor && l.progress.isUnfit()
+	isFetching, isUnfit := l.applier.isFetching.Load(), l.progress.mustResign()
 	if !isFetching && !isUnfit || now.Sub(l.resignTime) < resignInterval {
 		return
 	}

@@ -33,7 +33,7 @@ const (
 
 // progressReport is what a node tells one peer in each keepalive of their control connection.
 type progressReport struct {
-	// CanLead means that the sender is current and has not just resigned, and that its disk, its machine and most of its links are fast.
+	// CanLead means that the sender is current and has not just resigned, and that its disk and most of its links are fast.
 	CanLead bool `field:"1"`
 	// Lateness is the sender's peerProgress.lateness of the receiver.
 	Lateness time.Duration `field:"2"`
@@ -208,6 +208,11 @@ func (t *progressTable) isUnfit() bool {
 
 func (t *progressTable) canLead() bool {
 	return t.own.isReady && !t.isUnfit() && t.remainingHoldTime == 0
+}
+
+// mustResign needs fast machines too unless the cause is the network or the disk, because an overload is never quite even.
+func (t *progressTable) mustResign() bool {
+	return t.hasSuccessor && (t.isLateToQuorum || t.own.isDiskStalled || t.isUnfit() && t.medianDelay < outlierMargin)
 }
 
 // mustAbstain reports whether this node must not campaign.

@@ -128,7 +128,7 @@ func (m *progressModel) runTicks(tickCount int) {
 				m.tables[peer].getRecord(id)
 				record.isConnected, record.report, record.delay = true, m.tables[peer].getReport(id), m.delays[peer]
 			}
-			own := ownProgress{leader: 1, appliedIndex: m.appliedIndexes[id], delay: m.delays[id], isReady: m.delays[id] < outlierMargin}
+			own := ownProgress{leader: 1, appliedIndex: m.appliedIndexes[id], delay: m.delays[id], isReady: true}
 			m.tables[id].tick(excludeID(voters, id), own)
 		}
 	}
@@ -156,14 +156,16 @@ func TestOnlyTheNodeAtFaultIsDegraded(t *testing.T) {
 	} {
 		m := newProgressModel(test.isBlocked)
 		m.absent = test.absent
+		// An overload must not hide the fault.
+		m.delays = [...]time.Duration{0, time.Second, time.Second, time.Second, time.Second, time.Second}
 		m.runTicks(ticksPerSecond / 2)
 		degraded := m.listVoters(func(table *progressTable) bool { return table.isDegraded })
 		if abstaining := m.listVoters((*progressTable).mustAbstain); !slices.Equal(degraded, test.expected) || !slices.Equal(abstaining, test.expected) {
 			t.Errorf("%s: voters %v are degraded and %v abstain, expected %v", name, degraded, abstaining, test.expected)
 		}
 		rejecting := m.listVoters(func(table *progressTable) bool { return table.rejectedLeader == 1 })
-		if isLeaderFaulty := slices.Contains(test.expected, 1); isLeaderFaulty && len(rejecting) < 3 || !isLeaderFaulty && len(rejecting) > 0 {
-			t.Errorf("%s: voters %v reject the leader", name, rejecting)
+		if isLeaderFaulty := slices.Contains(test.expected, 1); isLeaderFaulty != m.tables[1].mustResign() || isLeaderFaulty && len(rejecting) < 3 || !isLeaderFaulty && len(rejecting) > 0 {
+			t.Errorf("%s: voters %v reject the leader, and its mustResign is %t", name, rejecting, m.tables[1].mustResign())
 		}
 	}
 }
@@ -206,7 +208,7 @@ func (m *progressModel) mustResign(pause, runTime time.Duration, repeatCount int
 	for range repeatCount {
 		leader.recordStep(pause, m.delays[1])
 		for range runTime / tickInterval {
-			if m.runTicks(1); leader.hasSuccessor && leader.isUnfit() {
+			if m.runTicks(1); leader.mustResign() {
 				return true
 			}
 			leader.recordStep(tickInterval, m.delays[1])

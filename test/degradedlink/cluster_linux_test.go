@@ -29,9 +29,10 @@ const (
 )
 
 var (
-	binaryPath = flag.String("cutover", os.Args[0], "path of the cutover binary to test, instead of this tree")
-	showsLogs  = flag.Bool("node-logs", false, "print the logs of the nodes also if the test passes")
-	etcdPath   = flag.String("etcd", "", "path of an etcd binary to measure instead, with clientv3 alone")
+	binaryPath  = flag.String("cutover", os.Args[0], "path of the cutover binary to test, instead of this tree")
+	usesGateway = flag.Bool("gateway", false, "connect the clients through a gateway")
+	showsLogs   = flag.Bool("node-logs", false, "print the logs of the nodes also if the test passes")
+	etcdPath    = flag.String("etcd", "", "path of an etcd binary to measure instead, with clientv3 alone")
 
 	lastClusterNumber atomic.Int32
 )
@@ -60,6 +61,8 @@ type node struct {
 type cluster struct {
 	t     *testing.T
 	nodes []*node
+	// gateways is empty, or has the address of a gateway in the test's namespace.
+	gateways []string
 }
 
 func runCommand(t *testing.T, prefix []string, arguments ...string) {
@@ -100,6 +103,7 @@ func startCluster(t *testing.T, commandPrefix ...string) *cluster {
 	if os.Geteuid() != 0 {
 		t.Skip("network namespaces need root")
 	}
+	runCommand(t, nil, "ip", "link", "set", "lo", "up")
 	testsupport.RequireNoError(t, os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0))
 	c, number, directory := &cluster{t: t}, lastClusterNumber.Add(1), t.TempDir()
 	var peers []string
@@ -127,6 +131,11 @@ func startCluster(t *testing.T, commandPrefix ...string) *cluster {
 	c.waitForLeader()
 	if *etcdPath == "" {
 		runCommand(t, nil, *binaryPath, "init", "--protocol", "v1", "--endpoints", strings.Join(c.listEndpoints(), ","))
+	}
+	if *usesGateway {
+		c.gateways = []string{fmt.Sprintf("10.%d.1.1:2379", number)}
+		startProcess(t, exec.Command(*binaryPath, "serve", "gateway", "--name", "gateway", "--listen", c.gateways[0], "--insecure",
+			"--cluster", "source", "--version", "v1", "--endpoints", strings.Join(c.listEndpoints(), ",")))
 	}
 	return c
 }

@@ -36,7 +36,11 @@ type store struct {
 func (c *cluster) openLibraryClient() store {
 	ctx, cancel := context.WithTimeout(c.t.Context(), setupTimeout)
 	defer cancel()
-	opened, err := client.New(ctx, client.Config{Group: "group_1", Clusters: []client.Cluster{{Protocol: "v1", Endpoints: c.listEndpoints()}}})
+	config := client.Config{Group: "group_1", Gateways: c.gateways}
+	if !*usesGateway {
+		config.Clusters = []client.Cluster{{Protocol: "v1", Endpoints: c.listEndpoints()}}
+	}
+	opened, err := client.New(ctx, config)
 	testsupport.RequireNoError(c.t, err)
 	c.t.Cleanup(opened.Close)
 	lease, err := opened.Grant(ctx, leaseTTLSeconds*time.Second)
@@ -56,7 +60,11 @@ func (c *cluster) openLibraryClient() store {
 }
 
 func (c *cluster) openStockClient() store {
-	opened, err := clientv3.New(clientv3.Config{Endpoints: c.listEndpoints(), Logger: zap.NewNop()})
+	endpoints := c.listEndpoints()
+	if *usesGateway {
+		endpoints = c.gateways
+	}
+	opened, err := clientv3.New(clientv3.Config{Endpoints: endpoints, Logger: zap.NewNop()})
 	testsupport.RequireNoError(c.t, err)
 	c.t.Cleanup(func() { opened.Close() })
 	lease, err := opened.Grant(c.t.Context(), leaseTTLSeconds)
