@@ -81,7 +81,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer stopServing()
-	defer s.service.stopRenewals()
+	defer s.service.stopBatches()
 	for _, side := range []protocol.Side{protocol.Source, protocol.Target} {
 		tasks.Go(func() { s.site.PollEpoch(ctx, side) })
 	}

@@ -26,13 +26,14 @@ const (
 
 // service is a kv.Service for package etcdapi only: it ignores request ids, so it cannot serve library clients.
 type service struct {
-	gateway               *etcd.Gateway
-	history               *history
-	renewals              *etcd.Batcher[int64, []int64]
-	stopRenewals          context.CancelFunc
-	logger                *slog.Logger
-	failureLog            rate.Sometimes
-	readSlots, writeSlots slots
+	gateway                                *etcd.Gateway
+	history                                *history
+	renewals                               *etcd.Batcher[int64, []int64]
+	keyReader                              *keyReader
+	stopBatches                            context.CancelFunc
+	logger                                 *slog.Logger
+	failureLog                             rate.Sometimes
+	readSlots, sharedReadSlots, writeSlots *slots
 	// failedCount and writes are for etcd.GatewayStatus.
 	failedCount atomic.Int64
 	writes      latencyTracker
@@ -45,10 +46,12 @@ func newService(site siteUpstream, logger *slog.Logger) *service {
 		defer cancel()
 		return site.Renew(ctx, leaseIDs)
 	}
-	return &service{gateway: site.Gateway, history: newHistory(site), stopRenewals: cancel, logger: logger,
-		readSlots: make(slots, slotCount), writeSlots: make(slots, slotCount),
-		failureLog: rate.Sometimes{Interval: time.Second},
-		renewals:   etcd.NewBatcher(renewalWorkerCount, renew)}
+	return &service{gateway: site.Gateway, history: newHistory(site), stopBatches: cancel, logger: logger,
+		readSlots: newAdaptiveSlots(), writeSlots: newAdaptiveSlots(),
+		sharedReadSlots: &slots{minCount: sharedReadSlotCount, maxCount: sharedReadSlotCount},
+		failureLog:      rate.Sometimes{Interval: time.Second},
+		keyReader:       newKeyReader(ctx, site.Txn),
+		renewals:        etcd.NewBatcher(renewalWorkerCount, renew)}
 }
 
 // Open implements kv.Service.
@@ -71,6 +74,8 @@ func (s *service) Do(ctx context.Context, request *kv.Request) (*kv.Response, er
 		used := s.readSlots
 		if request.IsWrite() {
 			used = s.writeSlots
+		} else if isSharedRead(request.Op) {
+			used = s.sharedReadSlots
 		}
 		if err := used.acquire(ctx); err != nil {
 			s.failedCount.Add(1)
@@ -126,7 +131,7 @@ func (s *service) executeRequest(ctx context.Context, request *kv.Request) (*kv.
 		}
 		return response, err
 	}
-	response, err := s.gateway.Txn(ctx, etcdapi.EncodeOp(request.Op))
+	response, err := s.keyReader.executeOp(ctx, request.Op)
 	if err != nil {
 		return nil, err
 	}
