@@ -15,6 +15,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
@@ -257,6 +258,30 @@ func TestOddRevisionsAndStrayWrite(t *testing.T) {
 	err = s.director.Execute(t.Context(), protocol.Source, &replication.Command{Prepare: prepare})
 	if !errors.Is(err, protocol.ErrDiverged) {
 		t.Errorf("the preparation returned %v, expected %v", err, protocol.ErrDiverged)
+	}
+}
+
+// With -source-etcd before 3.4.34 or 3.5.16, the target would deliver that revision without its delete.
+func TestWatchOnTheTargetRefusesTheRevisionOfARestoredCompaction(t *testing.T) {
+	s := startRealSite(t, 1)
+	_, err := s.gateway.Txn(t.Context(), newTxn(newPut("a", "", 0)))
+	testsupport.RequireNoError(t, err)
+	written, err := s.gateway.Txn(t.Context(), newTxn(newDelete("a", ""), newPut("b", "", 0)))
+	testsupport.RequireNoError(t, err)
+	compaction := written.Header.Revision
+	_, err = s.clusters[protocol.Source].direct.Compact(t.Context(), compaction, clientv3.WithCompactPhysical())
+	testsupport.RequireNoError(t, err)
+	s.seedTarget()
+	s.startBridge()
+	s.handOver()
+	_, err = s.gateway.ReadRevision(t.Context())
+	testsupport.RequireNoError(t, err)
+	for after, expected := range map[int64]error{compaction - 1: rpctypes.ErrGRPCCompacted, compaction: context.Canceled} {
+		ctx, cancel := context.WithCancel(t.Context())
+		if err := s.gateway.Watch(ctx, after, false, func([]protocol.Revision) { cancel() }); !errors.Is(err, expected) {
+			t.Errorf("after revision %d, Watch returned %v, expected %v", after, err, expected)
+		}
+		cancel()
 	}
 }
 

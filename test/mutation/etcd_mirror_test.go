@@ -45,7 +45,7 @@ var etcdMirrorMutations = []mutation{
 	{"stray revision in place of a seal", etcdProtocol + "stray.go", "fork.IsDiscarded || !s.isCursorMisplaced()", "true",
 		"silent erasure"},
 	{"stray writes block a snapshot", etcdDrivers + "snapshot.go", "scan.strays.First != 0", "false", "silent erasure"},
-	{"a stopped standby blocks a snapshot", etcdDrivers + "snapshot.go", "primary.Epoch.HasSavedSnapshot", "false",
+	{"a stopped standby blocks a snapshot", etcdDrivers + "snapshot.go", "primary.Epoch.LastBase != 0", "false",
 		"silent erasure"},
 	{"end of a preparation", "orchestrator/core/preparation.go", "!t.isSettled() && !t.needsPreparation", "false",
 		"no progress"},

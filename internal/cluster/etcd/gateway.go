@@ -275,6 +275,19 @@ func (g *Gateway) WatchRange(ctx context.Context, after int64, open func(primary
 	return g.watchReaders(ctx, after, open, false, deliver)
 }
 
+// checkRestoredHistory refuses a watch of the target from exactly a compaction that its snapshot had. A source before
+// 3.4.34 or 3.5.16 has dropped the deletes of that revision, whatever the target's version.
+func (g *Gateway) checkRestoredHistory(ctx context.Context, epoch protocol.Epoch, after int64) error {
+	if epoch.Primary != protocol.Target || after >= epoch.LastBase {
+		return nil
+	}
+	_, err := newKeyCounter(ctx, g.Clusters[epoch.Primary])([]byte(protocol.ReservedStart), nil, after)
+	if errors.Is(err, rpctypes.ErrGRPCCompacted) {
+		return CompactedError{FirstRevision: after + 2}
+	}
+	return err
+}
+
 // watchReaders confirms a reader's first batch like a read. If the reader has all keys, it then shows a change of the
 // epoch itself, and the batches before that need only their release.
 func (g *Gateway) watchReaders(ctx context.Context, after int64, open func(protocol.Side, int64) Reader,
@@ -285,6 +298,9 @@ func (g *Gateway) watchReaders(ctx context.Context, after int64, open func(proto
 		defer reader.Close()
 		for isConfirmed := false; g.GetEpoch() == epoch && ctx.Err() == nil; {
 			revisions, err := reader.Read(ctx, idleInterval)
+			if len(revisions) > 0 && !isConfirmed {
+				err = g.checkRestoredHistory(ctx, epoch, after)
+			}
 			switch {
 			case err == nil && len(revisions) == 0:
 				continue

@@ -96,7 +96,7 @@ func (d *Director) findSeedablePrimary(ctx context.Context, isDestroyed [2]bool)
 	case !primary.IsPrimary() || primary.Epoch.Seed == 0 || !primary.Epoch.RequiresAnchors() ||
 		primary.Epoch.DecidedMode != replication.ModeAsync:
 		return primary, errors.Join(errors.New("no seed waits for a snapshot; next: cutover status"), readErr)
-	case standby.Revision == 0 && primary.Epoch.HasSavedSnapshot && !isDestroyed[side.GetOther()]:
+	case standby.Revision == 0 && primary.Epoch.LastBase != 0 && !isDestroyed[side.GetOther()]:
 		return primary, &UncheckedError{side.GetOther(), readErr}
 	case standby.Revision == 0 || phase == replication.PhaseEmpty && standby.Revision == 1:
 		return primary, nil

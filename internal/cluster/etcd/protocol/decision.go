@@ -153,7 +153,7 @@ func (s State) PlanTransition(transition replication.Transition) (*Step, error) 
 		step.Next.MayHaveAnchors = true
 		if s.IsUnclaimedSource() {
 			step.Next.Primary, step.Next.Tenure, step.Next.Fork = Source, step.Next.Number, Fork{}
-			step.Next.HasSavedSnapshot = false
+			step.Next.LastBase = 0
 		}
 		return step.replaceLink(), nil
 	case kind == replication.Promote || kind == replication.Rollback:

@@ -46,7 +46,7 @@ func (s State) PlanSnapshot(revision int64) (*Step, error) {
 			s.CursorModRevision)
 	}
 	step := newStep(s, WorkNone, ModeSeeding)
-	step.Next.Base, step.Next.HasSavedSnapshot, step.cursorOperation = revision, true, newDelete(cursorKey, "")
+	step.Next.Base, step.Next.LastBase, step.cursorOperation = revision, revision, newDelete(cursorKey, "")
 	return step, nil
 }
 

@@ -87,8 +87,8 @@ type Epoch struct {
 	FencedTerm uint64
 	// IsRevoking lets the bridges revoke the leases with a tombstone, in FencedTerm.
 	IsRevoking bool
-	// HasSavedSnapshot is true from the first snapshot on which the other cluster may have started.
-	HasSavedSnapshot bool
+	// LastBase is the latest Base of this migration that was not 0. The other cluster may have started from it.
+	LastBase int64
 	// Keyspace and Seed are those of the latest seed. A handover keeps them.
 	Keyspace kv.KeyspaceID
 	Seed     replication.SeedID
