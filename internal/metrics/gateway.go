@@ -30,7 +30,7 @@ func (g Gateway) writeMetrics(output sampleWriter) {
 	w.writeCounter("gateway_updates_total", "Updates sent to library clients.", g.Proxy.UpdateCount)
 	w.writeCounter("gateway_refused_sessions_total", "Sessions that the gateway did not open.", g.Proxy.RefusedSessionCount)
 	w.writeGauge("gateway_slowness_seconds", "Recent delay from this gateway's own CPU and network.", g.Proxy.Slowness.Seconds())
-	w.writeGauge("gateway_leaving_share", "Share of the library clients that this gateway asks to use another.", g.Proxy.LeavingShare)
+	w.writeCounter("gateway_move_requests_total", "Library clients that were asked to use another gateway, because this one was slow.", g.Proxy.MoveRequestCount)
 	w.writeCounter("gateway_lost_nodes_total", "Connections to nodes that have failed.", g.Proxy.LostNodeCount)
 	load := replication.GroupClients{ShedCount: g.Proxy.ShedCount}
 	for _, group := range g.Status.Groups {

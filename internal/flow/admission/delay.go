@@ -66,9 +66,6 @@ type Sample struct {
 
 // Meter derives a NodeLoad from the lateness of a timer, the host's counters and the admission queue.
 type Meter struct {
-	// ShedsStolenTime makes stolen CPU time a reason for clients to leave, as suits one of many gateways.
-	ShedsStolenTime bool
-
 	delay, slowness, machineSlowness peak.Estimate
 	previous                         Sample
 	// The current counts of segments and of CPU time began at these samples.
@@ -116,9 +113,6 @@ func (m *Meter) RecordSample(sample Sample) NodeLoad {
 	// Credits hold a queue near targetQueueDelay, which must count as slow. Stolen time delays each of a request's
 	// steps a little. That matters on a leader, which all requests pass, but it is no reason to load the other nodes.
 	delay := max(lateness, 2*sample.QueueDelay)
-	if m.ShedsStolenTime {
-		delay = max(delay, m.stealDelay)
-	}
 	m.delay.RecordSample(sample.At, delay)
 	m.slowness.RecordSample(sample.At, max(delay, m.stealDelay))
 	m.machineSlowness.RecordSample(sample.At, max(lateness, m.stealDelay))

@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,10 +20,8 @@ type client struct {
 	proxy      *Proxy
 	connection muxserver.ProxyConnection
 	heartbeat  muxserver.Heartbeat
-	// rank is random, below rankCount.
-	rank uint32
 
-	isStarted, isFlushScheduled, isLeaving atomic.Bool
+	isStarted, isFlushScheduled, isLeaving, shouldMove atomic.Bool
 	// isStateRequested is true from the client's FrameState until the answer is queued.
 	isStandby, isStateRequested atomic.Bool
 	// needsHeartbeat makes the next flush send something.
@@ -41,7 +38,7 @@ type client struct {
 }
 
 func newClient(p *Proxy, connection muxserver.ProxyConnection) *client {
-	c := &client{proxy: p, connection: connection, rank: rand.Uint32N(rankCount)}
+	c := &client{proxy: p, connection: connection}
 	c.heartbeat.Sender = c
 	c.isStandby.Store(connection.IsStandby)
 	c.sentState.Store(p.state.Load())

@@ -84,11 +84,9 @@ func (c *client) RunTask() {
 	c.connection.Outbox.Flush()
 }
 
-func (c *client) shouldMove() bool { return c.rank < c.proxy.leavingRank.Load() }
-
 func (c *client) hasNewState() bool {
 	return c.sentState.Load() != c.proxy.state.Load() || c.isLeaving.Load() != c.wasToldToLeave.Load() ||
-		c.shouldMove() != c.wasToldToMove.Load() || c.isStateRequested.Load()
+		c.shouldMove.Load() != c.wasToldToMove.Load() || c.isStateRequested.Load()
 }
 
 // encodeState returns a FrameState, which is empty if the client has the current state.
@@ -98,7 +96,7 @@ func (c *client) encodeState() mux.Message {
 		c.isStateRequested.Store(false)
 		current := c.proxy.state.Load()
 		state := *current
-		state.ShouldLeave, state.ShouldMove = c.isLeaving.Load(), c.shouldMove()
+		state.ShouldLeave, state.ShouldMove = c.isLeaving.Load(), c.shouldMove.Load()
 		if c.sentState.Swap(current).Topology == current.Topology {
 			state.Topology = nil
 		}

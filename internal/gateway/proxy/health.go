@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -17,8 +18,6 @@ const (
 	maxStartupWait = time.Second
 	// startupPollInterval is the period in which Start looks at the nodes.
 	startupPollInterval = 2 * time.Millisecond
-	// rankCount is the resolution of the share of its clients that a slow gateway asks to move.
-	rankCount = 1 << 16
 )
 
 // waitForFirstAttempts keeps the first clients from being refused by a gateway that has not dialed yet.
@@ -32,12 +31,12 @@ func (p *Proxy) waitForFirstAttempts() {
 			break
 		}
 	}
-	p.updateState(admission.NodeLoad{})
+	p.updateState(admission.NodeLoad{}, false)
 }
 
 func (p *Proxy) runChecks() {
 	meter := admission.NewMeter()
-	meter.ShedsStolenTime = true
+	var shedder admission.Shedder
 	wakeup.RunEvery(p.ctx, admission.SweepInterval, func() {
 		// The sample is as late as a heartbeat would be.
 		passed := make(chan struct{})
@@ -50,7 +49,9 @@ func (p *Proxy) runChecks() {
 		p.slowness.Store(int64(load.Slowness))
 		// A gateway does not decode requests, so it delays no read. Its clients wait longer only if most gateways are late.
 		load.ReadDelay, load.Delay = 0, load.SharedDelay
-		p.updateState(load)
+		isSlow, share := shedder.RecordLoad(load, sample.SharedSlowness, admission.SweepInterval)
+		p.updateState(load, isSlow)
+		p.askToMove(share)
 	})
 }
 
@@ -72,7 +73,7 @@ func (p *Proxy) addLinks(sample *admission.Sample) {
 }
 
 // updateState also sweeps the backlog of each link.
-func (p *Proxy) updateState(load admission.NodeLoad) {
+func (p *Proxy) updateState(load admission.NodeLoad, isSlow bool) {
 	now, isCutOff := time.Now(), true
 	readUntil := now.Add(-socket.GetInputLag())
 	var backlog admission.GroupLoad
@@ -89,17 +90,32 @@ func (p *Proxy) updateState(load admission.NodeLoad) {
 	previous := p.state.Load()
 	state := *previous
 	state.HeartbeatInterval, state.Delay, state.IsCutOff = flow.HeartbeatInterval, flow.Delay, isCutOff
-	state.IsSlow = load.LeavingShare > 0
-	p.leavingRank.Store(uint32(load.LeavingShare * rankCount))
+	state.IsSlow = isSlow
 	if state != *previous {
 		p.state.Store(&state)
 	}
 	p.mutex.Unlock()
-	if isCutOff != previous.IsCutOff || state.IsSlow {
+	if isCutOff != previous.IsCutOff {
 		for _, connected := range p.listClients() {
-			if isCutOff != previous.IsCutOff || connected.shouldMove() && !connected.wasToldToMove.Load() {
-				connected.scheduleFlush(false)
-			}
+			connected.scheduleFlush(false)
+		}
+	}
+	if previous.IsSlow && !isSlow {
+		for _, connected := range p.listClients() {
+			connected.shouldMove.Store(false)
+		}
+	}
+}
+
+// askToMove asks a random share of the clients to use another gateway.
+func (p *Proxy) askToMove(share float64) {
+	if share == 0 {
+		return
+	}
+	for _, connected := range p.listClients() {
+		if rand.Float64() < share && !connected.shouldMove.Swap(true) {
+			p.counters.moveRequestCount.Add(1)
+			connected.scheduleFlush(false)
 		}
 	}
 }

@@ -46,8 +46,6 @@ type Proxy struct {
 
 	heartbeats muxserver.Heartbeats
 	counters   counters
-	// leavingRank is the lowest client.rank that is not asked to move.
-	leavingRank atomic.Uint32
 	// slowness is the latest admission.NodeLoad.Slowness.
 	slowness atomic.Int64
 	// state and nodes are replaced with the mutex held, and never modified.

@@ -15,9 +15,8 @@ type Status struct {
 	ClientCount, StandbyCount int64
 	// IsCutOff is that of mux.GatewayState.
 	IsCutOff bool
-	// Slowness and LeavingShare are those of admission.NodeLoad.
-	Slowness     time.Duration
-	LeavingShare float64
+	// Slowness is that of admission.NodeLoad.
+	Slowness time.Duration
 	// Nodes is sorted by cluster and address.
 	Nodes []NodeStatus
 	// The remaining counts are totals since Start. RequestCount excludes renewals, and includes ShedCount, the
@@ -26,6 +25,8 @@ type Status struct {
 	UpdateCount, RefusedSessionCount      int64
 	// LostNodeCount counts the connections to nodes that have failed.
 	LostNodeCount int64
+	// MoveRequestCount counts the clients that were asked to leave this gateway because it was slow.
+	MoveRequestCount int64
 }
 
 // NodeStatus describes the connection to one node.
@@ -41,14 +42,14 @@ type NodeStatus struct {
 }
 
 type counters struct {
-	requestCount, renewalCount, shedCount, updateCount, refusedSessionCount, lostNodeCount atomic.Int64
+	requestCount, renewalCount, shedCount, updateCount, refusedSessionCount, lostNodeCount, moveRequestCount atomic.Int64
 }
 
 // GetStatus returns the current status.
 func (p *Proxy) GetStatus() Status {
 	status := Status{
 		ClientCount: p.countClients(), StandbyCount: p.countStandbys(), IsCutOff: p.state.Load().IsCutOff,
-		Slowness: time.Duration(p.slowness.Load()), LeavingShare: float64(p.leavingRank.Load()) / rankCount,
+		Slowness: time.Duration(p.slowness.Load()), MoveRequestCount: p.counters.moveRequestCount.Load(),
 		RequestCount: p.counters.requestCount.Load(), RenewalCount: p.counters.renewalCount.Load(),
 		ShedCount: p.counters.shedCount.Load(), UpdateCount: p.counters.updateCount.Load(),
 		RefusedSessionCount: p.counters.refusedSessionCount.Load(), LostNodeCount: p.counters.lostNodeCount.Load(),
