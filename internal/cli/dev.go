@@ -101,7 +101,9 @@ func newDevUpCommand() *cobra.Command {
 	command.Flags().StringSliceVar(&config.Groups, "groups", []string{"group_1", "group_2", "group_3", "group_4"}, "client groups of a new topology")
 	command.Flags().BoolVar(&usesEtcd, "etcd", false, "use two unmodified etcd clusters in a new topology")
 	addEtcdProgramFlags(command, &programs)
+	command.Flags().BoolVar(&config.IsMinimal, "minimal", false, "start 1 + 1 nodes and 1 bridge at each site of a new topology")
 	command.MarkFlagsMutuallyExclusive("etcd", "groups")
+	command.MarkFlagsMutuallyExclusive("etcd", "minimal")
 	return command
 }
 
@@ -135,6 +137,9 @@ func checkExistingPlan(command *cobra.Command, config testbed.Config) error {
 	}
 	if config.Etcd != nil && !existing.Sites[0].IsEtcd() {
 		return fmt.Errorf("%s holds a topology without --etcd; use another --dir for one with it", config.Directory)
+	}
+	if config.IsMinimal && len(existing.Sites[0].Target.Endpoints) > 1 {
+		return fmt.Errorf("%s holds a topology without --minimal; use another --dir for one with it", config.Directory)
 	}
 	flags, groups := command.Flags(), existing.Sites[0].Groups
 	if flags.Changed("sites") && config.SiteCount != len(existing.Sites) || flags.Changed("groups") &&

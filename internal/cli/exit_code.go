@@ -18,6 +18,7 @@ const (
 	exitCodeMisuse      = 2
 	exitCodeOutage      = 3
 	exitCodeInterrupted = 4
+	exitCodeSkipped     = 5
 	// exitCodeNeedsOperator is EX_CONFIG of sysexits.h. The systemd units restart no server after it.
 	exitCodeNeedsOperator = 78
 )

@@ -65,6 +65,9 @@ func (o *planOptions) reportPreflight(command *cobra.Command, step core.Step) er
 		if site.IsEtcd() {
 			site.Bridges = nil // They listen on no address.
 		}
+		if o.rollout != nil {
+			report.AddRollout(*o.rollout, index, observers[index].GetObservation())
+		}
 		report.Checks = slices.Concat([]core.Check{orchestratorCheck}, checkCertificates(credentials), checkBridges(ctx, site), report.Checks)
 		// With TLS a relay admits only the nodes.
 		if migration.Certs == "" {

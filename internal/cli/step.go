@@ -31,6 +31,8 @@ type planOptions struct {
 	asJSON     bool
 	// replacePlan and isDryRun are flags of the commands that submit a step.
 	replacePlan, isDryRun bool
+	// rollout is nil unless run has one of its flags.
+	rollout *core.Rollout
 }
 
 func addPlanFlags(command *cobra.Command) *planOptions {
@@ -104,7 +106,7 @@ func (o *planOptions) submitStep(command *cobra.Command, migration *plan.Plan, s
 	}
 	client := orchestrator.NewClient(migration, dial)
 	defer client.Close()
-	client.ReplacePlan = o.replacePlan
+	client.ReplacePlan, client.Rollout = o.replacePlan, o.rollout
 	if o.isDryRun {
 		reports, err := client.PreviewSequence(command.Context(), listSiteNames(sites), step)
 		if err != nil {
@@ -115,9 +117,9 @@ func (o *planOptions) submitStep(command *cobra.Command, migration *plan.Plan, s
 	started := time.Now()
 	printed := started
 	results, err := client.RunSequence(command.Context(), listSiteNames(sites), step, func(progress core.Progress) {
-		if progress.Outcome == core.OutcomeDone {
+		if progress.Outcome != core.OutcomeRunning {
 			if !o.asJSON {
-				printLine(command.OutOrStdout(), "%s: %s: %s", progress.Site, progress.Step, progress.Message)
+				printResult(command.OutOrStdout(), progress)
 			}
 		} else if progress.Message != "" && time.Since(printed) >= progressInterval {
 			printed = time.Now()
@@ -128,10 +130,23 @@ func (o *planOptions) submitStep(command *cobra.Command, migration *plan.Plan, s
 		status, _ := client.GetStatus(command.Context()) // An error leaves the later sites unknown.
 		err = fmt.Errorf("%w%s", err, describeLaterSites(sites[len(results):], failure.Progress.ID, status))
 	}
+	if o.rollout != nil && err == nil {
+		err = describeRollout(results)
+	}
 	if o.asJSON && len(results) > 0 {
 		return errors.Join(err, printIndentedJSON(command.OutOrStdout(), results))
 	}
 	return err
+}
+
+// printResult omits a site that an earlier one has halted.
+func printResult(output io.Writer, result core.Progress) {
+	switch {
+	case result.Outcome == core.OutcomeDone:
+		printLine(output, "%s: %s: %s", result.Site, result.Step, result.Message)
+	case result.Cause != core.CauseHalted:
+		printLine(output, "%s: %s %s: %s", result.Site, result.Step, result.DescribeOutcome(), result.Message)
+	}
 }
 
 // describeLaterSites returns lines on the sites after the one where the operation id has failed. That failure halts no step of another command. status may be nil.
@@ -167,6 +182,9 @@ func formatProgress(progress core.Progress) string {
 	text := cmp.Or(progress.Message, "starting")
 	if progress.TaskCount > 1 {
 		text = fmt.Sprintf("task %d/%d: %s", progress.TaskNumber, progress.TaskCount, text)
+	}
+	if progress.Wave > 0 {
+		text = fmt.Sprintf("wave %d, %s", progress.Wave, text)
 	}
 	switch {
 	case progress.Total == 0:

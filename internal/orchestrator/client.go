@@ -51,6 +51,8 @@ type unavailableError struct{ error }
 type Client struct {
 	// ReplacePlan lets a step replace a running plan that differs from the client's. Set it between calls.
 	ReplacePlan bool
+	// Rollout, if not nil, accompanies each step. Set it between calls.
+	Rollout *core.Rollout
 
 	plan *plan.Plan
 	http *http.Client
@@ -165,7 +167,8 @@ func (c *Client) RunStep(ctx context.Context, site string, step core.Step, repor
 }
 
 // RunSequence is RunStep for several sites, one after another. The orchestrator
-// stores the whole sequence and halts it at the first site that fails.
+// stores the whole sequence and halts it at the first site that fails. With a Rollout other sites may still be running then, so it
+// waits for all of them, reports every outcome, and leaves their failures to the caller.
 func (c *Client) RunSequence(ctx context.Context, sites []string, step core.Step, report func(core.Progress)) ([]core.Progress, error) {
 	submission := c.newSubmission(sites, step)
 	if err := c.callLeader(ctx, operationsPath, submission, &struct{}{}); err != nil {
@@ -178,7 +181,7 @@ func (c *Client) RunSequence(ctx context.Context, sites []string, step core.Step
 			return results, fmt.Errorf("wait for %s on %s, which the orchestrator continues by itself: %w", step, site, err)
 		}
 		results = append(results, progress)
-		if progress.Outcome != core.OutcomeDone {
+		if progress.Outcome != core.OutcomeDone && c.Rollout == nil {
 			return results, &StepError{Progress: progress}
 		}
 		if report != nil {
@@ -195,7 +198,7 @@ func (c *Client) PreviewSequence(ctx context.Context, sites []string, step core.
 }
 
 func (c *Client) newSubmission(sites []string, step core.Step) core.Submission {
-	return core.Submission{ID: core.OperationID(rand.Text()), Plan: c.plan, Sites: sites, Step: step, ReplacePlan: c.ReplacePlan}
+	return core.Submission{ID: core.OperationID(rand.Text()), Plan: c.plan, Sites: sites, Step: step, Rollout: c.Rollout, ReplacePlan: c.ReplacePlan}
 }
 
 func (c *Client) waitForOutcome(ctx context.Context, site string, id core.OperationID, report func(core.Progress)) (core.Progress, error) {

@@ -34,7 +34,10 @@ type topology struct {
 	t        *testing.T
 	api      *orchestrator.Client
 	planPath string
-	clients  []*client.Client
+	// siteIndex is the site of the clients, and writeInterval separates two writes of one.
+	siteIndex     int
+	writeInterval time.Duration
+	clients       []*client.Client
 	// stopWriters is parallel to clients.
 	stopWriters []func()
 
@@ -46,28 +49,36 @@ type topology struct {
 
 func startTopology(t *testing.T) *topology {
 	t.Helper()
-	testsupport.SkipIfShort(t)
-	directory := t.TempDir()
-	config := testbed.Config{Binary: os.Args[0], Directory: directory, SiteCount: 1, Groups: testGroups, Settings: plan.Settings{BakeTime: new(time.Millisecond)}}
-	bed, err := testbed.Start(config, func(err error) { t.Errorf("a process failed: %v", err) })
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { bed.Close() })
-	monitor := testbed.StartMonitor(bed.Plan, nil)
-	t.Cleanup(monitor.Close)
-	if err := monitor.WaitUntilReady(t.Context()); err != nil {
-		t.Fatal(err)
-	}
-	p := &topology{Testbed: bed, t: t, api: monitor.Orchestrator, planPath: filepath.Join(directory, testbed.PlanFile), acknowledged: map[string]kv.Revision{}}
+	p := startTopologyWithoutClients(t, testbed.Config{Binary: os.Args[0], SiteCount: 1, Groups: testGroups, Settings: plan.Settings{BakeTime: new(time.Millisecond)}})
 	for _, group := range testGroups {
 		p.startWriter(group)
 	}
 	return p
 }
 
+func startTopologyWithoutClients(t *testing.T, config testbed.Config) *topology {
+	t.Helper()
+	testsupport.SkipIfShort(t)
+	config.Directory = t.TempDir()
+	bed, err := testbed.Start(config, func(err error) { t.Errorf("a process failed: %v", err) })
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { bed.Close() })
+	monitor := testbed.StartMonitor(bed.Plan, nil)
+	defer monitor.Close()
+	if err := monitor.WaitUntilReady(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(monitor.Orchestrator.Close)
+	return &topology{
+		Testbed: bed, t: t, api: monitor.Orchestrator, planPath: filepath.Join(config.Directory, testbed.PlanFile),
+		writeInterval: 20 * time.Millisecond, acknowledged: map[string]kv.Revision{},
+	}
+}
+
 func (p *topology) startWriter(group string) {
-	config, site := client.Config{Group: group}, p.Plan.Sites[0]
+	config, site := client.Config{Group: group}, p.Plan.Sites[p.siteIndex]
 	for _, cluster := range []plan.Cluster{site.Source, site.Target} {
 		config.Clusters = append(config.Clusters, client.Cluster{Protocol: cluster.Version.String(), Endpoints: cluster.Endpoints})
 	}
@@ -96,7 +107,7 @@ func (p *topology) startWriter(group string) {
 			} else if ctx.Err() == nil {
 				p.t.Errorf("put %s: %v", key, err)
 			}
-			time.Sleep(20 * time.Millisecond)
+			time.Sleep(p.writeInterval)
 		}
 	})
 }

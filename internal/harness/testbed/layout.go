@@ -134,10 +134,14 @@ func (l *layout) addSite(siteIndex int, config Config) {
 		l.addSpec(Spec{Name: site.Name + "-" + name, Role: role, SiteIndex: siteIndex},
 			string(role), "--plan", filepath.Join(l.directory, PlanFile), "--site", site.Name, "--name", name)
 	}
+	nodeCount, bridgeCount := nodesPerCluster, bridgesPerSite
+	if config.IsMinimal {
+		nodeCount, bridgeCount = 1, 1
+	}
 	addCluster := func(role Role, version codec.Format) plan.Cluster {
 		switch {
 		case config.Etcd == nil:
-			return l.addCluster(site.Name, siteIndex, role, version, nodesPerCluster)
+			return l.addCluster(site.Name, siteIndex, role, version, nodeCount)
 		case role == RoleTarget && config.Etcd.IsTargetV2:
 			return l.addV2Target(site.Name, siteIndex, config)
 		}
@@ -145,7 +149,7 @@ func (l *layout) addSite(siteIndex int, config Config) {
 	}
 	site.Source = addCluster(RoleSource, codec.V1)
 	site.Target = addCluster(RoleTarget, codec.V2)
-	for index := range bridgesPerSite {
+	for index := range bridgeCount {
 		bridge := plan.Bridge{Name: fmt.Sprintf("bridge-%d", index+1)}
 		if config.Etcd == nil {
 			bridge.SourceRelay, bridge.TargetRelay = l.takeAddress(RoleBridge, RoleSource),

@@ -26,6 +26,8 @@ type Config struct {
 	SiteCount int
 	Groups    []string
 	Settings  plan.Settings
+	// IsMinimal gives each cluster one node and each site one bridge. It has no effect on the size of an etcd cluster.
+	IsMinimal bool
 	// GatewayCount is the number of dedicated gateways at each site. With 0, the bridges run gateways.
 	GatewayCount int
 	EtcdGroups   []plan.EtcdGroup

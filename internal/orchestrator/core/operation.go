@@ -67,12 +67,16 @@ type Operation struct {
 	// Followers are later submissions of the same step, which share the outcome.
 	Followers []OperationID `json:"followers,omitempty"`
 	Step      Step          `json:"step"`
-	// PreviousSite, and the EarlierSites before it, must finish this operation first. Each moves to FinishedSites once it has, since its history is bounded.
+	// PreviousSite, and the EarlierSites before it, must finish this operation first, except as Rollout allows. One that has may move to FinishedSites, since its history is bounded.
 	PreviousSite  string   `json:"previous_site,omitempty"`
 	EarlierSites  []string `json:"earlier_sites,omitempty"`
 	FinishedSites []string `json:"finished_sites,omitempty"`
-	Tasks         []Task   `json:"tasks"`
-	TaskIndex     int      `json:"task_index"`
+	// Rollout is nil if the sites run one at a time. WaveSites holds the predecessors in the same Wave.
+	Rollout   *Rollout `json:"rollout,omitempty"`
+	Wave      int      `json:"wave,omitempty"`
+	WaveSites []string `json:"wave_sites,omitempty"`
+	Tasks     []Task   `json:"tasks"`
+	TaskIndex int      `json:"task_index"`
 	// TaskStarted is true once the current task has passed its gate,
 	// and HasEffect once any task has.
 	TaskStarted bool `json:"task_started,omitempty"`
@@ -207,7 +211,7 @@ func (t *tick) advanceOperation() {
 	}
 	t.isMovingForward = operation.Step.isForward() && operation.Failure == ""
 	if operation.PreviousSite != "" {
-		t.waitForPreviousSite()
+		t.waitForEarlierSites()
 		return
 	}
 	if operation.TaskIndex == len(operation.Tasks) {
@@ -316,26 +320,6 @@ func (t *tick) runTask(task Task) {
 	}
 }
 
-func (t *tick) waitForPreviousSite() {
-	operation := t.next.Operation
-	// The previous site may have finished as the follower of another command, without waiting for its own predecessors.
-	names := operation.listPredecessors()
-	getOutcome := func(name string) Outcome {
-		progress, _ := t.state.Sites[name].FindProgress(operation.ID)
-		return progress.Outcome
-	}
-	switch index := slices.IndexFunc(names, func(name string) bool { return getOutcome(name) == OutcomeDone }); {
-	case index >= 0:
-		t.decide(DecisionAdvance, "site %s is done", names[index])
-		operation.removePredecessor(names[index])
-		operation.FinishedSites = append(slices.Clip(operation.FinishedSites), names[index])
-	case getOutcome(names[0]) == OutcomeRunning:
-		t.reportActivity("waiting for site %s", names[0])
-	default:
-		t.endOperation(OutcomeRefused, describeHaltedSequence(names[0]))
-	}
-}
-
 func (t *tick) waitForTransition() {
 	transition := t.record.Transition
 	pending := refuseTemporarily(commandStatus, "%s to epoch %d is decided, and cluster %s has not applied it yet%s",
@@ -397,6 +381,7 @@ func (t *tick) blockTask(failed *refusal) {
 		t.endOperation(OutcomeInterrupted, strings.TrimPrefix(fmt.Sprintf("%s; stopped at %q: %s", operation.Failure, task, failed), "; "))
 	case operation.Changes != "":
 		t.endOperation(OutcomeRefused, failed.String())
+	case t.skipIfUnreachable(failed):
 	default:
 		t.endOperation(OutcomeRefused, failed.describeWithoutEffect())
 	}

@@ -57,7 +57,7 @@ func (s *SiteState) submitFormat2(submission Submission, index int, conflict str
 		submission.Step.AbandonsSource = running.Step.AbandonsSource
 	}
 	if reason := cmp.Or(conflict, s.checkStep(submission.Step)); reason != "" {
-		s.appendHistory(submission.ID, submission.Step, OutcomeRefused, reason)
+		s.appendHistory(Progress{ID: submission.ID, Step: submission.Step, Outcome: OutcomeRefused, Message: reason})
 		return
 	}
 	s.startStep(submission, index)

@@ -31,6 +31,9 @@ func (s SiteState) hasOtherEndpoints(planned plan.Site) bool {
 // observations holds the sites of ListSitesToReview by name.
 func (s State) ReviewSubmission(now time.Time, submission Submission, observations map[string]Observation) map[string]string {
 	next, _ := s.Apply(Entry{Submission: &submission}) // ListSitesToReview lists no site after an error.
+	if conflict := s.findRolloutConflict(submission); conflict != "" {
+		return map[string]string{submission.Sites[0]: conflict} // That halts the other sites.
+	}
 	refusals := map[string]string{}
 	for _, name := range submission.Sites {
 		name = next.GetOperationSite(name, submission.ID)

@@ -120,7 +120,7 @@ func (s State) replaceRenamedSites(site *SiteState, replacesPlan bool) (next Sta
 		if !other.isIdle() && !replacesPlan || epoch > 0 && !isDuplicate {
 			return s, fmt.Sprintf("site %s has the primary of site %s; nothing changed; next: use the name %s, or rename it to a new name with --replace-plan", site.Site.Name, name, name)
 		}
-		other.endOperation(OutcomeInterrupted, fmt.Sprintf("the site was renamed to %s; next: cutover status", site.Site.Name))
+		other.endOperation(Progress{Outcome: OutcomeInterrupted, Message: fmt.Sprintf("the site was renamed to %s; next: cutover status", site.Site.Name)})
 		if epoch == 0 {
 			successor := other.Record.newSuccessor()
 			successor.Operation, successor.IsEpochInherited = site.Record.Operation, successor.EarlierEpoch != 0

@@ -36,6 +36,7 @@ type simulation struct {
 	machines map[string]*Machine
 	// keepsPlan submits steps without ReplacePlan.
 	keepsPlan bool
+	rollout   *Rollout
 	// frozen stops the orchestrator's ticks and polls.
 	frozen bool
 	// getDelays returns one delay, in ticks, for each delivery of a message.
@@ -262,7 +263,7 @@ func (s *simulation) newSubmission(text string) Submission {
 		step.Group, step.Primary, step.Destroyed = "", kv.ClusterName(primary), kv.ClusterName(destroyed)
 	}
 	s.submissionCount++
-	submission := Submission{ID: OperationID(fmt.Sprint("operation-", s.submissionCount)), Plan: s.plan, Step: step, ReplacePlan: !s.keepsPlan}
+	submission := Submission{ID: OperationID(fmt.Sprint("operation-", s.submissionCount)), Plan: s.plan, Step: step, Rollout: s.rollout, ReplacePlan: !s.keepsPlan}
 	for _, site := range s.sites {
 		submission.Sites = append(submission.Sites, site.Name)
 	}

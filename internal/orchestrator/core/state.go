@@ -156,6 +156,7 @@ type Decision struct {
 	// Outcome, if set, ends the running operation with Message.
 	Outcome Outcome `json:"outcome,omitempty"`
 	Message string  `json:"message,omitempty"`
+	Cause   Cause   `json:"cause,omitempty"`
 }
 
 // Entry is one entry of the log. Exactly one field other than Origin, Refusals and IsFromCopies is set.
@@ -229,7 +230,7 @@ func (s State) applyDecision(decision Decision, origin Origin) (State, error) {
 	site.Watermark = site.getWatermarkAfter(decision)
 	running := site.Record.Operation
 	if decision.Outcome != "" {
-		site.endOperation(decision.Outcome, decision.Message)
+		site.endOperation(Progress{Outcome: decision.Outcome, Cause: decision.Cause, Message: decision.Message})
 		decision.Record.Operation = nil
 	}
 	site.Record, site.Paused = decision.Record, site.Paused || decision.Pauses
@@ -317,7 +318,7 @@ func (s State) storeSite(site SiteState) State {
 // FindProgress returns the durable progress of the operation submitted as id.
 func (s SiteState) FindProgress(id OperationID) (Progress, bool) {
 	if operation := s.Record.Operation; operation != nil && (operation.ID == id || slices.Contains(operation.Followers, id)) {
-		return Progress{ID: id, Site: s.Site.Name, Step: operation.Step, Outcome: OutcomeRunning,
+		return Progress{ID: id, Site: s.Site.Name, Step: operation.Step, Outcome: OutcomeRunning, Wave: operation.Wave, IsQueued: operation.PreviousSite != "",
 			TaskNumber: operation.TaskIndex + 1, TaskCount: len(operation.Tasks)}, true
 	}
 	for _, progress := range s.History {
@@ -328,19 +329,22 @@ func (s SiteState) FindProgress(id OperationID) (Progress, bool) {
 	return Progress{}, false
 }
 
-func (s *SiteState) endOperation(outcome Outcome, message string) {
+// endOperation takes the Outcome, Cause and Message of result.
+func (s *SiteState) endOperation(result Progress) {
 	operation := s.Record.Operation
 	if operation == nil {
 		return
 	}
 	for _, id := range append([]OperationID{operation.ID}, operation.Followers...) {
-		s.appendHistory(id, operation.Step, outcome, message)
+		result.ID, result.Step, result.Wave = id, operation.Step, operation.Wave
+		s.appendHistory(result)
 	}
-	s.completeAudit(outcome, message)
+	s.completeAudit(result.Outcome, result.Message)
 	s.Record.Operation = nil
 }
 
-func (s *SiteState) appendHistory(id OperationID, step Step, outcome Outcome, message string) {
+func (s *SiteState) appendHistory(result Progress) {
+	result.Site = s.Site.Name
 	kept := s.History[max(0, len(s.History)+1-maxHistoryCount):]
-	s.History = append(slices.Clip(kept), Progress{ID: id, Site: s.Site.Name, Step: step, Outcome: outcome, Message: message})
+	s.History = append(slices.Clip(kept), result)
 }

@@ -112,6 +112,11 @@ type Progress struct {
 	Site    string      `json:"site"`
 	Step    Step        `json:"step"`
 	Outcome Outcome     `json:"outcome"`
+	// Cause may accompany OutcomeRefused.
+	Cause Cause `json:"cause,omitempty"`
+	// Wave counts from 1 in a run with a Rollout. IsQueued is true while the operation waits for earlier sites.
+	Wave     int  `json:"wave,omitempty"`
+	IsQueued bool `json:"is_queued,omitempty"`
 	// Message is the result, or the current activity and the reason for any wait.
 	Message string `json:"message"`
 	// TaskNumber counts from 1 to TaskCount while the operation runs.
@@ -125,4 +130,17 @@ type Progress struct {
 	Remaining time.Duration `json:"remaining_ns,omitempty"`
 	// Instruction is set while the step waits for the operator.
 	Instruction *Instruction `json:"instruction,omitempty"`
+}
+
+// DescribeOutcome returns Outcome, or a more specific term for a site that has not started.
+func (p Progress) DescribeOutcome() string {
+	switch {
+	case p.IsQueued:
+		return "queued"
+	case p.Cause == CauseUnreachable:
+		return "skipped"
+	case p.Cause == CauseHalted:
+		return "not started"
+	}
+	return string(p.Outcome)
 }

@@ -79,7 +79,7 @@ func (s State) interruptOmittedSites(replacement *plan.Plan, name string) State 
 		if _, err := replacement.GetSite(omittedName); err == nil || !isWaiting {
 			continue
 		}
-		site.endOperation(OutcomeInterrupted, "the plan was replaced by one without this site, so it was not started; next: "+commandStatus)
+		site.endOperation(Progress{Outcome: OutcomeInterrupted, Message: "the plan was replaced by one without this site, so it was not started; next: " + commandStatus})
 		if site.Replaced = nil; site.Record.countsSteps() {
 			site.Record.StepSerial++ // A restored log must not continue this operation.
 		}

@@ -21,9 +21,10 @@ const (
 type Submission struct {
 	ID   OperationID `json:"id"`
 	Plan *plan.Plan  `json:"plan"`
-	// Sites names the sites to run Step on, one after another.
-	Sites []string `json:"sites"`
-	Step  Step     `json:"step"`
+	// Sites names the sites to run Step on, one after another unless Rollout is set.
+	Sites   []string `json:"sites"`
+	Step    Step     `json:"step"`
+	Rollout *Rollout `json:"rollout,omitempty"`
 	// ReplacePlan lets Plan replace a running plan that differs from it.
 	ReplacePlan bool `json:"replace_plan,omitempty"`
 }
@@ -48,7 +49,7 @@ func (s Submission) Validate() error {
 	if size := len(s.Step.Primary); size > maxArgumentBytes {
 		return fmt.Errorf("primary has %d bytes; the limit is %d", size, maxArgumentBytes)
 	}
-	if err := s.Step.ValidateStatements(); err != nil {
+	if err := cmp.Or(s.Step.ValidateStatements(), s.validateRollout()); err != nil {
 		return err
 	}
 	if s.Step.Group == plan.AllGroups {
@@ -153,6 +154,9 @@ func (s State) applySubmission(entry Entry) (State, error) {
 		s, site = s.submit(submission, index, cmp.Or(conflict, entry.Refusals[name]))
 		progress, _ := site.FindProgress(submission.ID) // submit records it.
 		changesOnlyHistory := progress.Outcome == OutcomeRefused
+		if changesOnlyHistory && conflict != "" && index > 0 {
+			site.History[len(site.History)-1].Cause = CauseHalted // submit has appended it to a copy.
+		}
 		if changesOnlyHistory && submission.Step.Action != ActionPause {
 			conflict = cmp.Or(conflict, describeHaltedSequence(name))
 		}
@@ -205,7 +209,7 @@ func (s State) submit(submission Submission, index int, reason string) (State, S
 		}
 	}
 	if reason = cmp.Or(reason, conflict, site.checkStep(submission.Step)); reason != "" {
-		stored.appendHistory(submission.ID, submission.Step, OutcomeRefused, reason)
+		stored.appendHistory(Progress{ID: submission.ID, Step: submission.Step, Outcome: OutcomeRefused, Message: reason})
 		return s, stored
 	}
 	switch running := stored.Record.Operation; {
@@ -230,8 +234,8 @@ func (s State) submit(submission Submission, index int, reason string) (State, S
 	}
 	if !submission.Step.isImmediate() {
 		operation := *site.Record.Operation
-		if operation.ID == submission.ID && index > 1 {
-			operation.EarlierSites = submission.Sites[:index-1]
+		if operation.ID == submission.ID {
+			operation.joinRollout(submission, index)
 		}
 		operation.Changes = cmp.Or(operation.Changes, site.describeChanges(stored))
 		site.Record.Operation = &operation
@@ -274,14 +278,14 @@ func describeRunningStep(step Step) string {
 func (s *SiteState) startStep(submission Submission, index int) {
 	switch id, step, running := submission.ID, submission.Step, s.Record.Operation; {
 	case step.isImmediate():
-		s.appendHistory(id, step, OutcomeDone, s.setPaused(step.Action == ActionPause))
+		s.appendHistory(Progress{ID: id, Step: step, Outcome: OutcomeDone, Message: s.setPaused(step.Action == ActionPause)})
 	case running != nil && running.Step.isSameAs(step):
 		followed := *running
 		kept := running.Followers[max(0, len(running.Followers)+1-maxFollowerCount):]
 		followed.Followers = append(slices.Clip(kept), id)
 		s.Record.Operation = &followed
 	default:
-		s.endOperation(OutcomeInterrupted, fmt.Sprintf("%q took over; next: cutover status", step))
+		s.endOperation(Progress{Outcome: OutcomeInterrupted, Message: fmt.Sprintf("%q took over; next: cutover status", step)})
 		s.Record.Operation = &Operation{ID: id, Step: step, Tasks: listTasks(step, s.Site.ListGroups(), s.Settings)}
 		if index > 0 {
 			s.Record.Operation.PreviousSite = submission.Sites[index-1]
