@@ -61,7 +61,7 @@ the anchors, a paused holder could renew it.
 The retire waits for TTLs of up to 60 s, and revokes the others after a tombstone: an anchor with TTL 0, which the grant's own anchor cannot replace.
 The first version decided by the remaining TTL. The simulation showed that a long lease becomes a short one during the wait for another, so the wait had no bound.
 
-Without anchors nothing can fence a grant that was delayed from before the retire, as on plain etcd. The simulation drops those. Four mutations cover the rest.
+We believed that nothing can fence a grant from before the retire, and let the simulation drop those. [Raft's term can](bug-late-grant-revives-lease.md), and it fences the revocations too.
 
 ## Space quota
 
@@ -80,5 +80,5 @@ On three cores for eleven processes, 500 writes/s with TLS collapsed to about 20
 That run then finished, and lost 218 leases. A batch of renewals used one stream, and before 3.7 etcd waits for its applied index before each renewal of a stream: a pass over
 600 leases took 17 s. A batch now uses up to 64 streams, which are kept, and the rollback with that pass took 1.4 s.
 
-The next run of the same load still collapsed, after the second promote, with all three cores busy and the generator seconds late. An open loop above the machine's capacity is not solved.
+The next run of the same load still collapsed, after the second promote, with all three cores busy and the generator seconds late. [The limit now adapts](etcd-gateway-overload.md).
 A write that its client cancels frees its slot while etcd still applies it, so the bound is not exact.

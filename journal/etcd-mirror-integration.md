@@ -38,6 +38,11 @@ recoveries finish (241 forced rollbacks against 337), and with aimed destruction
 cursor". So both rates now run, on 360 seeds each, with the deadline of 60 s, and half of the aimed recoveries destroy
 the abandoned cluster. The 720 seeds have 637 forced rollbacks and 276 destroyed clusters, and take 57 s on two cores
 (26 s before).
+That was still 0.9 forced rollbacks and 0.38 destroyed clusters a seed, against the prototype's 2.1 and 0.6, because a real promote takes seconds.
+The first 20 s are unchanged. Faults now go on until the fourth forced rollback or 70 s, which gives 2.8 and 0.84 over 2,880 seeds, and the test fails below the prototype's rates.
+A fifth of its time had gone into formatting equal plans. The longer runs found [a silent erasure](bug-bypassing-write-erased-by-restore.md#a-delayed-discard).
+The prototype's takeover by the target has no counterpart: no command sends it, and the protocol refuses it.
+Three mutations had been allowed a second kind of violation, because an earlier seed showed that one first. `-violation` now skips such seeds, so each has its first list again.
 The adapter's polls of single members, its scan and its inspection are not simulated. Tests with real members cover the last two.
 
 ## Failures and wrong guesses

@@ -34,7 +34,7 @@ A later async epoch of the same tenure releases it too. Another tenure abandons 
 
 **Leases.** A lease exists for clients exactly while its anchor does. A grant is etcd's grant, a fenced put of the anchor, and a renewal. A put with a lease is nested in a
 comparison of the anchor. A renewal is answered from the anchor, and in sync mode goes to both clusters. Bridges renew the anchored leases of whichever cluster is not the primary,
-and never revoke: a lease without an anchor has no keys, and expires without a revision.
+and do not revoke there: a lease without an anchor has no keys, and expires without a revision. [Raft's term](bug-late-grant-revives-lease.md) fences their grants before a retire drops the anchors.
 
 **Compaction.** A gateway holds it until the standby's cursor has passed it, and then compacts both clusters.
 
@@ -47,7 +47,7 @@ and never revoke: a lease without an anchor has no keys, and expires without a r
 | drain | the primary | follows a renewal of all the primary's leases; gateways hold revocations |
 | handover | the primary | needs a ready standby; names it, in sync mode, and puts the reverse link's cursor. Its replay closes the old cursor. |
 | detach | the primary | async mode |
-| takeover | either | needs a ready standby; deletes the cursor |
+| takeover | the source | needs a ready standby; deletes the cursor |
 
 A promote is sync, drain, handover. A rollback is drain, handover, detach. A forced rollback is a takeover by the source. So is the cancellation of a handover, by the sealed cluster.
 [The orchestrator](etcd-mirror-integration.md) logs each change of the primary or of the promised mode first. The steps between compare the epoch's value, and only the source takes over.
@@ -55,7 +55,7 @@ A promote is sync, drain, handover. A rollback is drain, handover, detach. A for
 ## Why it is safe
 
 While the standby is ready, both clusters hold every released revision, and every lease until the deadline that its holder was told. A takeover deletes the cursor on which the other cluster's
-releases depend, so at most one of them releases. A handover is sync to sync, so either may take over during it. The only pair that could make two primaries is a detach and a takeover, and the log admits one of them.
+releases depend, so at most one of them releases. A handover is sync to sync, so either may take over during it. The only pair that could make two primaries is a detach and a takeover, and the log admits one of them. [A ballot](bug-lost-decision-between-etcd-clusters.md) fences what a log has lost.
 
 The bridges' renewals, the drain and the renewal before the seal serve liveness only. Without them a standby gets a stray revision, which costs a seed.
 
