@@ -36,7 +36,8 @@ The leader's profile showed nothing unusual. But three gateways kept 1,536 calls
 | reads of single keys share a transaction | 0 | 0.9 s | 1,000 to 1,900 | 32 s |
 | those reads bypass the adaptive limit | 0 | 2.9 s | 1,600 to 2,500 | 6 s |
 
-The limit follows Little's law, so it needs no baseline that a long overload could raise. Its cost: where a write takes L > 100 ms without any queue, a gateway passes only 16 / (L - 100 ms) of them.
+The limit follows Little's law. That version had a cost: where a write takes L > 100 ms without any queue, as with a distant standby, a gateway passed only 16 / (L - 100 ms) of them.
+So the period now includes twice the shortest write of the current epoch. A minimum over a sliding window would rise in a long overload. With L = 200 ms, a unit test reaches the 1,280 writes/s of 256 slots instead of 160.
 
 Writes still waited up to 30 s. Clients repeat what is refused, and 25,000 extra writes drain at 700 a second. No run detached or rolled back.
 

@@ -12,7 +12,7 @@ import (
 )
 
 // etcd has one queue for everything, so a backlog there also delays renewals, watches and the mirror. A gateway keeps
-// the backlog itself: it has only as many writes in progress as etcd has answered in about the last targetDelay, plus
+// the backlog itself: it has only as many writes in progress as etcd answers in targetDelay and two round trips, plus
 // minSlotCount, and likewise reads. See journal/etcd-gateway-overload.md.
 const (
 	minSlotCount = 16
@@ -30,9 +30,12 @@ type slots struct {
 
 	mutex     sync.Mutex
 	usedCount int
-	// answerCount counts the releases until updateTime, each decayed with the time constant targetDelay.
+	// answerCount counts the releases until updateTime, each decayed with that period as its time constant.
 	answerCount float64
 	updateTime  time.Time
+	// roundTrip is the shortest duration of a successful request in epochNumber. A handover or sync mode changes it.
+	roundTrip   time.Duration
+	epochNumber uint64
 	// waiters holds a chan struct{} for each waiting request, oldest first. Invariant: it is empty if usedCount is 0.
 	waiters list.List
 }
@@ -41,7 +44,7 @@ func newAdaptiveSlots() *slots { return &slots{minCount: minSlotCount, maxCount:
 
 // updateLimit returns the number of slots at now. It needs s.mutex.
 func (s *slots) updateLimit(now time.Time) int {
-	s.answerCount *= math.Exp(-float64(now.Sub(s.updateTime)) / float64(targetDelay))
+	s.answerCount *= math.Exp(-float64(now.Sub(s.updateTime)) / float64(targetDelay+2*s.roundTrip))
 	s.updateTime = now
 	return min(s.minCount+int(s.answerCount), s.maxCount)
 }
@@ -66,6 +69,15 @@ func (s *slots) acquire(ctx context.Context) error {
 	default:
 		s.waiters.Remove(element)
 		return kv.NewError(kv.CodeOverloaded, "etcd has not answered %d earlier requests", s.usedCount)
+	}
+}
+
+// recordRoundTrip takes the duration of a request that has succeeded in the given epoch.
+func (s *slots) recordRoundTrip(epochNumber uint64, duration time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if epochNumber > s.epochNumber || epochNumber == s.epochNumber && (s.roundTrip == 0 || duration < s.roundTrip) {
+		s.epochNumber, s.roundTrip = epochNumber, duration
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 func runCallers(t *testing.T, serve func()) (answerRate int, longestDelay time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		limit := newAdaptiveSlots()
+		limit.recordRoundTrip(0, time.Millisecond)
 		var mutex sync.Mutex
 		var callers sync.WaitGroup
 		start, answerCount := time.Now(), 0
@@ -32,6 +33,7 @@ func runCallers(t *testing.T, serve func()) (answerRate int, longestDelay time.D
 					}
 					sendTime := time.Now()
 					serve()
+					limit.recordRoundTrip(1, time.Since(sendTime))
 					limit.release()
 					mutex.Lock()
 					if elapsed := time.Since(start); elapsed > time.Second && elapsed <= 10*time.Second {
@@ -65,7 +67,7 @@ func TestSlotsKeepTheBacklogOutOfASaturatedCluster(t *testing.T) {
 }
 
 func TestSlotsDoNotLimitADistantCluster(t *testing.T) {
-	const roundTrip = 50 * time.Millisecond
+	const roundTrip = 200 * time.Millisecond
 	answerRate, _ := runCallers(t, func() { time.Sleep(roundTrip) })
 	if expected := maxSlotCount * int(time.Second/roundTrip); answerRate < expected*9/10 {
 		t.Errorf("etcd answered %d calls/s, expected about %d", answerRate, expected)

@@ -70,20 +70,20 @@ func (s *service) Do(ctx context.Context, request *kv.Request) (*kv.Response, er
 	if isMeasured && request.IsWrite() {
 		defer s.writes.endCall(s.writes.beginCall())
 	}
+	var used *slots
 	if isMeasured && request.Renew == nil {
-		used := s.readSlots
-		if request.IsWrite() {
-			used = s.writeSlots
-		} else if isSharedRead(request.Op) {
-			used = s.sharedReadSlots
-		}
+		used = s.selectSlots(request)
 		if err := used.acquire(ctx); err != nil {
 			s.failedCount.Add(1)
 			return nil, err
 		}
 		defer used.release()
 	}
+	sendTime, epoch := time.Now(), s.gateway.GetEpoch()
 	response, err := s.executeRequest(ctx, request)
+	if used != nil && err == nil {
+		used.recordRoundTrip(epoch.Number, time.Since(sendTime))
+	}
 	if err != nil {
 		converted := convertError(err)
 		isUnanswered := converted.Code == kv.CodeUnavailable || converted.Code == kv.CodeUnknownOutcome
@@ -98,6 +98,16 @@ func (s *service) Do(ctx context.Context, request *kv.Request) (*kv.Response, er
 		response.Revision = kv.Revision(s.gateway.GetReleasedRevision())
 	}
 	return response, nil
+}
+
+func (s *service) selectSlots(request *kv.Request) *slots {
+	switch {
+	case request.IsWrite():
+		return s.writeSlots
+	case isSharedRead(request.Op):
+		return s.sharedReadSlots
+	}
+	return s.readSlots
 }
 
 // executeRequest leaves the response's revision 0 if any that is released will do.
