@@ -70,18 +70,20 @@ func (c *realCluster) listMemberFlags(host string) []string {
 		"--initial-cluster", strings.Join(peers, ","), "--initial-advertise-peer-urls", "http://" + host + ":2480"}
 }
 
+func (c *realCluster) startMember(index int, flags ...string) *testbed.Child {
+	host := c.hosts[index]
+	arguments := append(c.listMemberFlags(host), "--listen-peer-urls", "http://"+host+":2480",
+		"--listen-client-urls", "http://"+c.addresses[index], "--advertise-client-urls", "http://"+c.addresses[index])
+	child, err := testbed.StartChild(c.binary, append(arguments, flags...), filepath.Join(c.directory, host+".log"),
+		func(output io.Reader) { _, _ = io.Copy(io.Discard, output) })
+	testsupport.RequireNoError(c.tb, err)
+	c.tb.Cleanup(child.Kill)
+	return child
+}
+
 func (c *realCluster) start(flags ...string) {
-	for index, host := range c.hosts {
-		arguments := append(c.listMemberFlags(host), "--listen-peer-urls", "http://"+host+":2480",
-			"--listen-client-urls", "http://"+c.addresses[index],
-			"--advertise-client-urls", "http://"+c.addresses[index])
-		child, err := testbed.StartChild(c.binary, append(arguments, flags...), filepath.Join(c.directory, host+".log"),
-			func(output io.Reader) {
-				_, _ = io.Copy(io.Discard, output)
-			})
-		testsupport.RequireNoError(c.tb, err)
-		c.tb.Cleanup(child.Kill)
-		c.children = append(c.children, child)
+	for index := range c.hosts {
+		c.children = append(c.children, c.startMember(index, flags...))
 	}
 	client := c.newClient()
 	testsupport.WaitUntil(c.tb, waitTimeout, "etcd answers", func() bool {
