@@ -139,3 +139,27 @@ func TestScanFindsADifferentKey(t *testing.T) {
 		t.Errorf("%d buckets differ after one different write, expected 1", count)
 	}
 }
+
+// A follower of etcd 3.4 would panic at a proposal that is meant for its leader.
+func TestPeersInAnotherOrderAreRefused(t *testing.T) {
+	s := &realSite{tb: t, clusters: [2]*realCluster{newRealCluster(t, *sourceBinary, 2), newRealCluster(t, *targetBinary, 1)}}
+	s.clusters[protocol.Source].start()
+	site := s.describe()
+	slices.Reverse(site.Source.Peers)
+	adapter := etcd.NewAdapter(site, network.DialTCP)
+	s.startTasks(1, func(ctx context.Context, _ int) { adapter.Run(ctx) })
+	requireFailures(t, adapter, "peers")
+
+	connections, err := etcd.OpenSite(site, network.DialTCP)
+	testsupport.RequireNoError(t, err)
+	defer connections.Close()
+	transport, err := connections.NewTransport(protocol.Source)
+	testsupport.RequireNoError(t, err)
+	testsupport.WaitUntil(t, waitTimeout, "the transport refuses the leader's address", func() bool {
+		state, err := connections.ReadState(t.Context(), protocol.Source, 0)
+		if err == nil {
+			err = transport.Revoke(t.Context(), state.Term, []int64{1})
+		}
+		return err != nil && strings.Contains(err.Error(), "must be the advertised addresses")
+	})
+}
