@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -41,9 +42,10 @@ func TestPlanDropsTheSourceOnlyAfterTheRetire(t *testing.T) {
 	}, func(err error) { t.Errorf("a process failed: %v", err) })
 	testsupport.RequireNoError(t, err)
 	defer bed.Close()
-	// A gateway takes the name and the address of a bridge's.
+	// One gateway takes the name and the address of a bridge's, and one the address of a source node.
 	dropped, site := *bed.Plan, bed.Plan.Sites[0]
-	site.Source, site.Bridges, site.Gateways = plan.Cluster{}, nil, site.ListAllGateways()[:1]
+	site.Gateways = append(site.ListAllGateways()[:1], plan.Gateway{Name: "inheritor", Address: site.Source.Endpoints[0]})
+	site.Source, site.Bridges = plan.Cluster{}, nil
 	dropped.Sites = []plan.Site{site}
 	fullPath, droppedPath := filepath.Join(directory, testbed.PlanFile), filepath.Join(directory, "dropped.yaml")
 	testsupport.RequireNoError(t, dropped.Save(droppedPath))
@@ -55,10 +57,12 @@ func TestPlanDropsTheSourceOnlyAfterTheRetire(t *testing.T) {
 	waitForOutput(t, fullPath, "retire --yes", false, "is retired")
 
 	bed.Select(0, testbed.RoleSource, testbed.RoleBridge).Terminate()
-	gateway, err := testbed.StartChild(os.Args[0], []string{"serve", "gateway", "--plan", droppedPath, "--name", site.Gateways[0].Name},
-		filepath.Join(directory, "gateway.log"), func(output io.Reader) { _, _ = io.Copy(io.Discard, output) })
-	testsupport.RequireNoError(t, err)
-	defer gateway.Kill()
+	for _, planned := range site.Gateways {
+		gateway, err := testbed.StartChild(os.Args[0], []string{"serve", "gateway", "--plan", droppedPath, "--name", planned.Name},
+			filepath.Join(directory, planned.Name+".log"), func(output io.Reader) { _, _ = io.Copy(io.Discard, output) })
+		testsupport.RequireNoError(t, err)
+		defer gateway.Kill()
+	}
 	waitForOutput(t, droppedPath, "resume", false, "replaced the plan")
 	waitForOutput(t, droppedPath, "kv put key value", false, "written")
 	waitForOutput(t, droppedPath, "preflight", false, "the migration is finished")
@@ -66,6 +70,11 @@ func TestPlanDropsTheSourceOnlyAfterTheRetire(t *testing.T) {
 	if output := waitForOutput(t, droppedPath, "status --check", false, "serving"); strings.Contains(output, "unknown") {
 		t.Errorf("the status still shows the source:\n%s", output)
 	}
+	// Another order of the endpoints makes the orchestrator check the identity of each node.
+	dropped.Sites[0].Target.Endpoints = slices.Concat(site.Target.Endpoints[1:], site.Target.Endpoints[:1])
+	changedPath := filepath.Join(directory, "changed.yaml")
+	testsupport.RequireNoError(t, dropped.Save(changedPath))
+	waitForOutput(t, changedPath, "resume", false, "target.endpoints")
 
 	bed.Select(0, testbed.RoleOrchestrator).Terminate()
 	restartTarget := bed.Select(0, testbed.RoleTarget).Kill()

@@ -177,8 +177,13 @@ func (f *siteFacts) checkSeed() *refusal {
 }
 
 // checkIdentity fails if an endpoint of the plan belongs to another cluster or version.
+// The addresses of a retired source are exempt, because a gateway or a node of the target may have taken them.
 func (f *siteFacts) checkIdentity() *refusal {
-	for _, cluster := range []*clusterFacts{f.source, f.target} {
+	clusters := []*clusterFacts{f.source, f.target}
+	if f.isRetired() {
+		clusters = clusters[1:]
+	}
+	for _, cluster := range clusters {
 		for _, view := range cluster.views {
 			if mismatch := cluster.describeMismatch(view); mismatch != "" {
 				return refusePermanently("correct the plan, then cutover preflight", "%s", mismatch)
