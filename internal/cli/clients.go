@@ -52,7 +52,7 @@ It reads the nodes and gateways directly. The exit code is 3 if a node's clients
 		if options.asJSON {
 			err = printIndentedJSON(command.OutOrStdout(), inventories)
 		} else {
-			err = writeInventoryText(command.OutOrStdout(), inventories)
+			err = writeInventoryText(command.OutOrStdout(), inventories, *group != "" || *onlyProblems)
 		}
 		if err == nil && unlistedCount > 0 {
 			return withExitCode(exitCodeOutage, fmt.Errorf("the list lacks the clients of %d nodes", unlistedCount))
@@ -62,10 +62,13 @@ It reads the nodes and gateways directly. The exit code is 3 if a node's clients
 	return command
 }
 
-func writeInventoryText(writer io.Writer, inventories []core.Inventory) error {
-	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
+func writeInventoryText(writer io.Writer, inventories []core.Inventory, isFiltered bool) error {
+	table, suffix := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0), ""
+	if isFiltered {
+		suffix = " match"
+	}
 	for _, inventory := range inventories {
-		printLine(table, "site %s: %d library clients", inventory.Site, len(inventory.Clients))
+		printLine(table, "site %s: %d library clients%s", inventory.Site, len(inventory.Clients), suffix)
 		if len(inventory.Clients) > 0 {
 			fmt.Fprintln(table, "  GROUP\tIDENTITY\tADDRESS\tNODE\tPATH\tSTATE\tWATCHES\tPROBLEM")
 		}

@@ -124,13 +124,13 @@ func (o *memberGroupOptions) selectGroup(command *cobra.Command) (group selected
 	if group.dial, err = newOperatorDialer(command, migration); err != nil || o.isOrchestrator {
 		return group, err
 	}
-	for _, group.cluster = range []plan.Cluster{group.site.Source, group.site.Target} {
-		if group.cluster.Name == kv.ClusterName(o.cluster) {
-			return group, refuseEtcdSite(group.site, "use etcdctl member")
+	var names []kv.ClusterName
+	for _, group.cluster = range group.site.ListClusters() {
+		if names = append(names, group.cluster.Name); group.cluster.Name == kv.ClusterName(o.cluster) {
+			return group, refuseEtcdSite(group.site, "use etcdctl member, or --endpoints for a v2 target")
 		}
 	}
-	return group, withExitCode(exitCodeMisuse, fmt.Errorf("--cluster is %q; site %s has the clusters %s and %s",
-		o.cluster, group.site.Name, group.site.Source.Name, group.site.Target.Name))
+	return group, withExitCode(exitCodeMisuse, fmt.Errorf("--cluster is %q; site %s has the clusters %q", o.cluster, group.site.Name, names))
 }
 
 func (o *memberGroupOptions) connectMembers(command *cobra.Command) (members []groupMember, closeAll func(), err error) {

@@ -65,6 +65,8 @@ func TestPlanDropsTheSourceOnlyAfterTheRetire(t *testing.T) {
 	}
 	waitForOutput(t, droppedPath, "resume", false, "replaced the plan")
 	waitForOutput(t, droppedPath, "kv put key value", false, "written")
+	waitForOutput(t, droppedPath, "clients --problems", false, "0 library clients match")
+	waitForOutput(t, droppedPath, "member list --cluster source", true, `has the clusters ["target"]`)
 	waitForOutput(t, droppedPath, "preflight", false, "the migration is finished")
 	waitForOutput(t, droppedPath, "backup "+filepath.Join(directory, "backup.db"), false, "is intact")
 	if output := waitForOutput(t, droppedPath, "status --check", false, "serving"); strings.Contains(output, "unknown") {
