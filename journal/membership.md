@@ -75,4 +75,23 @@ Two other seeds failed for faults of the model. One proposed on a leader that ha
 
 **Wrong guesses.** That a node may judge a change by its own record: a voter that had not yet heard of its promotion refused the removal that followed, in the tests on real disks.
 It now passes a read barrier first. That a site's first topology may omit its gateways: their library clients then moved to the nodes. Such a topology now says that it knows only nodes.
+That a learner is current if it has what was committed two ticks ago: under load one with a slow disk never was. The bound is now one second, after it has passed a read barrier.
 And that `seed` runs the preflight checks: the gate for an outdated plan was at first only there.
+
+## Results
+
+`cutover bench --plan` ran 75 s of load on a three-node cluster: 100,000 keys, 330 clients, 820 writes and 1,300 reads a second, watches, leases and locks. Behind gateways, 30 of the clients were stock ones.
+Meanwhile the cluster grew to five, replaced a follower, the leader and a dead node, and shrank to three, so that no first node was left. Each command had one fault: a killed leader, an emptied learner,
+a voter paused for 1.5 s, or a killed command. A migration of the result followed. All processes shared three cores with other tests, so the waits are indications; at most 1% of the machine's CPU was stolen.
+
+| Cluster and path | Longest write in each run | Failed requests, lost leases, violations |
+|---|---|---|
+| v1, direct | 933 and 439 ms; 703 ms without faults, after the last change | 0 |
+| v1, gateways | 643 ms | 0 |
+| v2, direct | 627 and 439 ms | 0 |
+| v2, gateways | 1,021 and 557 ms | 0 |
+
+A new node caught up with 100,000 keys in about 4 s. Two more runs are invalid. In the first, no request failed, but the final scan knew only the removed nodes. In the other, a second experiment used the same ports.
+
+On real disks with small checkpoints, 30 clusters each added nine members and removed most again, with a restart, an emptied disk, a partition or a restart of all nodes within 6 ms of four in five proposals. None lost a write.
+An earlier version of that experiment stalled once, as designed: all nodes restarted while a learner had never been started. The command therefore adds only a node that answers.

@@ -113,7 +113,7 @@ func (l *loop) findObstacle(change Peer, peers []Peer) string {
 	l.replica.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		peer := nodeID(id)
 		current[peer] = current[peer] || l.node.transport.isConnected(peer) && !l.replica.seen[peer].IsRecovering &&
-			progress.Match >= max(l.throttle.getRecentIndex(), 1)
+			progress.Match >= max(l.throttle.getLagIndex(), 1)
 	})
 	id, _ := l.replica.members.findID(change.Name)
 	switch isConnected := l.node.transport.isConnected(id); {

@@ -295,3 +295,15 @@ func TestRecordOfALostHistoryIsIgnored(t *testing.T) {
 		t.Error("the table ignored a record after its committed entry")
 	}
 }
+
+// Under load such a learner is always some ticks behind.
+func TestLearnerWithASlowDiskIsPromoted(t *testing.T) {
+	t.Parallel()
+	c := newGrowingCluster(t, codec.V2, 4)
+	c.tuning = defaultTuning
+	c.nodes[3].diskLatency.Store(int64(20 * tickInterval))
+	stopLoad := c.startLoad()
+	c.addMember(0, 3, 0, 1, 2, 3)
+	stopLoad()
+	c.verify()
+}

@@ -296,8 +296,10 @@ func (t *transport) decideWelcome(greeting hello) welcome {
 		return refuse("node %s belongs to instance %d of cluster %q, not %d", name, own, t.cluster, greeting.Instance)
 	case own == 0 && !members.isChanged() && theirs.hasPeer(name):
 		return refuse("node %s has an empty directory, and has not learned the members from its --peers yet", name)
-	case theirs.Entry != members.Entry || theirs.Instance != members.Instance || !slices.Equal(greeting.Members, members.getNames()):
+	case !slices.Equal(greeting.Members, members.getNames()):
 		return refuse("node %s has the peers %q, not %q", name, members.getNames(), greeting.Members)
+	case theirs.Entry != members.Entry || theirs.Instance != members.Instance:
+		return refuse("node %s has the membership of log index %d, not %d", name, members.Entry.Index, theirs.Entry.Index)
 	case t.node.getGroupMismatch() != nil:
 		return refuse("the data directory of node %s is of another membership than its peers %q", name, members.getNames())
 	case greeting.To != members.self || !slices.Contains(members.listOthers(), greeting.From):
