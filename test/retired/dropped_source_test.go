@@ -44,7 +44,7 @@ func TestPlanDropsTheSourceOnlyAfterTheRetire(t *testing.T) {
 	defer bed.Close()
 	// One gateway takes the name and the address of a bridge's, and one the address of a source node.
 	dropped, site := *bed.Plan, bed.Plan.Sites[0]
-	site.Gateways = append(site.ListAllGateways()[:1], plan.Gateway{Name: "inheritor", Address: site.Source.Endpoints[0]})
+	site.Gateways = []plan.Gateway{site.ListAllGateways()[0], {Name: "inheritor", Address: site.Source.Endpoints[0]}}
 	site.Source, site.Bridges = plan.Cluster{}, nil
 	dropped.Sites = []plan.Site{site}
 	fullPath, droppedPath := filepath.Join(directory, testbed.PlanFile), filepath.Join(directory, "dropped.yaml")
