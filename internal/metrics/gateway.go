@@ -25,6 +25,7 @@ func (g Gateway) checkReady() error {
 func (g Gateway) writeMetrics(output sampleWriter) {
 	w := output.addLabel("site", g.Site)
 	w.writeGauge("gateway_library_clients", "Connections of library clients.", float64(g.Proxy.ClientCount))
+	w.writeGauge("gateway_standby_connections", "Unused connections of the library clients of other gateways.", float64(g.Proxy.StandbyCount))
 	w.writeCounter("gateway_requests_total", "Requests of library clients, without renewals.", g.Proxy.RequestCount)
 	w.writeCounter("gateway_renewals_total", "Renewals of library clients.", g.Proxy.RenewalCount)
 	w.writeCounter("gateway_updates_total", "Updates sent to library clients.", g.Proxy.UpdateCount)

@@ -42,7 +42,8 @@ func (p *Proxy) evictStandbys() {
 	}
 }
 
-func (p *Proxy) countStandbys() int64 {
+// CountStandbys implements muxserver.Proxy.
+func (p *Proxy) CountStandbys() int64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return int64(len(p.standbys))

@@ -48,7 +48,7 @@ type counters struct {
 // GetStatus returns the current status.
 func (p *Proxy) GetStatus() Status {
 	status := Status{
-		ClientCount: p.countClients(), StandbyCount: p.countStandbys(), IsCutOff: p.state.Load().IsCutOff,
+		ClientCount: p.countClients(), StandbyCount: p.CountStandbys(), IsCutOff: p.state.Load().IsCutOff,
 		Slowness: time.Duration(p.slowness.Load()), MoveRequestCount: p.counters.moveRequestCount.Load(),
 		RequestCount: p.counters.requestCount.Load(), RenewalCount: p.counters.renewalCount.Load(),
 		ShedCount: p.counters.shedCount.Load(), UpdateCount: p.counters.updateCount.Load(),

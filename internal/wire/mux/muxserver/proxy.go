@@ -14,6 +14,7 @@ type Proxy interface {
 	OpenClient(connection ProxyConnection) (ProxyClient, *mux.GatewayState, error)
 	// EvictStandby closes one standby connection, if there is any.
 	EvictStandby()
+	CountStandbys() int64
 }
 
 // ProxyConnection is what a Proxy uses of a connection. The server handles its pings and markers, and checks its frames.

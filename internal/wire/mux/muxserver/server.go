@@ -62,8 +62,13 @@ func NewServer(format codec.Format, backend Backend) *Server {
 }
 
 func (s *Server) getCapacity() replication.Capacity {
+	connectionCount := s.clientCount.Load()
+	if s.backend.Proxy != nil {
+		// A standby connection gives way to any other.
+		connectionCount -= s.backend.Proxy.CountStandbys()
+	}
 	return replication.Capacity{
-		ConnectionCount: s.clientCount.Load(), MaxConnectionCount: s.maxClientCount,
+		ConnectionCount: connectionCount, MaxConnectionCount: s.maxClientCount,
 		Millicores: s.cpuMeter.GetMillicores(), MaxMillicores: 1000 * int64(runtime.GOMAXPROCS(0)),
 	}
 }
