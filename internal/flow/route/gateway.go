@@ -42,6 +42,8 @@ type gatewayConnection struct {
 	// isTrial is true until the connection first becomes current.
 	isTrial, isSilent, wasStandby bool
 	dialedAt, arrivedAt           time.Time
+	// isAbandoned is true if another gateway has replaced it for being silent or slow. A late answer does not undo that.
+	isAbandoned bool
 	// answeredAt is when the first state arrived, or zero.
 	answeredAt time.Time
 }
@@ -260,7 +262,7 @@ func (r *Router) returnToActivePath() {
 		return
 	}
 	// A direct session is never better than a healthy gateway that has yet to be tried.
-	hasRecovered := g.search.isRunning() && (previous != nil || !g.current.isHealthy())
+	hasRecovered := g.search.isRunning() && (previous != nil && !previous.isAbandoned || !g.current.isHealthy())
 	if hasRecovered || !g.hasPath() || r.hasPassed(g.switchedAt.Add(probationTimeout+r.getMargin(active))) {
 		r.setPath(previous)
 	}
@@ -271,7 +273,10 @@ func (r *Router) setPath(c *gatewayConnection) {
 	g := &r.gateways
 	g.isInUse, g.switchedAt = c != nil, r.now
 	if c != nil {
-		g.current, c.isTrial = c, false
+		if previous := g.current; previous != nil {
+			previous.isAbandoned = previous.isSilent || previous.state.ShouldMove
+		}
+		g.current, c.isTrial, c.isAbandoned = c, false, false
 	}
 	for _, s := range slices.Clone(r.sessions) {
 		if !s.open {
@@ -358,7 +363,9 @@ func (r *Router) startGatewayDial(endpoint int, isStandby bool) *gatewayConnecti
 func (r *Router) closeSurplusGateways() {
 	for _, c := range slices.Backward(r.gateways.connections) {
 		isUsed := c == r.gateways.current || slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.Gateway == c.id })
-		if c.isOpen && !isUsed || !c.isOpen && r.hasPassed(c.dialedAt.Add(dialTimeout)) {
+		if c.isOpen && !isUsed && c.isTrial && c.state.IsSlow {
+			r.cancelGatewayDial(c)
+		} else if c.isOpen && !isUsed || !c.isOpen && r.hasPassed(c.dialedAt.Add(dialTimeout)) {
 			r.closeGateway(c)
 		}
 	}

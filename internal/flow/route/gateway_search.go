@@ -35,6 +35,8 @@ const (
 // gatewaySearch lasts from the failure of a path until another provides a session.
 type gatewaySearch struct {
 	startedAt time.Time
+	// followsSilence is true if the current gateway was silent at startedAt.
+	followsSilence bool
 	// dialedAt is the time of the latest dial, or for the first that at which it is due. jitter is in [0, 1).
 	dialedAt time.Time
 	jitter   float64
@@ -99,7 +101,7 @@ func (r *Router) needsOtherPath() bool {
 func (r *Router) searchPath() {
 	g, search := &r.gateways, &r.gateways.search
 	if !search.isRunning() {
-		search.startedAt, search.dialedAt = r.now, r.now
+		search.startedAt, search.dialedAt, search.followsSilence = r.now, r.now, g.current != nil && g.current.isSilent
 		if g.current.isLive() && g.standby.ready == nil {
 			search.dialedAt = r.now.Add(r.drawJitter(r.getSpread(directSpacing, maxCutOffJitter)))
 		}
@@ -237,7 +239,7 @@ func (r *Router) dialNextGateway() {
 	search.dialedAt, search.jitter, search.hasFailed = r.now, r.random.Float64(), false
 }
 
-// endSearch keeps a pending dial only if the client is served directly.
+// endSearch keeps a pending dial if the client is served directly, or by the gateway that was silent.
 func (r *Router) endSearch() {
 	g := &r.gateways
 	if !g.isInUse && g.unservedAt.IsZero() {
@@ -245,8 +247,12 @@ func (r *Router) endSearch() {
 	}
 	if g.search.isRunning() {
 		g.moveAt, g.moveIndex = time.Time{}, 0
-		for g.isInUse && g.findPendingDial() != nil {
-			r.cancelGatewayDial(g.findPendingDial())
+		// A gateway that answers late, again and again, would otherwise end each handshake with the next one.
+		hasKeptGateway := g.switchedAt.Before(g.search.startedAt)
+		for _, c := range g.listPendingDials() {
+			if g.isInUse && (c.wasStandby || !c.isConnected || !hasKeptGateway || !g.search.followsSilence) {
+				r.cancelGatewayDial(c)
+			}
 		}
 	}
 	g.search = gatewaySearch{}

@@ -85,13 +85,18 @@ func (r *Router) GetCredit(now time.Time, isWrite bool) int {
 	return kv.MaxCredit
 }
 
-// getRequestHealth is getHealth, but ranks a session below one that is Serving if it has stalled a request, or the client has left it as asked.
+// getRequestHealth is getHealth, but ranks a session below one that is Serving if it has stalled a request, or the client has left it for being slow.
 func (r *Router) getRequestHealth(s *Session) health {
 	h := r.getHealth(s)
-	if h == healthServing && (r.isStalled(s) || !r.hasPassed(s.stalledUntil) || s.flow.ShouldLeave && s != r.active) {
+	if h == healthServing && (r.isStalled(s) || !r.hasPassed(s.stalledUntil) || s != r.active && r.isLeft(s)) {
 		return healthElecting
 	}
 	return h
+}
+
+func (r *Router) isLeft(s *Session) bool {
+	gateway := r.gateways.findConnection(s.Gateway)
+	return s.flow.ShouldLeave || gateway != nil && gateway.isAbandoned
 }
 
 // isConfirmed reports whether s may take requests in place of the active session. An idle

@@ -56,3 +56,16 @@ func TestClientWithoutAStandbyPassesOverOtherSlowGateways(t *testing.T) {
 		})
 	}
 }
+
+func TestShortOverloadOfAllGatewaysCostsNoHandshake(t *testing.T) {
+	for seed := range uint64(modelSeedCount) {
+		m := startGatewayClient(t, seed, 2+int(seed%3), seed%2 == 0)
+		standby := m.getStandby()
+		for _, g := range m.gateways {
+			g.isSlow, g.shedsClient = true, true
+		}
+		m.runFor(6 * time.Second)
+		m.requireTrue(m.getStandby() == standby && m.gatewayDialCount+m.standbyDialCount+m.attachCount == 0,
+			"the standby is %q with counts %+v, expected %q and no dial", m.getStandby(), m.modelCounts, standby)
+	}
+}

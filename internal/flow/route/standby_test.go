@@ -110,3 +110,36 @@ func TestEquallySlowGatewaysCauseNoDialAndNoMove(t *testing.T) {
 			m.gatewayDialCount+m.standbyDialCount+m.attachCount+len(m.directDials) == 0, "the counts are %+v", m.modelCounts)
 	}
 }
+
+// A gateway on a lossy path answers just often enough to end each search for another.
+func TestLateAnswersDoNotKeepAClientOnItsGateway(t *testing.T) {
+	for _, hasStandby := range []bool{false, true} {
+		for seed := range uint64(modelSeedCount) {
+			m := startGatewayClient(t, seed, 2+int(seed%3), seed%2 == 0)
+			late := m.getActiveGateway()
+			for address, g := range m.gateways {
+				g.isFull, g.handshakeDelay = !hasStandby && address != late, 300*time.Millisecond
+			}
+			m.runFor(tickInterval)
+			m.gateways[late].isPaused = true
+			m.runUntil(time.Second, "the client has turned to another gateway", func() bool {
+				return m.gatewayDialCount > 0 || m.router.gateways.endpoints.getAddress(m.router.gateways.current.endpoint) != late
+			})
+			m.gateways[late].isPaused = false
+			m.runUntil(500*time.Millisecond, "another gateway serves", func() bool { return m.getActiveGateway() != late })
+			m.requireTrue(m.gatewayDialCount <= 1 && len(m.directDials) == 0, "the counts are %+v", m.modelCounts)
+		}
+	}
+}
+
+func TestRequestsLeaveAnAbandonedGatewayThatStillAnswers(t *testing.T) {
+	m := startGatewayClient(t, 1, 2, false)
+	first, previous := m.getActiveGateway(), m.router.GetActive()
+	m.isIdle = true
+	m.runFor(2 * tickInterval)
+	// The model answers only its own request, so this one stays in progress.
+	m.router.AcquireSession(m.now, 0)
+	m.gateways[first].isSlow, m.gateways[first].shedsClient = true, true
+	m.runUntil(200*time.Millisecond, "another gateway serves", func() bool { return m.getActiveGateway() != first })
+	m.requireTrue(len(previous.sendTimes) == 0, "%d requests remain on the slow gateway", len(previous.sendTimes))
+}
