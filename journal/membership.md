@@ -56,7 +56,7 @@ Smaller decisions:
 ## The model
 
 `member_model_test.go` starts one to five voters and changes up to seven members, among the restarts with old and empty disks of the earlier model. Removed nodes keep running.
-A seed adds or removes seven members on average.
+Seeds 0 to 49,999 pass, and add or remove 348,677 members. Checkpoints and reads are not in the model.
 
 | Rule left out | First failing seed of 10,000 |
 |---|---|
