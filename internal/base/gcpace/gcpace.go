@@ -4,6 +4,7 @@ package gcpace
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"runtime/metrics"
 	"time"
 )
@@ -20,6 +21,9 @@ const (
 	// A cycle's cost follows the goroutines and connections, not the bytes. So the next one also waits
 	// for the same share of restInterval, unless the garbage reaches that share of burstBytes.
 	restInterval, burstBytes = time.Minute, 1 << 30
+	// Below idleBytesPerSecond of allocation and idleGoroutineCount, a cycle is short and has few requests to delay.
+	// The wait then does not apply, and idleHeapBytes replaces minHeapBytes. See journal/fleet.md.
+	idleBytesPerSecond, idleGoroutineCount, idleHeapBytes = 4 << 20, 1000, 16 << 20
 )
 
 // assistCredit stops goroutines from having to assist the collector. In each cycle, a
@@ -41,7 +45,9 @@ func Run() {
 	for range time.Tick(pollInterval) {
 		metrics.Read(samples)
 		liveBytes, allocatedBytes := float64(samples[0].Value.Uint64()), float64(samples[1].Value.Uint64())
-		if allocatedBytes-liveBytes > getGarbageLimit(liveBytes, share, time.Since(collectedAt)) {
+		garbageBytes, elapsed := allocatedBytes-liveBytes, time.Since(collectedAt)
+		if garbageBytes > getGarbageLimit(liveBytes, share, elapsed) ||
+			isIdleCollectionDue(liveBytes, garbageBytes, share, elapsed, runtime.NumGoroutine()) {
 			collect()
 			share, collectedAt = drawShare(), time.Now()
 		}
@@ -55,6 +61,12 @@ func getGarbageLimit(liveBytes, share float64, elapsed time.Duration) float64 {
 		minBytes = burstBytes
 	}
 	return share * max(minBytes, min(liveBytes, largeHeapBytes+largeHeapShare*(liveBytes-largeHeapBytes)))
+}
+
+// isIdleCollectionDue reports whether garbageBytes, allocated in elapsed, start a collection before getGarbageLimit does.
+func isIdleCollectionDue(liveBytes, garbageBytes, share float64, elapsed time.Duration, goroutineCount int) bool {
+	return goroutineCount < idleGoroutineCount && garbageBytes < idleBytesPerSecond*elapsed.Seconds() &&
+		garbageBytes > share*max(idleHeapBytes, liveBytes)
 }
 
 func drawShare() float64 { return minGarbageShare + rand.Float64()*(maxGarbageShare-minGarbageShare) }

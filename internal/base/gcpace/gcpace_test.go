@@ -23,3 +23,23 @@ func TestGarbageLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestIdleCollection(t *testing.T) {
+	for _, test := range []struct {
+		liveMiB, garbageMiB float64
+		elapsed             time.Duration
+		goroutineCount      int
+		expected            bool
+	}{
+		{2, 7, 10 * time.Second, 100, false},
+		{2, 9, 10 * time.Second, 100, true},
+		{2, 9, time.Second, 100, false},
+		{2, 300, 10 * time.Second, 100, false},
+		{2, 9, 10 * time.Second, 10_000, false},
+		{600, 200, time.Hour, 100, false},
+	} {
+		if actual := isIdleCollectionDue(test.liveMiB*(1<<20), test.garbageMiB*(1<<20), 0.5, test.elapsed, test.goroutineCount); actual != test.expected {
+			t.Errorf("%+v: a collection is due: %t", test, actual)
+		}
+	}
+}
