@@ -25,7 +25,7 @@ var (
 
 	pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
 		"formatDuration": FormatDuration, "formatCount": formatCount, "formatBytes": core.FormatBytes,
-		"getWritingSide": getWritingSide,
+		"getWritingSide": getWritingSide, "getLatestStep": getLatestStep, "getStepClass": getStepClass, "summarizeFleet": summarizeFleet,
 	}).Parse(pageSource))
 
 	// securityPolicy lets the page use its own style and script, fetch itself, and do nothing else.
@@ -46,6 +46,8 @@ type Page struct {
 	// Start and End bound the timelines.
 	Start, End time.Time
 	Sites      []Site
+	// SelectedSite, if the request names one, is the only one of Sites.
+	SelectedSite string
 	// MayLackSites is true if the replica cannot tell that Sites is complete.
 	MayLackSites bool
 	// Figures precede the sites, and Tables follow them.
@@ -103,6 +105,9 @@ func (v pageView) LayOut(timeline Timeline) any {
 	return layOutChart(timeline, timeAxis{start: v.Start, end: v.End, isRelative: v.Window == ""})
 }
 
+// HasDetails is called by page.html.
+func (v pageView) HasDetails() bool { return v.Window == "" || len(v.Sites) <= maxDetailedSiteCount }
+
 func renderPage(writer io.Writer, page Page, windowName string) error {
 	return pageTemplate.Execute(writer, pageView{
 		Page: page, Window: windowName, Windows: windows,
@@ -124,6 +129,10 @@ func NewHandler(getPage func(start time.Time) Page) http.HandlerFunc {
 			return
 		}
 		page := getPage(time.Now().Add(-windows[index].duration))
+		if page.SelectedSite = request.URL.Query().Get("site"); page.SelectedSite != "" {
+			page.Sites = slices.DeleteFunc(page.Sites, func(site Site) bool { return site.Name != page.SelectedSite })
+		}
+		sortFleet(page.Sites)
 		page.End = time.Now()
 		page.Start = page.End.Add(-minLiveSpan)
 		for _, site := range page.Sites {
