@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/harness/scenario"
 	"github.com/zorvanne/cutover/internal/harness/testbed"
 	"github.com/zorvanne/cutover/internal/plan"
@@ -140,6 +141,9 @@ func checkExistingPlan(command *cobra.Command, config testbed.Config) error {
 	}
 	if config.IsMinimal && len(existing.Sites[0].Target.Endpoints) > 1 {
 		return fmt.Errorf("%s holds a topology without --minimal; use another --dir for one with it", config.Directory)
+	}
+	if target := existing.Sites[0].Target; config.Etcd != nil && config.Etcd.IsTargetV2 && target.Version != codec.V2 {
+		return fmt.Errorf("%s holds a topology without --%s; use another --dir for one with it", config.Directory, targetV2Flag)
 	}
 	flags, groups := command.Flags(), existing.Sites[0].Groups
 	if flags.Changed("sites") && config.SiteCount != len(existing.Sites) || flags.Changed("groups") &&

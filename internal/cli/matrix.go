@@ -36,10 +36,7 @@ func newMatrixCommand() *cobra.Command {
 			}
 			listCases := matrix.ListCases
 			if usesEtcd {
-				listCases, options.BenchArguments = matrix.ListEtcdCases, []string{
-					"--" + sourceEtcdFlag, programs.Source, "--" + targetEtcdFlag, programs.Target, "--" + etcdutlFlag,
-					programs.Etcdutl,
-				}
+				listCases, options.BenchArguments = matrix.ListEtcdCases, listEtcdProgramArguments(programs)
 			}
 			cases, err := listCases(scenarioDirectory, options.Scale, seed)
 			if err != nil {
@@ -83,7 +80,7 @@ func newMatrixCommand() *cobra.Command {
 	flags.IntVar(&options.Parallelism, "parallel", 1, "number of concurrent cases")
 	flags.StringVar(&options.Directory, "dir", "", "keep each case's scenario, report and logs in this empty directory (default: a new temporary one)")
 	flags.BoolVar(&listOnly, "list", false, "list the cases and their faults instead of running them")
-	flags.BoolVar(&usesEtcd, "etcd", false, "run the cases between unmodified etcd clusters instead")
+	flags.BoolVar(&usesEtcd, "etcd", false, "run the cases of a migration from unmodified etcd instead")
 	addEtcdProgramFlags(command, &programs)
 	return command
 }

@@ -114,10 +114,10 @@ func newSnapshotReport(path string, saved etcd.SavedSnapshot, standby plan.Clust
 
 func writeSnapshotText(writer io.Writer, report snapshotReport) {
 	printLine(writer, "saved seed %d at revision %d in %s", report.Seed, report.Revision, report.File)
-	printLine(writer, "1. Keep the bridges running, and stop every member of cluster %s.", report.Cluster)
+	printLine(writer, "1. Keep the bridges running, and stop every member of cluster %s that holds data.", report.Cluster)
 	printLine(writer, "   Keep its old data directories: a write that bypasses the gateways from now on is only there.")
 	if report.ImportCommand != nil {
-		printLine(writer, "2. Start every node with cutover serve node --version v2 --cluster %s and an empty "+
+		printLine(writer, "2. Run every node with cutover serve node --version v2 --cluster %s and an empty "+
 			"--data-dir. Do not run cutover init.", quote.FormatShellWord(string(report.Cluster)))
 		printLine(writer, "3. Import the file. No client may use the cluster before the retire.")
 		printLine(writer, "   %s", formatCommand(report.ImportCommand))
