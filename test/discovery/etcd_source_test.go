@@ -3,6 +3,7 @@
 package discovery
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,6 +21,24 @@ import (
 	"github.com/zorvanne/cutover/internal/plan/certs"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
+
+// runCommand also works in a cleanup.
+func runCommand(t *testing.T, arguments ...string) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
+	defer cancel()
+	if output, err := exec.CommandContext(ctx, os.Args[0], arguments...).CombinedOutput(); err != nil {
+		t.Fatalf("cutover %q: %v\n%s", arguments, err, output)
+	}
+}
+
+func TestBackgroundTopologySeedsV2FromEtcd(t *testing.T) {
+	directory := t.TempDir()
+	runCommand(t, "dev", "up", "--dir", directory, "--etcd", "--target-v2", "--source-etcd", "../../bin/etcd",
+		"--etcdutl", "../../bin/etcdutl")
+	t.Cleanup(func() { runCommand(t, "dev", "down", "--dir", directory) })
+	runCommand(t, "seed", "--plan", filepath.Join(directory, testbed.PlanFile))
+}
 
 func TestSiteFromEtcdIsAnOrdinaryV2Site(t *testing.T) {
 	s := &site{t: t, directory: t.TempDir()}
@@ -50,12 +69,9 @@ func TestSiteFromEtcdIsAnOrdinaryV2Site(t *testing.T) {
 	s.startApplication("library", client.Config{Direct: true,
 		Clusters: []client.Cluster{{Protocol: "v2", Endpoints: target.Endpoints, Name: target.Name}}})
 	s.requireApplications(target.Name)
-	backup := exec.CommandContext(t.Context(), os.Args[0], "backup", filepath.Join(s.directory, "backup.db"),
+	runCommand(t, "backup", filepath.Join(s.directory, "backup.db"),
 		"--endpoints", strings.Join(target.Endpoints, ","), "--protocol", "v2",
 		"--identity", certs.GetDirectory(s.getCertsRoot(), certs.DefaultOperator))
-	if output, err := backup.CombinedOutput(); err != nil {
-		t.Fatalf("%v: %v\n%s", backup, err, output)
-	}
 
 	planned.Target.Identity, planned.Gateways, planned.GatewayTLS = "", nil, plan.TLSFiles{}
 	planned.Groups = []string{groupName}

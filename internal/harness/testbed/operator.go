@@ -159,12 +159,12 @@ func OperateBackground(ctx context.Context, binary, directory string, log func(f
 	}
 	o := operator{binary: binary, directory: directory, plan: migration, log: log}
 	o.replaceCluster = func(siteIndex int, role Role, restore func([]Spec) error) error {
-		return replaceBackgroundCluster(directory, siteIndex, role, restore, func(err error) { log("%v", err) })
+		return replaceBackgroundCluster(binary, directory, siteIndex, role, restore, func(err error) { log("%v", err) })
 	}
 	return o.run(ctx)
 }
 
-func replaceBackgroundCluster(directory string, siteIndex int, role Role, restore func([]Spec) error,
+func replaceBackgroundCluster(binary, directory string, siteIndex int, role Role, restore func([]Spec) error,
 	reportExit func(error)) error {
 	lock, err := lockDirectory(directory)
 	if err != nil {
@@ -189,7 +189,7 @@ func replaceBackgroundCluster(directory string, siteIndex int, role Role, restor
 		return err
 	}
 	for _, member := range members {
-		if err := member.start("", reportExit); err != nil {
+		if err := member.start(binary, reportExit); err != nil {
 			return err
 		}
 		if err := writeJSON(filepath.Join(directory, ProcessesFile), state); err != nil {
