@@ -1,4 +1,4 @@
-# Full disks prevent an election, and a node's own log can keep its disk full (open)
+# Full disks prevent an election, and a node's own log can keep its disk full (partly fixed)
 
 **Found by** a model tester of consensus, and a model reviewer.
 
@@ -7,7 +7,20 @@ filled it with 12 MB of overwrites of one key. After a compaction the keys neede
 
 **Cause.** A vote and a new leader's first entry are log writes, and they queue behind the entry that did not fit. The log shrinks only after a checkpoint, which needs space first.
 
-**Fix.** None. These designs were rejected on paper, and none was built:
+**Fix.** Two changes keep a node's own data from filling its disk. The default database limit is at most a quarter of the file system, so puts get the usual `NoSpace`, and deletes and compactions still commit.
+A checkpoint starts once the log has grown by a quarter of the free space, and not only after 64 MiB. One node on a tmpfs, with puts of 100 kB and `--min-history 1s`, one run each:
+
+| Load | Disk, MiB | Before | After | Due to |
+|---|---|---|---|---|
+| 900 new keys | 64 | stuck after 669 | 168 accepted, the rest refused; a delete made room | the limit |
+| 4,000 puts of one key | 128 | stuck after 1,249 | all accepted | the checkpoints; no put was refused |
+| The same | 256 | stuck after 2,577 | all accepted | the same |
+| 900 puts of one key | 64 | stuck after 634 | stuck after 584 | Not traced. A base is rewritten only to free 32 MiB. |
+
+A limit that follows the free space was rejected: another program's files on the leader would make it compact the history of the whole cluster.
+A refusal before the log was too, because a retry of an applied write must get its recorded reply.
+
+The election on full disks is not fixed. These designs were rejected on paper, and none was built:
 
 | Design | Why not |
 |---|---|
@@ -19,4 +32,4 @@ filled it with 12 MB of overwrites of one key. After a compaction the keys neede
 
 No data is lost in either case, and both end when space is added.
 
-**Tests.** The scripts `full-disks-prevent-election.sh` and `own-log-fills-disk.sh` are expected to fail.
+**Tests.** The scripts `full-disks-prevent-election.sh` and `own-log-fills-disk.sh` (10 MiB) are expected to fail. `TestPutsAreRefusedBeforeTheyFillTheDisk` and `TestCheckpointPrecedesALogThatWouldFillTheDisk` cover the two changes.

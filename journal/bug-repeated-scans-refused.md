@@ -36,6 +36,7 @@ That costs 8 bytes for each scanned key until the write ends, and changes no res
 | 1 of 4 live, likewise | 10.2 | 5.5 |
 | all live, likewise, 8,000,000 examined | 5.6 | 4.4 |
 
-**Still open.** Each examined record still misses the cache, with or without deletes. `knownissues` TestWriteAtTheScanLimitTakesAtMostTwoSeconds had the first row's keys, and now shows the second row.
+**Third fix.** Each examined record still misses the cache, with or without deletes, so from feature version 4 the limit is 2,500,000. At the worst rate above that is 1.5 s; it was not timed again.
+A limit of 250,000 would refuse the five compares of 400,000 keys again, and one over the planned 2,000,000 keys. Deletes have no limit yet. The test is `TestWriteThatExaminesMillionsOfKeysIsRefusedFromVersion4`.
 
 **Tests.** `TestScanLimitChargesRepeatedScansAndComparisons`, `TestRepeatedScansOfAWriteUseItsLists` and `TestScanDoesNotVisitOldDeletes` in `internal/mvcc`.

@@ -6,7 +6,7 @@ const (
 	// MaxWriteReplyBytes bounds OpResult.GetSize for a write. A node records that reply for retries.
 	MaxWriteReplyBytes = 32 << 20
 	// MaxWriteScanCount bounds the keys that the compares and ranges of one write examine, while all other writes wait.
-	MaxWriteScanCount = 10_000_000
+	MaxWriteScanCount = 2_500_000
 	// MaxReadReplyBytes bounds OpResult.GetSize for a read.
 	MaxReadReplyBytes = 512 << 20
 	// KeyValueOverheadBytes is what a key in a reply counts beyond the bytes of its key and value.

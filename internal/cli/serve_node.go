@@ -113,6 +113,7 @@ func serveNode(ctx context.Context, options nodeOptions) error {
 		return err
 	}
 	defer diskStore.Close()
+	options.space.DiskBytes = diskStore.GetCapacityBytes()
 	peerListener, err := policy.Listen(network.ClassPeer, options.peers[options.name], security.ProtocolGRPC, own)
 	if err != nil {
 		return err

@@ -12,7 +12,7 @@ import (
 
 func addSpaceFlags(flags *pflag.FlagSet, space *store.Space) {
 	flags.Int64Var(&space.MaxDatabaseBytes, "max-database-bytes", 0,
-		"size of the keys and their history at which puts are refused; by default a quarter of the memory of this node or of the other cluster's, whichever is less")
+		"size of the keys and their history at which puts are refused; by default a quarter of the memory or the disk of this node or of the other cluster's, whichever is least")
 	flags.DurationVar(&space.MaxHistory, "max-history", compaction.DefaultMaxHistory, "age at which history is compacted; 0 compacts only a database that is nearly full")
 	flags.DurationVar(&space.MinHistory, "min-history", compaction.DefaultMinHistory, "history that automatic compaction keeps even in a full database")
 }

@@ -19,6 +19,8 @@ const (
 	fetchRetryInterval = 100 * time.Millisecond
 	// fullDiskRetryInterval separates attempts to write or fetch a checkpoint that did not fit.
 	fullDiskRetryInterval = 2 * time.Second
+	// minCheckpointBytes of log separate the checkpoints on a disk that is nearly full.
+	minCheckpointBytes = 256 << 10
 )
 
 // applyTask has one field set. Both checkpoints carry a reference to their chunks.
@@ -84,7 +86,9 @@ func newApplier(n *Node) *applier {
 func (a *applier) scheduleCheckpoint() {
 	factor := 0.75 + rand.Float64()/2
 	a.byteCount, a.hasCommands, a.isRequested = 0, false, false
-	a.byteLimit = int(factor * float64(a.node.tuning.checkpointBytes))
+	// Only a checkpoint frees the log, and it needs space itself.
+	spaceLimit := max(a.node.tuning.getFreeBytes(a.node.disk)/4, minCheckpointBytes)
+	a.byteLimit = int(factor * float64(min(int64(a.node.tuning.checkpointBytes), spaceLimit)))
 	a.timer.Reset(time.Duration(factor * float64(a.node.tuning.checkpointInterval)))
 }
 

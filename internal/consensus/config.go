@@ -138,6 +138,7 @@ type tuning struct {
 	compactionTicks uint64
 	// beforeAppend, if set, is called before each write to the log.
 	beforeAppend func()
+	getFreeBytes func(*disk.Store) int64
 	// readClock returns the wall clock that the node reports to its peers.
 	readClock func() time.Time
 }
@@ -148,4 +149,5 @@ var defaultTuning = tuning{
 	tailBytes:          96 << 20,
 	compactionTicks:    200,
 	readClock:          time.Now,
+	getFreeBytes:       (*disk.Store).GetFreeBytes,
 }

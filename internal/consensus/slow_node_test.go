@@ -4,9 +4,11 @@ import (
 	"context"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/consensus/disk"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestLeaderWithABlockedLoopIsReplaced(t *testing.T) {
@@ -61,4 +63,14 @@ func TestFetchLeavesASourceThatCannotWriteACheckpoint(t *testing.T) {
 	if fetched, err := c.getProcess(0).fetchCheckpointFrom(ctx, 2, fetchRequest{minimumIndex: 1}); fetched != nil || err != nil {
 		t.Fatalf("the fetch returned %+v and error %v, expected neither", fetched, err)
 	}
+}
+
+func TestCheckpointPrecedesALogThatWouldFillTheDisk(t *testing.T) {
+	t.Parallel()
+	const freeBytes = 4 << 20
+	c := newTestCluster(t, codec.V2, 1)
+	c.tuning.checkpointInterval, c.tuning.getFreeBytes = time.Hour, func(*disk.Store) int64 { return freeBytes }
+	c.startAll()
+	c.writeCommand(0, freeBytes/2, testTimeout)
+	testsupport.WaitUntil(t, testTimeout, "there is a checkpoint", func() bool { return c.getProcess(0).GetState().CheckpointIndex > 1 })
 }

@@ -17,6 +17,9 @@ import (
 // noEvents is a limit on event bytes that every event exceeds.
 const noEvents = 1
 
+// version3MaxScanCount is kv.MaxWriteScanCount before feature version 4.
+const version3MaxScanCount = 10_000_000
+
 // executeOp runs the operation of request, and stores its effects or the operation itself in change.
 func (m *Machine) executeOp(command *Command, spaceErr error, change *replication.Change) (result kv.OpResult, err error) {
 	op := &command.Request.Op
@@ -32,6 +35,9 @@ func (m *Machine) executeOp(command *Command, spaceErr error, change *replicatio
 	}
 	maxEffectBytes := command.Request.GetSize() + replication.MaxAmplificationBytes
 	environment.MaxScanCount, environment.MaxEventBytes = kv.MaxWriteScanCount, maxEffectBytes
+	if m.control.GetFeatureVersion() < version.Version4 {
+		environment.MaxScanCount = version3MaxScanCount
+	}
 	environment.ChargesAllWork = m.control.GetFeatureVersion() >= version.Version3
 	if expected := command.Request.ExpectedLease; expected != nil && m.control.GetFeatureVersion() >= version.Version3 {
 		environment.HasLease = func(id kv.LeaseID) bool {

@@ -1,6 +1,8 @@
 package state_test
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -117,4 +119,22 @@ func TestInitAndLossyTakeoverRaiseTheVersionInTheirOwnEntry(t *testing.T) {
 	to := replication.Configuration{Epoch: 9, Primary: "a"}
 	takeover := &replication.Command{Transition: &replication.Transition{Kind: replication.Takeover, To: to, LongestTTL: time.Second}}
 	requireEqual(t, "locks are delayed", apply(mixed, takeover, 0).Control.LockDelayEnd > 0, true)
+}
+
+// A key that misses the CPU's cache takes about 0.5 µs to examine, and all other writes wait.
+func TestWriteThatExaminesMillionsOfKeysIsRefusedFromVersion4(t *testing.T) {
+	const keyCount, compareCount = 25_000, 101
+	s := newTestSite(t)
+	for index := range keyCount {
+		s.source.requireApply(s.newPut(fmt.Sprintf("/k/%07d", index), ""))
+	}
+	compare := kv.Compare{Keys: kv.KeyRange{Key: []byte("/k/"), End: []byte("/k0")}, Field: kv.FieldVersion, Number: 1}
+	applyWrite := func(compareCount int) state.Result {
+		txn := &kv.TxnRequest{If: slices.Repeat([]kv.Compare{compare}, compareCount), Then: []kv.Op{{Put: &kv.PutRequest{Key: []byte("/other")}}}}
+		return s.source.Apply(new(s.newWrite(kv.Request{Op: kv.Op{Txn: txn}})))
+	}
+	requireEqual(t, "error before version 4", applyWrite(compareCount).Error, nil)
+	s.source.requireApply(state.Command{Upgrade: &state.Upgrade{Version: version.Version4, SeedID: s.source.getView().Control.Link.SeedID}})
+	requireCode(t, applyWrite(compareCount), kv.CodeReplyTooLarge)
+	requireEqual(t, "error at the limit", applyWrite(compareCount-1).Error, nil)
 }

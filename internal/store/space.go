@@ -18,6 +18,8 @@ const (
 	// A node's memory is at least this many times its database and its retained changes; see journal/database-limit.md.
 	memoryPerDatabaseByte = 4
 	memoryPerRetainedByte = 8
+	// Its disk holds a checkpoint that is up to a third garbage, the rewrite of that, and the log.
+	diskPerDatabaseByte = 4
 
 	compactionInterval = time.Second
 	compactionTimeout  = 5 * time.Second
@@ -27,8 +29,10 @@ const (
 type Space struct {
 	// MemoryBytes is the memory that the process may use, or 0 if that is unknown.
 	MemoryBytes int64
+	// DiskBytes is the size of the data directory's file system, or 0 if that is unknown.
+	DiskBytes int64
 	// MaxDatabaseBytes is the size at which puts and grants are refused. If it is 0,
-	// that size follows from MemoryBytes and from the other cluster's limit.
+	// that size follows from MemoryBytes, DiskBytes and the other cluster's limit.
 	MaxDatabaseBytes int64
 	// MinHistory and MaxHistory are those of compaction.Policy. A MinHistory of 0 means the default.
 	MinHistory, MaxHistory time.Duration
@@ -36,7 +40,8 @@ type Space struct {
 
 // getOwnLimit returns the size of the largest database that this node can hold.
 func (s *Space) getOwnLimit() int64 {
-	return cmp.Or(s.MaxDatabaseBytes, min(s.MemoryBytes/memoryPerDatabaseByte, state.DefaultMaxDatabaseBytes), state.DefaultMaxDatabaseBytes)
+	const maxBytes = state.DefaultMaxDatabaseBytes
+	return cmp.Or(s.MaxDatabaseBytes, min(cmp.Or(s.MemoryBytes/memoryPerDatabaseByte, maxBytes), cmp.Or(s.DiskBytes/diskPerDatabaseByte, maxBytes), maxBytes))
 }
 
 // getDatabaseLimit returns the limit for the writes that this node proposes. The other cluster must hold them too.

@@ -146,11 +146,19 @@ func (s *Store) Format() codec.Format { return s.backend.Format }
 
 // GetFreeBytes returns the space left on the directory's file system, or 0 if that cannot be read.
 func (s *Store) GetFreeBytes() int64 {
-	var status unix.Statfs_t
-	if err := unix.Statfs(s.directory, &status); err != nil {
-		return 0
-	}
+	status := s.readFileSystemStatus()
 	return int64(status.Bavail * uint64(status.Bsize))
+}
+
+// GetCapacityBytes returns the size of the directory's file system, or 0 if that cannot be read.
+func (s *Store) GetCapacityBytes() int64 {
+	status := s.readFileSystemStatus()
+	return int64(status.Blocks * uint64(status.Bsize))
+}
+
+func (s *Store) readFileSystemStatus() (status unix.Statfs_t) {
+	_ = unix.Statfs(s.directory, &status) // leaves status zero after an error
+	return status
 }
 
 // useBlobs runs operation unless the store is closed, and delays Close until it returns.

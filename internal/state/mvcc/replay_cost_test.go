@@ -12,6 +12,7 @@ import (
 // The rules of feature version 2 accept each of these writes, so a stored log can hold one, and its replay must not refuse it.
 // Each takes a second or two, and many minutes if its ranges repeat each other's work.
 func TestAcceptedWriteDoesNotRepeatUnchargedWork(t *testing.T) {
+	const earlierMaxScanCount = 10_000_000 // the limit before feature version 4
 	const rangeCount, keyCount = 50_000, 200_000
 	for name, prepare := range map[string]func(t *testing.T, store *Store) []kv.Op{
 		"keys that were created after the revision": func(t *testing.T, store *Store) []kv.Op {
@@ -42,7 +43,7 @@ func TestAcceptedWriteDoesNotRepeatUnchargedWork(t *testing.T) {
 			store, result := New(), make(chan error, 1)
 			op := kv.Op{Txn: &kv.TxnRequest{Then: append(prepare(t, store), makePut([]byte("marker"), ""))}}
 			go func() {
-				_, _, err := store.Execute(&op, Environment{MaxReplyBytes: kv.MaxWriteReplyBytes, MaxScanCount: kv.MaxWriteScanCount})
+				_, _, err := store.Execute(&op, Environment{MaxReplyBytes: kv.MaxWriteReplyBytes, MaxScanCount: earlierMaxScanCount})
 				result <- err
 			}()
 			select {
