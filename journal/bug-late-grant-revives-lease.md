@@ -23,6 +23,7 @@ A member without a leader holds a proposal for as long as that lasts, so no time
 - A bridge proposes in a term that one read has shown, once the *next* read still shows the link open. A member fills in its term after the read, so one read is not enough.
 - After a change of the primary, the cleanup writes the current term into the epoch. A bridge that sees it starts the election. The director waits for a later term, and only then lists the leases without an anchor.
 - It waits for those with a TTL of up to 60 s. The others get a tombstone, which now outlasts the lease. The bridges revoke them in a term that the epoch names, and that term must end too.
+- Meanwhile a gateway reads the anchors before it renews. A model tester found that a client which ignored the end of its lease kept it alive, and so blocked the retire for ever.
 - If the primary has never changed, no bridge has proposed to it. The cleanup then needs no election, and leaves the leases of direct clients alone.
 - A gateway used to repeat a grant with a chosen id, and a revocation, after a timeout. Its client saw success with a copy in flight. It now gets the unknown outcome, as from etcd.
 - A grant that spans the cleanup checks that its lease still exists. Before, it could return one that the retire had revoked.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -155,4 +156,16 @@ func (s *simulation) runHolder(key string, leaseID int64) {
 	}
 	value = s.newValue()
 	_, _ = s.sendTxn(value, newTxn(newPut("late", value, lease.ID)))
+}
+
+// renewEndedLeases is a client that ignores the end of its leases.
+func (s *simulation) renewEndedLeases() {
+	s.sleep(time.Second)
+	ctx, gateway := s.chooseGateway()
+	leaseIDs := s.endedLeaseIDs
+	if ttls, err := gateway.Renew(ctx, leaseIDs); err == nil {
+		if index := slices.IndexFunc(ttls, func(ttl int64) bool { return ttl != 0 }); index >= 0 {
+			s.reportViolation("two holders: lease %x has ended, and was renewed for %d s", leaseIDs[index], ttls[index])
+		}
+	}
 }

@@ -146,6 +146,9 @@ func (s *simulation) startClients() {
 		s.newWatcher()} {
 		s.startLoop(s.ctx, step)
 	}
+	if s.hasFaults && s.drawChance(0.1) {
+		s.startLoop(s.ctx, s.renewEndedLeases)
+	}
 	for index := range 8 {
 		leaseID := int64(0)
 		if s.hasFaults && index < 3 {

@@ -79,6 +79,8 @@ var etcdMirrorMutations = []mutation{
 	{"term of delayed grants", etcdProtocol + "cleanup.go", "WorkAwaitTerm|", "", twoHolders},
 	{"cleanup after a handover", etcdProtocol + "decision.go", "s.Side.GetOther(), next.Number, true",
 		"s.Side.GetOther(), next.Number, false", twoHolders},
+	{"no renewal of ended leases in a cleanup", etcdDrivers + "gateway_lease.go", "if epoch.FencedTerm != 0 {", "if false {",
+		"no progress"},
 	{"single grant of a chosen id", etcdDrivers + "gateway_lease.go", "requested.ID != 0 && isOutcomeUnknown(err)",
 		"false", "repeated grant"},
 	{"ballot", etcdProtocol + "ballot.go", "s.Epoch.Ballot < ballot &&", "false &&",

@@ -102,7 +102,14 @@ func (g *Gateway) completeGrant(ctx context.Context, grantEpoch, epoch protocol.
 func (g *Gateway) Renew(ctx context.Context, leaseIDs []int64) ([]int64, error) {
 	var ttls []int64
 	err := g.repeatAttempt(ctx, func(epoch protocol.Epoch, primary Cluster) (err error) {
-		ttls, err = primary.Renew(ctx, leaseIDs)
+		renewedIDs := leaseIDs
+		if epoch.FencedTerm != 0 {
+			// The cleanup waits for the leases without an anchor to expire, and a client may go on renewing one.
+			if renewedIDs, err = maskUnanchoredIDs(ctx, primary, leaseIDs); err != nil {
+				return errRetry
+			}
+		}
+		ttls, err = primary.Renew(ctx, renewedIDs)
 		standbyTTLs, anchorTTLs := ttls, ttls
 		if err == nil && epoch.IsSync() {
 			standbyTTLs, err = g.Clusters[epoch.Primary.GetOther()].Renew(ctx, leaseIDs)
@@ -122,6 +129,18 @@ func (g *Gateway) Renew(ctx context.Context, leaseIDs []int64) ([]int64, error) 
 		return nil
 	})
 	return ttls, err
+}
+
+// maskUnanchoredIDs returns leaseIDs with protocol.AbsentLeaseID in place of each that has no anchor.
+func maskUnanchoredIDs(ctx context.Context, cluster Cluster, leaseIDs []int64) ([]int64, error) {
+	ttls, err := readAnchors(ctx, cluster, leaseIDs)
+	maskedIDs := slices.Clone(leaseIDs)
+	for index, ttl := range ttls {
+		if ttl == 0 {
+			maskedIDs[index] = protocol.AbsentLeaseID
+		}
+	}
+	return maskedIDs, err
 }
 
 func readAnchors(ctx context.Context, cluster Cluster, leaseIDs []int64) (ttls []int64, err error) {
