@@ -208,7 +208,7 @@ func (k *call) sendAttempt(ctx context.Context, s *session, now time.Time) (_ *k
 	}
 	rerouted := k.getRerouted(s)
 	if s.attemptCount++; s.attemptCount == 1 {
-		s.checkTimer.Reset(c.router.GetProbeDelay(s.id))
+		s.checkTimer.Reset(c.router.GetCheckDelay(s.id))
 	}
 	c.mutex.Unlock()
 	response, err := s.connection.DoUntil(ctx, rerouted, &k.request)

@@ -243,7 +243,7 @@ func (r *routing) sendRequest(request *kv.Request, handle func(*kv.Response, *kv
 			r.router.ReleaseSession(c.GetTime(), s.id, sentAt)
 		}
 	}
-	c.Schedule(r.router.GetProbeDelay(s.id), r.stepRouter)
+	c.Schedule(r.router.GetCheckDelay(s.id), r.stepRouter)
 	c.Schedule(callTimeout, endAttempt)
 	if !s.isConnected() {
 		return

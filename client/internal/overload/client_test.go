@@ -73,7 +73,7 @@ func (c *client) sendAttempt(r *request) {
 	}
 	a := &attempt{request: r, session: s, sentAt: c.GetTime()}
 	if r.attempt, s.attempts = a, append(s.attempts, a); len(s.attempts) == 1 {
-		c.Schedule(c.router.GetProbeDelay(s.id), func() {
+		c.Schedule(c.router.GetCheckDelay(s.id), func() {
 			if len(s.attempts) > 0 {
 				c.stepRouter()
 			}

@@ -9,8 +9,10 @@ import (
 
 // A request is on one session at a time. It has no timer: Step moves all requests of a session when another is healthier.
 
-// GetProbeDelay returns the time from the only request of a session until the driver must call Step.
-func (r *Router) GetProbeDelay(id SessionID) time.Duration { return r.findSession(id).getProbeDelay() }
+// GetCheckDelay returns the time from the only request of a session until the driver must call Step.
+func (r *Router) GetCheckDelay(id SessionID) time.Duration {
+	return min(r.findSession(id).getProbeDelay(), pingDelay)
+}
 
 // AcquireSession returns the session for a request, or 0 if there is none. It
 // returns avoided only if no other is as healthy. Pair it with ReleaseSession.

@@ -268,7 +268,7 @@ func (s *simulation) advanceRequest(request *simulatedRequest) (done bool) {
 			request.replyAt = s.getReplyTime()
 		}
 		if session.requestCount++; session.requestCount == 1 {
-			session.checkAt = s.now.Add(s.router.GetProbeDelay(session.id))
+			session.checkAt = s.now.Add(s.router.GetCheckDelay(session.id))
 		}
 	}
 	node := s.nodes[session.cluster][session.endpoint]

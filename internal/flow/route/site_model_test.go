@@ -414,7 +414,7 @@ func (m *siteModel) advanceRequest() {
 		return
 	}
 	if c, _ := m.findNode(s); c == nil || c.isLeaderless {
-		if excess := m.now.Sub(m.sentAt) - m.router.GetProbeDelay(s.id); excess >= 0 && excess < tickInterval {
+		if excess := m.now.Sub(m.sentAt) - m.router.GetCheckDelay(s.id); excess >= 0 && excess < tickInterval {
 			m.stepRouter()
 		}
 		return
