@@ -30,7 +30,7 @@ None was in a protocol that has a model. All were where a new feature meets stat
 | | A lost learner and then a restart of the quorum; a node that was down during a change, with names that sort differently (`n10`); removed nodes that return; `restore --from-data-dir` of a changed cluster. |
 | | `bench --plan --external-faults --scale 0.03` from three nodes to five and back, with kills and an empty disk, and then a migration and a rollback: 85,580 records, every invariant kept, 0.8% stolen. |
 | Members, by the runbook | With TLS: all nodes of the source replaced, a migration, the source dropped, and all nodes of the target replaced. The longest write was 143 ms. |
-| etcd to v2 | All v2 nodes restarted at six points of a promote, rollback or retire, with the orchestrator paused. No call returned the jumped revision before a forced rollback. In four of the six the watch ended during the outage, so its events were not compared. |
+| etcd to v2 | All v2 nodes restarted at six points of a promote, rollback or retire, with the orchestrator paused. No call returned the jumped revision before a forced rollback. In three of the six the watch ended with `no leader` during the outage, so its events were not compared. |
 | | A jump, a new seed of the etcd source, and a rollback. Values within 250 bytes of the limit, 127 operations, a lease of 1,500 keys, negative lease ids, TTLs from -5 to 9,000,000,000 s. `--max-history 2s`. The whole procedure with TLS, and a further migration to v2. |
 | Limited clients | 37 calls by `etcdctl` and HTTP on a node, a forwarding node and a bridge's gateway; the library directly and through gateways. Patroni's etcd client, limited to `/service/`, kept its leader key through a migration. |
 | Certificates | Renewal, and the revocation of the target's, a gateway's and the orchestrator's key in sync mode, without a recovery. |
