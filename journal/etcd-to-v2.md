@@ -85,3 +85,12 @@ With kills on three cores, the longest completed writes were 5.5, 2.2 and under 
 A run with 500,000 keys reached its memory limit of 10 GiB during the verification, and was stopped.
 
 `stock-etcd-v2-restart.yaml --scale 0.2` passed from 3.4 and from 3.5: each source was restored from v2's snapshot at a revision of 1.8e15, and rolled back to.
+
+`cutover matrix --etcd --target-v2 --scale 0.03 --parallel 2` ran once from 3.5, on three cores, and **15 of 17 cases passed**. A kill of v2's leader cost at most 406 ms in its six faults.
+
+| Failed case | What happened | Control |
+|---|---|---|
+| `etcd-007` | The source's leader was paused during the promote. The source had a stray revision when it resumed, so the rollback needed a seed and timed out. No invariant broke. | It fails in the same way with etcd 3.7 as the target. |
+| `etcd-008` | A gateway was cut off for 4 s during the first seed, while etcd was the primary, and three clients lost a lease. None ended early in the store. Other processes shared the cores then, but the cause is not established. | It passed once into 3.7, and twice more into v2. |
+
+The first attempt showed that `matrix` did not pass the flag on, and that `dev up` started the nodes without a binary. Neither path had been run before.
