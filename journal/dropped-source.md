@@ -13,3 +13,16 @@ Only `status`, `preflight` and `clients`, which decide nothing, see a site witho
 
 The first version of `status` raised an alert if the site was still migrating. Beside it stood the advice to empty the orchestrator's directories, because the unknown source looked like a later migration.
 It now refuses such a plan.
+
+## A restore at the dropped addresses
+
+With the chosen option the log could not tell that the plan had dropped the source. A backup restored on the freed machines, under the source's name, was adopted as the site's primary, and the working target was fenced.
+
+| Option | |
+|---|---|
+| A warning in the runbook | Tried first. It prevents nothing. |
+| Stop polling, or treat the source as a former cluster | Rejected. A source that was down during the retire would no longer be told of it, and so would not forward its clients. |
+| Ignore epochs above the decided one | Rejected. A later restore of the target would make the other cluster visible again. |
+| **Record the epoch of the drop, and ignore a source above it** | Chosen. The old disks are at or below that epoch and are still fenced. Every restore is above it. A plan that names the source clears the field. |
+
+The filter is in the facts, so the machine, the review of a submission and `status` agree.

@@ -160,7 +160,9 @@ func (t *tick) adoptClusters() {
 	ballot := t.raiseBallot()
 	source, target := &replication.Status{}, &replication.Status{}
 	if !t.isForeign(t.source, t.source.latest) {
-		source = t.probeCluster(t.source, ballot)
+		if source = t.probeCluster(t.source, ballot); t.record.ignoresSourceStatus(t.site, source) {
+			source = nil
+		}
 	}
 	if !t.isForeign(t.target, t.target.latest) {
 		target = t.probeCluster(t.target, ballot)

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -8,14 +9,18 @@ import (
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
-// A plan may drop a retired source. The orchestrator keeps it, in order to fence it if it is restored, so a
+// A plan may drop a retired source. The orchestrator keeps it, in order to fence it if its old disks return, so a
 // Machine always has both clusters. Only the facts of status, preflight and clients can lack the source.
+// Whatever answers at its addresses with a later epoch is no part of the site, and counts as no answer.
 
 const droppedSourceRemedy = "use a plan with the source and the bridges"
 
+var errSourceDropped = errors.New("the running plan has dropped the source, so the orchestrator ignores this node; " +
+	"if it belongs to the site, run cutover resume with a plan that names it")
+
 // RestoreSources returns submission with the stored source in each selected site that has none.
 func (s State) RestoreSources(submission Submission) (Submission, error) {
-	submission.Plan = new(*submission.Plan)
+	submission.Plan, submission.SitesWithoutSource = new(*submission.Plan), nil
 	submission.Plan.Sites = slices.Clone(submission.Plan.Sites)
 	for index, planned := range submission.Plan.Sites {
 		restored, hasSource := s.Sites[planned.Name].restoreSource(planned)
@@ -27,6 +32,9 @@ func (s State) RestoreSources(submission Submission) (Submission, error) {
 			return submission, fmt.Errorf("site %s has no source, and the orchestrator has recorded no retire in favor of cluster %s; "+
 				"nothing changed; next: %s; after a retire, one cutover resume with it suffices", planned.Name, planned.Target.Name, droppedSourceRemedy)
 		}
+		if hasSource && !planned.HasSource() {
+			submission.SitesWithoutSource = append(submission.SitesWithoutSource, planned.Name)
+		}
 		submission.Plan.Sites[index] = restored
 	}
 	return submission, nil
@@ -34,12 +42,35 @@ func (s State) RestoreSources(submission Submission) (Submission, error) {
 
 // restoreSource adds the source of s to planned, if planned has dropped it and s was retired to planned's target.
 func (s SiteState) restoreSource(planned plan.Site) (_ plan.Site, hasSource bool) {
-	decided := s.Record.Transition.To
-	isRetired := s.Record.Applied && decided.Mode == replication.ModeStandalone && decided.Primary == s.Site.Target.Name
-	if !planned.HasSource() && isRetired && planned.Target.Name == s.Site.Target.Name && !s.Site.IsEtcd() {
+	if !planned.HasSource() && s.isRetired() && planned.Target.Name == s.Site.Target.Name && !s.Site.IsEtcd() {
 		planned.Source = s.Site.Source
 	}
 	return planned, planned.HasSource()
+}
+
+// isRetired reports whether the target has become the standalone primary.
+func (s SiteState) isRetired() bool {
+	decided := s.Record.Transition.To
+	return s.Record.Applied && decided.Mode == replication.ModeStandalone && decided.Primary == s.Site.Target.Name
+}
+
+// ignoresSourceStatus reports whether status, from an address of site's source, shows an epoch after the plan dropped that cluster.
+// Only an override can make a dropped source the decided primary.
+func (r Record) ignoresSourceStatus(site plan.Site, status *replication.Status) bool {
+	return r.SourceDropEpoch != 0 && r.Transition.To.Primary != site.Source.Name && status != nil &&
+		max(status.Control.Configuration.Epoch, status.Control.LaterEpoch) > r.SourceDropEpoch
+}
+
+// filterSourceViews returns views without any status if one of them is ignored, because a command to any node reaches the whole cluster.
+func (r Record) filterSourceViews(site plan.Site, views []NodeView) []NodeView {
+	if !slices.ContainsFunc(views, func(view NodeView) bool { return view.Age <= maxStatusAge && r.ignoresSourceStatus(site, view.Status) }) {
+		return views
+	}
+	filtered := make([]NodeView, len(views))
+	for index, view := range views {
+		filtered[index] = NodeView{Address: view.Address, Age: view.Age, Err: errSourceDropped}
+	}
+	return filtered
 }
 
 // CheckDroppedSource fails if site has no source although it needs one. Its status would then be misleading.

@@ -30,7 +30,7 @@ type siteFacts struct {
 func newSiteFacts(site plan.Site, settings plan.Settings, record Record, observation Observation) *siteFacts {
 	f := &siteFacts{
 		site: site, settings: settings, capabilities: site.GetCapabilities(), record: record, gateways: observation[RoleGateway],
-		source:        summarizeCluster(site.Source, RoleSource, observation[RoleSource]),
+		source:        summarizeCluster(site.Source, RoleSource, record.filterSourceViews(site, observation[RoleSource])),
 		target:        summarizeCluster(site.Target, RoleTarget, observation[RoleTarget]),
 		configuration: record.Transition.To,
 	}

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -94,6 +95,11 @@ func (s *SiteState) storePlan(submission Submission, planned plan.Site) {
 	}
 	if !planned.Source.Equal(s.Site.Source) || !planned.Target.Equal(s.Site.Target) {
 		s.Record.EarlierPlanSeed = s.Record.Seed
+	}
+	if s.isRetired() && slices.Contains(submission.SitesWithoutSource, planned.Name) {
+		s.Record.SourceDropEpoch = cmp.Or(s.Record.SourceDropEpoch, s.Record.Transition.To.Epoch)
+	} else {
+		s.Record.SourceDropEpoch = 0
 	}
 	s.Site, s.Settings, s.IsInactive = planned, submission.Plan.ApplyDefaults(), false
 }

@@ -76,6 +76,8 @@ type Record struct {
 	EarlierEpoch    replication.Epoch `json:"earlier_epoch,omitempty"`
 	// IsEpochInherited is true if EarlierEpoch was recorded under another site name. It then does not prevent an init.
 	IsEpochInherited bool `json:"is_epoch_inherited,omitempty"`
+	// SourceDropEpoch is the epoch at which the running plan dropped the retired source, or 0 if that plan names it.
+	SourceDropEpoch replication.Epoch `json:"source_drop_epoch,omitempty"`
 	// Instances holds, by Role, the clusters that Seed was decided for.
 	Instances [2]replication.InstanceID `json:"instances,omitzero"`
 	// EarlierPlanSeed is the latest seed that was decided under a plan with other endpoints.

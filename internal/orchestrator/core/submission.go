@@ -27,6 +27,8 @@ type Submission struct {
 	Rollout *Rollout `json:"rollout,omitempty"`
 	// ReplacePlan lets Plan replace a running plan that differs from it.
 	ReplacePlan bool `json:"replace_plan,omitempty"`
+	// SitesWithoutSource names the sites of Plan whose source RestoreSources has added. Only the leader sets it.
+	SitesWithoutSource []string `json:"sites_without_source,omitempty"`
 }
 
 // maxArgumentBytes bounds a step's argument, which the history, the audit log and every status repeat. It holds 2,000 IPv4 addresses.
