@@ -170,9 +170,11 @@ func (m *model) join(node *modelNode, peers ...nodeID) {
 	}
 	clear(node.reports)
 	node.probed = nil
-	if decision.isCreation {
-		// No disk has an entry, so the terms that none remembers are free again.
-		maps.DeleteFunc(m.leaders, func(term uint64, _ nodeID) bool { return term > decision.term })
+	if decision.isCreation && m.size == 2 {
+		// Both disks may predate the first entry. The new cluster can then reuse a term that no disk stores.
+		maps.DeleteFunc(m.leaders, func(term uint64, _ nodeID) bool {
+			return !slices.ContainsFunc(m.nodes, func(other *modelNode) bool { return other.storage.term >= term })
+		})
 	}
 	if m.omitted == ruleFloor {
 		decision.floor = entryID{}

@@ -228,6 +228,7 @@ func TestOnlyLastingOutlierResigns(t *testing.T) {
 		"an outlier":             {[]time.Duration{high, low, low, low, high}, 0, maxOutlierTime + 2*tickInterval, 1, true},
 		"a short delay":          {[]time.Duration{high, low, low, low, low}, 0, maxOutlierTime - tickInterval, 1, false},
 		"a late majority":        {[]time.Duration{high, low, low, high / 2, high}, 0, time.Minute, 1, false},
+		"an uneven overload":     {[]time.Duration{high, high / 5, high / 5, high / 5, high / 5}, 0, time.Minute, 1, false},
 		"throttled":              {nil, pause, 2 * tickInterval, 4, true},
 		"one long pause":         {nil, time.Minute, tickInterval, 1, false},
 		"occasional pauses":      {nil, pause, time.Second, 15, false},
