@@ -31,7 +31,9 @@ const (
 
 // Config describes one bridge. Each cluster's relay listener serves the other's Client.
 type Config struct {
-	Name           string
+	Name string
+	// PlannedNames lists the site's bridges, which divide the nodes of a seed among them.
+	PlannedNames   []string
 	Source, Target *cluster.Client
 	Logger         *slog.Logger
 	// ObserveForwardLag and ObserveReverseLag get each batch mirrored to the target and to the source.
@@ -43,10 +45,11 @@ type LagObserver func(changeCount int, lag time.Duration)
 
 // direction is the flow of data from one cluster to the other.
 type direction struct {
-	name       string
-	from, to   *cluster.Client
-	logger     *slog.Logger
-	observeLag LagObserver
+	name         string
+	plannedNames []string
+	from, to     *cluster.Client
+	logger       *slog.Logger
+	observeLag   LagObserver
 }
 
 // Run seeds and mirrors until ctx ends.
@@ -54,8 +57,8 @@ func Run(ctx context.Context, config Config) {
 	config.Source.OtherCluster, config.Target.OtherCluster = config.Target, config.Source
 	var group sync.WaitGroup
 	for _, d := range []*direction{
-		{config.Name, config.Source, config.Target, config.Logger.With("direction", "source to target"), config.ObserveForwardLag},
-		{config.Name, config.Target, config.Source, config.Logger.With("direction", "target to source"), config.ObserveReverseLag},
+		{config.Name, config.PlannedNames, config.Source, config.Target, config.Logger.With("direction", "source to target"), config.ObserveForwardLag},
+		{config.Name, config.PlannedNames, config.Target, config.Source, config.Logger.With("direction", "target to source"), config.ObserveReverseLag},
 	} {
 		group.Go(func() { d.from.Run(ctx) })
 		group.Go(func() { d.repeatTask(ctx, "mirror", d.mirrorChanges) })

@@ -22,6 +22,8 @@ const (
 	// stragglerTimeout is how long a seed that a quorum holds waits for a node that makes no progress.
 	// Such a node later copies a peer's checkpoint, which costs a whole transfer.
 	stragglerTimeout = 2 * time.Second
+	// claimInterval separates a bridge's attempts to serve a node.
+	claimInterval = 8 * idleInterval
 	// prefetchChunkCount overlaps reading from the primary with writing to the standby.
 	prefetchChunkCount = 2
 )
@@ -56,13 +58,10 @@ func (d *direction) stageOnQuorum(ctx context.Context, seedID replication.SeedID
 	reader := d.newSeedReader(seedID)
 	for index := range d.to.GetNodeCount() {
 		group.Go(func() {
-			for {
+			for wakeup.Sleep(ctx, d.getClaimDelay(index)); ctx.Err() == nil; wakeup.Sleep(ctx, claimInterval) {
 				err := d.copySeed(ctx, reader, index)
 				if err != nil && !errors.Is(err, kv.ErrRefused) && ctx.Err() == nil {
 					d.logger.Warn("seed copy interrupted", "seed", seedID, "node_index", index, "error", err)
-				}
-				if !wakeup.Sleep(ctx, 8*idleInterval) {
-					return
 				}
 			}
 		})
@@ -86,6 +85,15 @@ func (d *direction) stageOnQuorum(ctx context.Context, seedID replication.SeedID
 		}
 	}
 	return false
+}
+
+// getClaimDelay leaves the node at index to the bridge that the plan's order gives it, for two of that one's attempts.
+// One bridge would otherwise take all the nodes, and its link would bound the seed.
+func (d *direction) getClaimDelay(index int) time.Duration {
+	if len(d.plannedNames) == 0 || d.plannedNames[index%len(d.plannedNames)] == d.name {
+		return 0
+	}
+	return 2 * claimInterval
 }
 
 // countStaged counts the nodes that hold the whole seed. It raises each node's element of

@@ -84,7 +84,9 @@ func serveBridge(ctx context.Context, site plan.Site, name string, policy securi
 	dial := certs.NewSiteDialer(policy.Credentials, network.NewDialer(network.ClassLink), site)
 	source := cluster.New(cluster.Address{Format: site.Source.Version, Endpoints: site.Source.Endpoints}, dial)
 	target := cluster.New(cluster.Address{Format: site.Target.Version, Endpoints: site.Target.Endpoints}, dial)
+	var plannedNames []string
 	for _, planned := range site.Bridges {
+		plannedNames = append(plannedNames, planned.Name)
 		target.PlannedRelays += planned.SourceRelay + " "
 		source.PlannedRelays += planned.TargetRelay + " "
 	}
@@ -99,7 +101,7 @@ func serveBridge(ctx context.Context, site plan.Site, name string, policy securi
 	return runTogether(ctx,
 		func(ctx context.Context) error {
 			bridge.Run(ctx, bridge.Config{
-				Name: name, Source: source, Target: target, Logger: newServerLogger().With("site", site.Name, "bridge", name),
+				Name: name, PlannedNames: plannedNames, Source: source, Target: target, Logger: newServerLogger().With("site", site.Name, "bridge", name),
 				ObserveForwardLag: lag.NewObserver(metrics.DirectionForward), ObserveReverseLag: lag.NewObserver(metrics.DirectionReverse),
 			})
 			return nil
