@@ -1,6 +1,9 @@
 package mux
 
-import "github.com/zorvanne/cutover/kv"
+import (
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
+)
 
 // The Go runtime cannot preempt a copy, and a garbage collection that waits for one stalls the
 // whole process. The functions here keep a reply of hundreds of MiB from being copied at once.
@@ -10,19 +13,50 @@ const (
 	maxCopyBytes = 256 << 10
 	// keyValueOverheadBytes bounds the encoding of a kv.KeyValue, apart from its key and value.
 	keyValueOverheadBytes = 56
+	// changeOverheadBytes covers the encoding of a put's replication.Change, apart from its event.
+	changeOverheadBytes = 96
 )
 
-// EstimateSize returns the capacity to reserve for encoding value. It is 0 unless value is a *kv.Response or a *kv.Update.
+// EstimateSize returns the capacity to reserve for encoding value. It is 0 unless value carries keys and values.
+// A buffer that grows by append instead allocates five times its final size.
 func EstimateSize(value any) (size int) {
 	switch value := value.(type) {
 	case *kv.Response:
 		size = estimateResultSize(&value.Result)
 	case *kv.Update:
 		for _, batch := range value.Watches {
-			for i := range batch.Events {
-				size += estimatePairSize(&batch.Events[i].KV) + estimatePairSize(batch.Events[i].Previous)
-			}
+			size += estimateEventsSize(batch.Events)
 		}
+	case *replication.StageSeedRequest:
+		if value.Chunk != nil {
+			size = EstimateSize(value.Chunk)
+		}
+	case *replication.SeedChunk:
+		size = estimatePairsSize(value.Chunk.Base) + estimateEventsSize(value.Chunk.History)
+		for i := range value.Following {
+			size += EstimateSize(&value.Following[i])
+		}
+	case *replication.ChangeBatch:
+		for i := range value.Changes {
+			size += changeOverheadBytes + estimateEventsSize(value.Changes[i].Events)
+		}
+		for i := range value.Following {
+			size += EstimateSize(&value.Following[i])
+		}
+	}
+	return size
+}
+
+func estimateEventsSize(events []kv.Event) (size int) {
+	for i := range events {
+		size += estimatePairSize(&events[i].KV) + estimatePairSize(events[i].Previous)
+	}
+	return size
+}
+
+func estimatePairsSize(pairs []kv.KeyValue) (size int) {
+	for i := range pairs {
+		size += estimatePairSize(&pairs[i])
 	}
 	return size
 }
@@ -46,10 +80,7 @@ func estimateResultSize(result *kv.OpResult) (size int) {
 			size += estimateResultSize(&result.Txn.Results[i])
 		}
 	}
-	for i := range pairs {
-		size += estimatePairSize(&pairs[i])
-	}
-	return size
+	return size + estimatePairsSize(pairs)
 }
 
 // appendPreemptibly is append for a destination with enough capacity. The stack check at the
