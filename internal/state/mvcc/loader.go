@@ -75,6 +75,7 @@ func (l *Loader) beginRevision(revision kv.Revision) error {
 
 // Finish returns the Store. The Loader must not be used afterwards.
 func (l *Loader) Finish() *Store {
+	l.store.hasBase = len(l.base) > 0
 	l.store.buildIndex(l.base, l.history, l.RunSteps)
 	l.base, l.history = nil, nil
 	l.passGaps()

@@ -46,6 +46,10 @@ func (s *Store) ScanKeys(at kv.Revision, from []byte, maxBytes int) (kvs []kv.Ke
 	if err := checkNotFuture(at, s.GetRevision()); err != nil {
 		return nil, nil, err
 	}
+	if at == 1 && !s.hasBase {
+		// The scan would visit every key, and find that each is newer.
+		return nil, nil, s.checkFloor(at)
+	}
 	defer s.beginRead().endRead()
 	var page []*record
 	size := 0

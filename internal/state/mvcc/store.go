@@ -37,6 +37,8 @@ type Store struct {
 	gaps atomic.Pointer[[]replication.Gap]
 	// announcedGap is that of AnnounceGap until the next jump, or nil.
 	announcedGap atomic.Pointer[replication.Gap]
+	// hasBase is true if a Loader added keys at its floor. Otherwise revision 1 has no keys.
+	hasBase bool
 
 	revision     atomic.Int64
 	floor        atomic.Int64
