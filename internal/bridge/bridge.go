@@ -32,7 +32,7 @@ const (
 // Config describes one bridge. Each cluster's relay listener serves the other's Client.
 type Config struct {
 	Name string
-	// PlannedNames lists the site's bridges, which divide the nodes of a seed among them.
+	// PlannedNames lists the site's bridges, in the order in which they take the nodes of a seed.
 	PlannedNames   []string
 	Source, Target *cluster.Client
 	Logger         *slog.Logger

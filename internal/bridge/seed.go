@@ -24,6 +24,9 @@ const (
 	stragglerTimeout = 2 * time.Second
 	// claimInterval separates a bridge's attempts to serve a node.
 	claimInterval = 8 * idleInterval
+	// From minDividedSeedBytes on, the bridges divide the standby's nodes among them, because the copies need over 5 Gbit/s.
+	// Each bridge reads the whole image, which costs the primary; see journal/longest-write-in-a-seed.md.
+	minDividedSeedBytes = 4 << 30
 	// prefetchChunkCount overlaps reading from the primary with writing to the standby.
 	prefetchChunkCount = 2
 )
@@ -31,7 +34,7 @@ const (
 // advanceSeed does the next step of the seed that d.from has opened, if any.
 func (d *direction) advanceSeed(ctx context.Context, from, to *replication.Status) error {
 	command := replication.GetSeedStep(from, to)
-	if command == nil || command.CompleteSeed != nil && !d.stageOnQuorum(ctx, command.CompleteSeed.Link.SeedID) {
+	if command == nil || command.CompleteSeed != nil && !d.stageOnQuorum(ctx, command.CompleteSeed.Link.SeedID, from.DataBytes) {
 		return nil
 	}
 	err := d.execute(ctx, command)
@@ -50,7 +53,7 @@ func (d *direction) execute(ctx context.Context, command *replication.Command) e
 
 // stageOnQuorum copies the seed to each node that no other bridge is serving.
 // It returns true when the seed can be completed, and false if it has ended otherwise.
-func (d *direction) stageOnQuorum(ctx context.Context, seedID replication.SeedID) bool {
+func (d *direction) stageOnQuorum(ctx context.Context, seedID replication.SeedID, dataBytes int64) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -58,7 +61,7 @@ func (d *direction) stageOnQuorum(ctx context.Context, seedID replication.SeedID
 	reader := d.newSeedReader(seedID)
 	for index := range d.to.GetNodeCount() {
 		group.Go(func() {
-			for wakeup.Sleep(ctx, d.getClaimDelay(index)); ctx.Err() == nil; wakeup.Sleep(ctx, claimInterval) {
+			for wakeup.Sleep(ctx, d.getClaimDelay(index, dataBytes)); ctx.Err() == nil; wakeup.Sleep(ctx, claimInterval) {
 				err := d.copySeed(ctx, reader, index)
 				if err != nil && !errors.Is(err, kv.ErrRefused) && ctx.Err() == nil {
 					d.logger.Warn("seed copy interrupted", "seed", seedID, "node_index", index, "error", err)
@@ -88,8 +91,10 @@ func (d *direction) stageOnQuorum(ctx context.Context, seedID replication.SeedID
 }
 
 // getClaimDelay leaves the node at index to the bridge that the plan's order gives it, for two of that one's attempts.
-// One bridge would otherwise take all the nodes, and its link would bound the seed.
-func (d *direction) getClaimDelay(index int) time.Duration {
+func (d *direction) getClaimDelay(index int, dataBytes int64) time.Duration {
+	if dataBytes < minDividedSeedBytes {
+		index = 0
+	}
 	if len(d.plannedNames) == 0 || d.plannedNames[index%len(d.plannedNames)] == d.name {
 		return 0
 	}

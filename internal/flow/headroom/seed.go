@@ -6,16 +6,16 @@ import (
 	"time"
 )
 
-// See journal/seed-pace.md.
+// See journal/seed-pace.md and journal/longest-write-in-a-seed.md.
 const (
-	// At its full rate a copy takes plannedCopyDuration, with each page of 1 MiB getting from minSeedInterval to maxSeedInterval.
-	// The first is about what one node can stage. Less than the second does not shorten a seed on a shared disk.
-	plannedCopyDuration              = 30 * time.Second
-	minSeedInterval, maxSeedInterval = 3 * time.Millisecond, 7 * time.Millisecond
-	pageBytes                        = 1 << 20
+	// At its full rate a copy takes plannedCopyDuration, with each page of 1 MiB getting from minSeedInterval to PageInterval.
+	// The first is about what one node can stage. Halving the second doubles the primary's write p99 on a shared machine.
+	plannedCopyDuration = 30 * time.Second
+	minSeedInterval     = 3 * time.Millisecond
+	pageBytes           = 1 << 20
 	// minSeedLatencyLimit is the mean write latency that a seed may cause on any site. Twice the baseline of a fast
 	// site is below what the seed's own disk writes add at any rate.
-	minSeedLatencyLimit = 20 * time.Millisecond
+	minSeedLatencyLimit = 10 * time.Millisecond
 	// A copy outpaces the primary's changes by minCopyFactor. Each change that is made meanwhile is retained
 	// and then mirrored, which costs several times as much as copying its bytes.
 	minCopyFactor = 4
@@ -44,7 +44,7 @@ func (r Reading) WithSeedLimit() Reading {
 
 // GetSeedInterval returns the time that the next page of seed gets.
 func (r Reading) GetSeedInterval(seed Seed) time.Duration {
-	fullInterval := min(max(plannedCopyDuration/time.Duration(max(1, seed.DataBytes/pageBytes)), minSeedInterval), maxSeedInterval)
+	fullInterval := min(max(plannedCopyDuration/time.Duration(max(1, seed.DataBytes/pageBytes)), minSeedInterval), PageInterval)
 	seconds := min(fullInterval.Seconds()/float64(r.WithSeedLimit().getUnboundedCopyShare()), getMinCopyShare(seed.DataBytes).StretchInterval(PageInterval).Seconds())
 	if seed.ChangeBytesPerSecond > 0 && seed.MaxRetainedBytes > 0 {
 		remainingSeconds := (usableRetentionShare*float64(seed.MaxRetainedBytes) - float64(seed.RetainedBytes)) / float64(seed.ChangeBytesPerSecond)

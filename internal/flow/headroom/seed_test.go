@@ -13,10 +13,10 @@ func TestSeedFollowsAnAbsoluteLatencyLimit(t *testing.T) {
 		reading  Reading
 		expected time.Duration
 	}{
-		"no writes":                     {Reading{}, maxSeedInterval},
-		"five times a fast baseline":    {Reading{Latency: 12 * ms, Limit: 6 * ms}, maxSeedInterval},
-		"1.5 times the absolute limit":  {Reading{Latency: 30 * ms, Limit: 6 * ms}, maxSeedInterval * 81 / 16},
-		"the baseline of a slow site":   {Reading{Latency: 40 * ms, Limit: 81 * ms}, maxSeedInterval},
+		"no writes":                     {Reading{}, PageInterval},
+		"five times a fast baseline":    {Reading{Latency: 10 * ms, Limit: 5 * ms}, PageInterval},
+		"1.25 times the absolute limit": {Reading{Latency: 12500 * time.Microsecond, Limit: 6 * ms}, PageInterval * 625 / 256},
+		"the baseline of a slow site":   {Reading{Latency: 40 * ms, Limit: 81 * ms}, PageInterval},
 		"a stall, at the minimum share": {Reading{Latency: time.Minute, Limit: 6 * ms}, 5 * PageInterval},
 	} {
 		if actual := test.reading.GetSeedInterval(Seed{DataBytes: plannedDataBytes}); (actual - test.expected).Abs() > time.Microsecond {
@@ -26,7 +26,7 @@ func TestSeedFollowsAnAbsoluteLatencyLimit(t *testing.T) {
 }
 
 func TestFullRateOfASeedGrowsWithItsSize(t *testing.T) {
-	for pageCount, expected := range map[int64]time.Duration{0: maxSeedInterval, 6000: 5 * time.Millisecond, 30_000: minSeedInterval} {
+	for pageCount, expected := range map[int64]time.Duration{0: PageInterval, 6000: 5 * time.Millisecond, 30_000: minSeedInterval} {
 		if actual := (Reading{}).GetSeedInterval(Seed{DataBytes: pageCount * pageBytes}); actual != expected {
 			t.Errorf("the interval for %d pages is %v, expected %v", pageCount, actual, expected)
 		}
