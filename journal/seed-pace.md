@@ -67,3 +67,5 @@ The cause was not traced; the files of the earlier run were still there.
 
 - The first read of an image scans every key if the history has never been compacted, and finds none: 0.4 s at 2 million keys, 1 to 3 s at 6 to 10 million.
 - A leader sends 2.75 kB for each write: four copies of 570 bytes of log, of which 517 are the key and the value. A leaner encoding could save under a tenth. Not returning a write to the follower that forwarded it would save up to a fifth, and needs a change to Raft's messages.
+
+The full rate and the limit were [lowered again](longest-write-in-a-seed.md).
