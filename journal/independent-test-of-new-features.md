@@ -16,7 +16,7 @@ They hold no lock; only the `cutover bench` run below does. The waits are indica
 | A client keeps renewing an ended lease between etcd clusters | The gateway renewed the new primary's copy, and `retire` never ended. | Fixed: 12 s, as without that client. |
 | A gateway takes an address of the dropped source | Every later change of the endpoints was refused with `correct the plan`, for an address that the plan did not have. | Fixed: the identity gate skips a retired source. |
 | Bridges keep the plan from before all nodes were replaced | `preflight` passes, and `seed` stays at 0 B. | Known issue. |
-| `member replace --endpoints` on the v2 target of an etcd migration | v2 does not know of the migration, and accepts it. The third replacement caused a forced rollback, without loss. | Known issue. |
+| `member replace --endpoints` on the v2 target of an etcd migration | v2 does not know of the migration, and accepts it. The third replacement caused a forced rollback, without loss. | Refused while the cluster holds the reserved epoch key. The mode in that key would not do: after the retire the migration's gateways still run, and learn of no node either. |
 | `restore --sole-cluster` of an old backup at the dropped source's addresses, under its name | The orchestrator adopts it and fences the working target. The statement is false (A2), but a rehearsal on spare machines looks just like this. | Fixed: [the record has the drop](dropped-source.md#a-restore-at-the-dropped-addresses). |
 | Following the runbook | A dropped bridge's certificate stayed valid. `certs` no longer renewed the forwarding source's. `clients --problems` printed `0 library clients`. A gateway listed removed nodes. | Text or code corrected. |
 

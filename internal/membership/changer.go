@@ -230,7 +230,7 @@ func (c *Changer) reportProgress(step, wait string) {
 func (c *Changer) publishTopology(ctx context.Context, observed *observation) (err error) {
 	for err == nil {
 		topology := observed.getNextTopology()
-		if status := observed.current; topology == nil || status.Control.CheckVotersMayChange(status.Cluster) != nil {
+		if status := observed.current; topology == nil || status.Control.CheckVotersMayChange(status.Cluster, status.Membership) != nil {
 			return nil
 		}
 		*observed, err = c.runStep(ctx, "publish the topology", &replication.MemberCommand{Topology: topology})

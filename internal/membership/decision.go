@@ -75,7 +75,7 @@ func (o observation) planSteps(request Request) (steps []replication.RaftMember,
 		}
 		// Only a node that is no voter can be removed in any state of the cluster.
 		if step.Role < replication.NodeLeaving || members.FindMember(step.Name).Role == replication.NodeVoter {
-			if err = o.current.Control.CheckVotersMayChange(o.current.Cluster); err != nil {
+			if err = o.current.Control.CheckVotersMayChange(o.current.Cluster, o.current.Membership); err != nil {
 				err = fmt.Errorf("cluster %s cannot change its members: %w", o.current.Cluster, err)
 				return
 			}

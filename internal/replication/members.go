@@ -9,6 +9,13 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
+const (
+	// EtcdReservedStart is the first key that a migration from unmodified etcd reserves.
+	EtcdReservedStart = "\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xffcutover/"
+	// EtcdEpochKey is a v2 target's only record of such a migration. The operator deletes it once no process has that plan.
+	EtcdEpochKey = EtcdReservedStart + "epoch"
+)
+
 // NodeRole is a node's part in its Raft group. The values are those of consensus.Role.
 type NodeRole uint8
 
@@ -37,6 +44,8 @@ type Membership struct {
 	Members []RaftMember `field:"1"`
 	// IsChanged is false while Members comes from the node's flags.
 	IsChanged bool `field:"2"`
+	// HasEtcdEpochKey is true if the cluster holds EtcdEpochKey. Only the reply to a MemberCommand without a Topology has it.
+	HasEtcdEpochKey bool `field:"3"`
 }
 
 // FindMember returns a member with NodeRemoved and no name if none has been called name.
@@ -65,10 +74,14 @@ type MemberCommand struct {
 	Topology *Topology `field:"2"`
 }
 
-// CheckVotersMayChange returns why cluster, which has the state c, must keep its voters, or nil.
+// CheckVotersMayChange returns why cluster, which has the state c and membership, must keep its voters, or nil.
 // The orchestrator and the bridges of a migration count quorums among the nodes of their plan.
-func (c *Control) CheckVotersMayChange(cluster kv.ClusterName) error {
+func (c *Control) CheckVotersMayChange(cluster kv.ClusterName, membership Membership) error {
 	switch {
+	case membership.HasEtcdEpochKey:
+		return errors.New("it holds the reserved key of a migration from etcd, whose gateways and bridges learn of no new node; " +
+			"run cutover retire, stop the processes with that plan and delete the key (docs/etcd-to-v2.md), " +
+			"or start a replacement under the old name and addresses")
 	case c.Phase == PhaseEmpty:
 		return errors.New("it holds no keyspace; create it again with other --peers and empty data directories")
 	case c.Phase != PhaseReady || !c.ClaimsAuthority(cluster) || c.Configuration.Mode != ModeStandalone:

@@ -25,10 +25,15 @@ func (n *Node) changeMembers(ctx context.Context, command *replication.MemberCom
 		return nil, kv.NewError(kv.CodeUnavailable, "node %s reaches no quorum: %v", n.config.Name, err)
 	}
 	member, v := command.Member, n.current.Load()
+	membership := n.GetMembership()
+	var err error
+	if membership.HasEtcdEpochKey, err = v.hasEtcdEpochKey(); err != nil {
+		return nil, err
+	}
 	// A change that a migration has interrupted can still be undone.
 	isVoterKept := command.Topology == nil &&
-		(member == nil || member.Role >= replication.NodeLeaving && n.GetMembership().FindMember(member.Name).Role != replication.NodeVoter)
-	if err := v.Control.CheckVotersMayChange(v.Name); err != nil && !isVoterKept {
+		(member == nil || member.Role >= replication.NodeLeaving && membership.FindMember(member.Name).Role != replication.NodeVoter)
+	if err := v.Control.CheckVotersMayChange(v.Name, membership); err != nil && !isVoterKept {
 		return nil, kv.NewError(kv.CodeRefused, "cluster %s cannot change its members: %v", v.Name, err)
 	}
 	if member != nil {
@@ -42,7 +47,21 @@ func (n *Node) changeMembers(ctx context.Context, command *replication.MemberCom
 	if command.Topology != nil {
 		return n.Execute(ctx, &replication.Command{Topology: command.Topology})
 	}
-	return n.GetStatus(ctx, nil)
+	status, err := n.GetStatus(ctx, nil)
+	if err == nil {
+		status.Membership.HasEtcdEpochKey = membership.HasEtcdEpochKey
+	}
+	return status, err
+}
+
+// hasEtcdEpochKey is false unless the cluster is a standalone primary, which the target of a migration from etcd is throughout.
+func (v *view) hasEtcdEpochKey() (bool, error) {
+	if !v.Control.ClaimsAuthority(v.Name) || v.Control.Phase != replication.PhaseReady || v.Control.Configuration.Mode != replication.ModeStandalone {
+		return false, nil
+	}
+	request := &kv.Request{Op: kv.Op{Range: &kv.RangeRequest{Keys: kv.SingleKey(replication.EtcdEpochKey)}}}
+	response, err := v.Read(request, func() error { return nil })
+	return err == nil && len(response.Result.Range.KVs) > 0, err
 }
 
 // GetMembership returns the newest membership that the node knows.

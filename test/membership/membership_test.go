@@ -10,6 +10,7 @@ import (
 
 	"github.com/zorvanne/cutover/client"
 	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/internal/plan/certs"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -148,4 +149,21 @@ func TestEveryNodeIsReplaced(t *testing.T) {
 		s.repeatCommand("backup", filepath.Join(s.directory, "backup.db"))
 		s.repeatCommand("status")
 	})
+}
+
+// By its own records the v2 target of a migration from etcd is a standalone primary. Only the reserved key shows that migration.
+func TestTargetOfAnEtcdMigrationKeepsItsVoters(t *testing.T) {
+	t.Parallel()
+	s, epochKey := startSite(t, codec.V2, true), protocol.ReservedStart+"epoch"
+	s.waitForVoters()
+	s.repeatCommand("kv", "put", epochKey, "value")
+	s.startNodes("n4")
+	s.requireRefusal("migration from etcd", "member", "add", "n4", "--cluster", "old", "--dry-run")
+	s.requireRefusal("nothing changed", "member", "add", "n4", "--cluster", "old")
+	if members := s.runMemberCommand(nil, "list").Members; len(members) != 3 {
+		t.Fatalf("the members after the refusal are %+v, expected three", members)
+	}
+	s.repeatCommand("kv", "del", epochKey)
+	s.runMemberCommand(nil, "add", "n4")
+	s.waitForVoters()
 }

@@ -15,10 +15,10 @@ import (
 )
 
 // ReservedStart is the first reserved key. Every later key is reserved too, so a clipped range is still one range.
-const ReservedStart = "\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xffcutover/"
+const ReservedStart = replication.EtcdReservedStart
 
 const (
-	epochKey  = ReservedStart + "epoch"
+	epochKey  = replication.EtcdEpochKey
 	cursorKey = ReservedStart + "cursor"
 )
 
