@@ -12,7 +12,7 @@ They hold no lock; only the `cutover bench` run below does. The waits are indica
 |---|---|---|
 | A change of the members before any orchestrator step | The first topology listed no gateway and no `etcd_groups`, so every library client moved to the nodes. | Fixed. |
 | The same with one voter in `--endpoints` | The topology listed that voter alone. A write waited 1.6 s when it was killed. | Refused. |
-| Two of three disks emptied after a change | `status` advised `declare-destroyed` for running nodes, which was refused. | It names the restore. A false `members_differ` beside it is a known issue. |
+| Two of three disks emptied after a change | `status` advised `declare-destroyed` for running nodes, which was refused. | It names the restore. A false `members_differ` beside it came from a restarted node's stored membership, which is no longer judged until a node has caught up with a leader. |
 | A client keeps renewing an ended lease between etcd clusters | The gateway renewed the new primary's copy, and `retire` never ended. | Fixed: 12 s, as without that client. |
 | A gateway takes an address of the dropped source | Every later change of the endpoints was refused with `correct the plan`, for an address that the plan did not have. | Fixed: the identity gate skips a retired source. |
 | Bridges keep the plan from before all nodes were replaced | `preflight` passes, and `seed` stays at 0 B. | Known issue. |

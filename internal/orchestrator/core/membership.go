@@ -16,7 +16,9 @@ func (f *siteFacts) checkMemberships() *refusal {
 // Every quorum of a migration is counted among the plan's endpoints.
 func (c *clusterFacts) checkMembership() *refusal {
 	membership := c.latest.Membership
-	if !membership.IsChanged {
+	// Until it has caught up with a leader, a restarted node may report a membership from before the end of a change.
+	isCurrent := func(status *replication.Status) bool { return status.Leader != "" && !status.Recovering }
+	if !membership.IsChanged || !c.isHealthy() && c.countNodes(isCurrent) == 0 {
 		return nil
 	}
 	if names := membership.ListNames(replication.NodeLearner, replication.NodeLeaving); len(names) > 0 {

@@ -12,7 +12,7 @@ import (
 
 // observeChangedCluster has replaced n3 by n4. Each node's address is its name, and the topology lists the nodes listed.
 func observeChangedCluster(planned, answering, listed string, lastRole replication.NodeRole) *clusterFacts {
-	status := replication.Status{Cluster: "old", Version: "v1", Membership: replication.Membership{IsChanged: true, Members: []replication.RaftMember{
+	status := replication.Status{Cluster: "old", Version: "v1", Leader: "n1", Membership: replication.Membership{IsChanged: true, Members: []replication.RaftMember{
 		{Name: "n1"}, {Name: "n2"}, {Name: "n3", Role: replication.NodeRemoved}, {Name: "n4", Role: lastRole},
 	}}}
 	described := replication.ClusterTopology{Name: "old"}
@@ -55,5 +55,17 @@ func TestEarlierPlanDoesNotUndoTheTopologyOfAChange(t *testing.T) {
 	described := facts.describeTopology(&facts.latest.Control.Topology)
 	if actual := described.ListAddresses(); !slices.Equal(actual, []string{"n1", "n2", "n4"}) {
 		t.Errorf("the topology lists %q, expected the voters", actual)
+	}
+}
+
+// A restarted node reports the membership that it had stored, which may precede the end of a change.
+func TestMembershipOfAClusterWithoutALeaderIsNotJudged(t *testing.T) {
+	facts := observeChangedCluster("n1 n2 n4", "n1 n2 n4", "n1 n2 n4", replication.NodeLearner)
+	for _, status := range facts.fresh {
+		status.Leader, status.Recovering = "", true
+	}
+	facts = summarizeCluster(facts.Cluster, RoleSource, facts.views)
+	if failed := facts.checkMembership(); failed != nil || facts.checkHealth() == nil {
+		t.Errorf("the membership gate gave %v and the health gate %v, expected only the latter to fail", failed, facts.checkHealth())
 	}
 }
