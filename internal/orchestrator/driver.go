@@ -84,7 +84,7 @@ func (d *siteDriver) run(ctx context.Context) {
 			return
 		case result := <-d.results:
 			results = append(results, result)
-		case <-current.replaced:
+		case <-current.siteReplaced[d.site.Name]:
 		case <-ticker.C:
 		}
 	}

@@ -36,6 +36,8 @@ type snapshot struct {
 	format byte
 	// replaced is closed when a newer snapshot exists.
 	replaced chan struct{}
+	// siteReplaced holds, by name, a channel that is closed when that site has another Version.
+	siteReplaced map[string]chan struct{}
 }
 
 // decisionLog applies committed entries to a core.State. It implements consensus.StateMachine.
@@ -59,7 +61,20 @@ func newDecisionLog(logger *slog.Logger) *decisionLog {
 func (l *decisionLog) getSnapshot() *snapshot { return l.current.Load() }
 
 func (l *decisionLog) publishState(state core.State, format byte) {
-	close(l.current.Swap(&snapshot{State: state, format: format, replaced: make(chan struct{})}).replaced)
+	previous := l.getSnapshot()
+	next := &snapshot{State: state, format: format, replaced: make(chan struct{}), siteReplaced: make(map[string]chan struct{}, len(state.Sites))}
+	for name, site := range state.Sites {
+		if next.siteReplaced[name] = previous.siteReplaced[name]; next.siteReplaced[name] == nil || site.Version != previous.Sites[name].Version {
+			next.siteReplaced[name] = make(chan struct{})
+		}
+	}
+	l.current.Store(next)
+	close(previous.replaced)
+	for name, replaced := range previous.siteReplaced {
+		if replaced != next.siteReplaced[name] {
+			close(replaced)
+		}
+	}
 }
 
 func encodeRecord(format byte, value any) ([]byte, error) {

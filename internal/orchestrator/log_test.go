@@ -11,6 +11,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/consensus"
 	"github.com/zorvanne/cutover/internal/consensus/disk"
+	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -111,6 +112,24 @@ func TestRestartFromCopiesMarksTheSitesUntilTheirAdoption(t *testing.T) {
 		testsupport.RequireNoError(t, log.Apply(2, [][]byte{encodeRestart(consensus.Restart{IsFromCopies: isFromCopies})}))
 		if record := log.getSnapshot().Sites["s"].Record; !record.IsUnproven || record.IsCopied != (index > 0) {
 			t.Errorf("after restart %d, IsUnproven is %t and IsCopied %t", index, record.IsUnproven, record.IsCopied)
+		}
+	}
+}
+
+func TestNewVersionSignalsOnlyItsSite(t *testing.T) {
+	log := newDecisionLog(slog.Default())
+	log.publishState(core.State{Sites: map[string]core.SiteState{"changed": {Version: 1}, "same": {Version: 1}}}, logFormatVersion)
+	first := log.getSnapshot()
+	log.publishState(core.State{Sites: map[string]core.SiteState{"changed": {Version: 2}, "same": {Version: 1}}}, logFormatVersion)
+	for name, expected := range map[string]bool{"changed": true, "same": false} {
+		isSignaled := true
+		select {
+		case <-first.siteReplaced[name]:
+		default:
+			isSignaled = false
+		}
+		if isSignaled != expected {
+			t.Errorf("site %q is signaled: %t, expected %t", name, isSignaled, expected)
 		}
 	}
 }

@@ -101,7 +101,7 @@ func (s *server) recordSteps(ctx context.Context, name string, recorder *siteRec
 		previous = record
 		select {
 		case <-ctx.Done():
-		case <-current.replaced:
+		case <-current.siteReplaced[name]:
 		case <-time.After(recordInterval):
 		}
 	}

@@ -143,7 +143,7 @@ type tick struct {
 	output   Output
 }
 
-// Tick advances the machine. Call it every 20 to 50 ms, and after each result or commit.
+// Tick advances the machine. Call it every 20 to 50 ms, and after each result or new Version of the site.
 // It makes at most one decision, in the order of urgency.
 func (m *Machine) Tick(input Input) Output {
 	if input.State.Sites[m.siteName].IsInactive {
