@@ -98,7 +98,7 @@ func (p *topology) killLeaderInWave(siteIndex int) {
 	planned := p.Plan.Sites[siteIndex]
 	testsupport.RequireNoError(p.t, testbed.WaitUntil(p.t.Context(), waitTimeout+time.Duration(siteIndex)*time.Second, func(ctx context.Context) error {
 		records, err := p.api.GetAudit(ctx, planned.Name)
-		if err == nil && !slices.ContainsFunc(records, func(record core.AuditRecord) bool { return record.Outcome == core.OutcomeDecided }) {
+		if err == nil && !slices.ContainsFunc(records, func(record core.AuditRecord) bool { return strings.HasPrefix(record.Step, "attach") }) {
 			err = fmt.Errorf("%s has the audit records %+v, expected an attach", planned.Name, records)
 		}
 		return err
