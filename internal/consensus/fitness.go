@@ -17,9 +17,13 @@ func (n *Node) SetDelay(delay, machineDelay time.Duration) {
 func (l *loop) tickProgress() {
 	node, table := l.node, &l.progress
 	for key, link := range node.transport.getLinks() {
-		if link.tick(); key.purpose == purposeData {
+		if hasTimedOut := link.tick(); key.purpose == purposeData {
 			control, record := node.transport.getLink(key.peer, purposeControl), table.getRecord(key.peer)
 			record.recordDelivery(link.getDelivery(), control.getDelivery().IdleTime)
+			// A proxy acknowledges bytes that it may never deliver. In an overload the peer may just be late in writing them.
+			if hasTimedOut && control.isHeard() && time.Duration(node.sharedSlowness.Load()) < outlierMargin {
+				record.lateness = heldLinkLateness
+			}
 			if record.isConnected = control.isConnected(); !record.isConnected {
 				record.report = progressReport{}
 			}

@@ -181,14 +181,23 @@ func (l *link) tryWrite(c *linkConnection) bool {
 }
 
 // tick closes the connection if the peer has fallen silent, or its build has become too old since the handshake. Only the loop calls it.
-func (l *link) tick() {
+// It reports whether the connection has timed out with nothing left to read.
+func (l *link) tick() (hasTimedOut bool) {
 	switch c, node := l.current.Load(), l.transport.node; {
 	case c == nil:
 	case c.silentTickCount.Add(1) > maxTimeoutTicks:
+		hasTimedOut = !socket.HasUnreadData(c.socket)
 		c.cancel(errSilent)
 	case c.peerVersion < node.disk.GetRequiredVersion():
 		c.cancel(node.checkPeerVersion(l.key.peer, c.peerVersion))
 	}
+	return hasTimedOut
+}
+
+// isHeard reports whether this process has read from the link within maxIdleTime.
+func (l *link) isHeard() bool {
+	c := l.current.Load()
+	return c != nil && time.Duration(c.silentTickCount.Load())*tickInterval <= maxIdleTime
 }
 
 // getDelivery is zero while the link is down.
