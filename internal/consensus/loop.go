@@ -118,7 +118,7 @@ func newLoop(n *Node, decision joinDecision, appender *appender, applier *applie
 }
 
 func (l *loop) run(ctx context.Context) error {
-	ticker := time.NewTimer(wakeup.GetAlignedDelay(tickInterval))
+	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	var events []event
 	for isTick, previous := true, time.Now(); ; {
@@ -175,7 +175,6 @@ func (l *loop) run(ctx context.Context) error {
 		case <-l.node.inbox.wake:
 		case <-l.roundTimer.C:
 		case <-ticker.C:
-			ticker.Reset(wakeup.GetAlignedDelay(tickInterval))
 			isTick = true
 		case <-ctx.Done():
 			return ctx.Err()

@@ -47,21 +47,14 @@ func SendSignal(signal chan<- struct{}) {
 
 // RunEvery calls task at each interval until ctx ends.
 func RunEvery(ctx context.Context, interval time.Duration, task func()) {
-	ticker := time.NewTimer(GetAlignedDelay(interval))
+	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-			ticker.Reset(GetAlignedDelay(interval))
 			task()
 		}
 	}
-}
-
-var startTime = time.Now()
-
-func GetAlignedDelay(interval time.Duration) time.Duration {
-	return interval - time.Since(startTime)%interval
 }

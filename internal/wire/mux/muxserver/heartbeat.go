@@ -10,9 +10,6 @@ import (
 
 const (
 	heartbeatTick = 5 * time.Millisecond
-	// maxSleepTickCount bounds the sleep over ticks without an element. Activity meanwhile is recorded at an earlier
-	// tick, which can only advance a heartbeat, and a new element waits that long for its first check.
-	maxSleepTickCount = 10
 	// A Heartbeat is looked at that often, because any message can shorten its interval.
 	minHeartbeatTickCount = int64(kv.ActiveHeartbeatInterval/heartbeatTick) - 1
 )
@@ -52,26 +49,17 @@ type Heartbeats struct {
 }
 
 func (h *Heartbeats) runTicks() {
+	ticker := time.NewTicker(heartbeatTick)
+	defer ticker.Stop()
 	for startedAt, firstTick := time.Now(), h.tickCount.Load(); h.continueRunning(); {
-		time.Sleep(time.Duration(h.findNextTick()-firstTick)*heartbeatTick - time.Since(startedAt))
+		<-ticker.C
+		// A ticker drops ticks while this goroutine is delayed.
 		for h.tickCount.Load()-firstTick < int64(time.Since(startedAt)/heartbeatTick) {
 			for _, b := range h.advanceTick() {
 				b.Sender.SendHeartbeat()
 			}
 		}
 	}
-}
-
-// findNextTick returns the first tick that has an element, or else the one after maxSleepTickCount.
-func (h *Heartbeats) findNextTick() int64 {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	now := h.tickCount.Load()
-	tick := now + 1
-	for tick < now+maxSleepTickCount && len(h.due[tick%int64(len(h.due))]) == 0 {
-		tick++
-	}
-	return tick
 }
 
 func (h *Heartbeats) continueRunning() bool {
