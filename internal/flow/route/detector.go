@@ -16,8 +16,8 @@ const (
 	normalDelay = 50 * time.Millisecond
 	// SilenceTimeout is how long an attached session of an idle node may go without a message.
 	SilenceTimeout = kv.ActiveHeartbeatInterval + responseTimeout
-	// A request on a quiet session is followed by a probe after maxProbeDelay, so that it need not wait for a heartbeat.
-	// A gateway gets a ping instead, after minProbeDelay plus twice the session's recent latency if that is sooner.
+	// A request on a quiet session is followed by a probe, so that it need not wait for a heartbeat. That takes
+	// minProbeDelay plus twice the session's recent latency, up to maxProbeDelay: a slow session would probe for every request.
 	minProbeDelay = 2 * normalDelay
 	maxProbeDelay = 300 * time.Millisecond
 	// suspectTimeout is how long an idle session may leave a probe unanswered before it counts as silent.
@@ -106,10 +106,6 @@ func (r *Router) HandleArrivals(id SessionID, dataAt, replyFragmentAt time.Time,
 }
 
 func (s *Session) getProbeDelay() time.Duration {
-	if s.Gateway == 0 {
-		// Leaving a node costs a dial, and sooner probes caused more of those at the onset of an overload.
-		return maxProbeDelay + 2*s.flow.Delay
-	}
 	return min(minProbeDelay+2*s.latency, maxProbeDelay) + 2*s.flow.Delay
 }
 
