@@ -19,8 +19,9 @@ Two thirds of those copies were lookups of `prev_kv`: each gateway's watch of al
 
 | Longest write in the 5 s before the seed, with TLS | |
 |---|---|
-| before | 4,900 ms; 177 ms |
-| after | see [the runs of both pairs](etcd-mirror-integration.md#on-three-cores-without-previous-values) |
+| before | 4,900 and 177 ms; 3,255 ms without TLS |
+| after this change alone | 149 ms; 76 ms without TLS |
+| [later runs](etcd-mirror-integration.md#on-three-cores-without-previous-values) | 99 to 469 ms in nine, and 1,853 ms in one |
 
 Kubernetes always asks for `prev_kv`, so there each gateway costs one lookup for each event, as each API server did.
 

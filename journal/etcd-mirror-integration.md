@@ -80,4 +80,22 @@ All processes share five cores, and one disk with other heavy work. The versions
 | 3.4 | 596, 331, **4,916** | 0.5, 0.6, 2.8% |
 
 The failure was in the seed. The source's members logged reads of one key that took 1.1 s, so etcd itself stalled. In the other two runs 3.4 was also slowest from the start until just after the seed,
-and then as fast as 3.5. We do not know whether the snapshot, the hash or the shared disk causes that.
+and then as fast as 3.5. [The cause](etcd-gateway-overload.md#the-stall-of-etcd-34) was the gateways' requests for previous values.
+
+## On three cores, without previous values
+
+The same scenario takes about 2.8 of these cores in sync mode, so the runs mostly show how fast the shared machine was. Stolen time stayed under 1%, and the sources alternated.
+
+| Build | Source | Longest write before the seed, ms | Longest write, ms |
+|---|---|---|---|
+| with the adaptive limit | 3.4 | 135, 99, 107 | 1,545, **5,155**, 1,652 |
+| | 3.5 | 93, 120, 61 | 1,783, 1,156, 1,103 |
+| and its round trip, at a load average of about 160 | 3.4 | 1,853, 304, 469 | **59, 6 and 4 writes failed** |
+| | 3.5 | 234, 134, 70 | **4 writes failed**, 1,875, 455 |
+
+The run with 59 failures also lost 4 leases. No history differed. The logs of those runs were not kept, so the cause of the failed writes is unknown.
+To rule out the round trip, both limits then ran alternately from 3.4 with seed 2: 844 and 970 ms with it, and 2,380 and 1,673 ms without. No write failed.
+The runs on eleven cores have not been repeated.
+
+`cutover matrix --etcd --scale 0.03 --parallel 2` from 3.5 passed its 17 cases once. In another run of `etcd-007`, the source got a stray revision when its paused leader resumed after the promote.
+The Kubernetes test passed once each from 3.4, 3.5 and 3.7, with longest rounds of 0.9, 0.6 and 1.6 s.
