@@ -7,7 +7,7 @@ They had three different timeouts, and a put on a connection that carried nothin
 
 ## Design
 
-Whatever the client sends awaits an answer to it or to anything later. After 600 ms without one it pings. Requests leave 1 s after the ping, and watches after 3 s.
+Whatever the client sends awaits an answer to it or to anything later. After 600 ms without one it pings. Requests leave 1 s after the ping, and watches after 3 s ([now also 1 s](standby-connections.md#two-tests-that-had-been-loosened)).
 Anything that the pong may be queued behind restarts those times: a reply, a part of a large message, or events from before the ping.
 A put now leaves such a connection within 1.7 s in the simulation, and its known-issue test has become a regression test.
 
