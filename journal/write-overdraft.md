@@ -9,7 +9,7 @@ Starting a read is cheap, so the turn factor grows. One read barrier then releas
 
 Scale 0.1, five source nodes on one core for 12 s, generators on two others, and two such runs side by side. The load offered 24,000 reads and 1,800 writes a second, and the core served 6,000 to 15,000, depending on what else
 the machine ran. So the overload was two- to fourfold, and **that variation exceeds most differences below.** At most 2% of the CPU time was stolen. No run lost a lease or had an election.
-With the planned mix, the writes alone exceeded a slow core, and waited up to 8.6 s with any build.
+With the planned mix, the writes alone exceeded a slow core, and waited up to 8.6 s before these changes. That mix was not run with the overdraft.
 
 ## Options
 
@@ -21,8 +21,8 @@ With the planned mix, the writes alone exceeded a slow core, and waited up to 8.
 | **512, only for a group with more reads than writes** | 2.6; 1.1; 1.7; 1.3; 1.6 | Chosen. A write's wait for turns fell from 100 to 900 ms to mostly under 10. |
 | The same, with the final client, an hour later | **7.5; 3.0; 6.6**; 1.5; 3.2; 2.7; 1.8 | The first three ran beside 3.8, 3.3 and 1.7, twice on the slower pair of cores. A regression is not excluded. |
 | That, with a node's probe after 300 ms again (reverted) | 5.6; 1.4 | So the sooner probe is not the cause. |
-| Additive growth of the turn factor; one yield while writes wait | planned mix, one run each | Goodput was a quarter lower with the first than beside it, and neither shortened the waits. |
-| Writes first in the workers and in a gateway's flushes, and a second mutex that lets a link's reader pass the clients (`a24edbd2`, reverted) | 2.0 beside 1.6, through gateways | No gain shown. A goroutine dump did show 850 readers queued for one link's mutex. |
+| Additive growth of the turn factor; one yield while writes wait | 1.0; 1.5; both 8.3, beside 6.5 with neither (planned mix) | Together they lowered the goodput, and no gain is shown. |
+| Writes first in the workers and in a gateway's flushes, and a second mutex that lets a link's reader pass the clients (`a24edbd2`, reverted) | 2.1 against 1.6, through gateways | No gain shown. A goroutine dump did show 850 readers queued for one link's mutex. |
 
 After the overload, writes took under 1.8 s in all runs but one without the overdraft, while the reads' backlog drained for 5 s or more. So they are not normal within 3 s. Several of the slow runs also reached the generator's limit of outstanding requests.
 
