@@ -31,7 +31,7 @@ func (n *Node) runLoadMeasurements(ctx context.Context) {
 func (s *session) GetFlow(previous kv.Flow, demand admission.SessionLoad) kv.Flow {
 	load := s.node.load.Load()
 	if s.isMonitor() {
-		return kv.Flow{Delay: load.Delay.Truncate(loadInterval), GatewaySlowness: s.node.gateways.getMedian()}
+		return kv.Flow{Delay: load.GetLinkDelay(), GatewaySlowness: s.node.gateways.getMedian()}
 	}
 	flow := admission.GetFlow(s.hello.Client, previous, demand, s.node.admission.RecordSession(s.hello.Group, demand), *load)
 	flow.ShouldLeave = flow.ShouldLeave || s.node.IsDegraded()

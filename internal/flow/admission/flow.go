@@ -12,6 +12,8 @@ const (
 	heartbeatSpacing = 150 * time.Microsecond
 	// maxBaseInterval lets a quiet watcher leave a failed node within 2 s. Only a node that is late anyway exceeds it.
 	maxBaseInterval = time.Second
+	// maxLoneLinkDelay leaves a gateway's clients half of the 2 s bound to move to another node.
+	maxLoneLinkDelay = 300 * time.Millisecond
 	// delayStep is the resolution of the times in a kv.Flow. Each change costs a message in every session.
 	delayStep = 100 * time.Millisecond
 )
@@ -31,6 +33,12 @@ type NodeLoad struct {
 	LeavingShare float64
 	// WasPaused is true shortly after a pause of this process alone. A queue's delay is then no reason for a client to wait.
 	WasPaused bool
+}
+
+// GetLinkDelay returns the delay that a gateway allows for before it ends its sessions on the node. It allows
+// for some of a delay that no other node has, because all of those sessions then attach their watches again.
+func (l NodeLoad) GetLinkDelay() time.Duration {
+	return max(l.SharedDelay, min(l.Delay, maxLoneLinkDelay)).Truncate(delayStep)
 }
 
 // GetFlow returns what to tell client, which was last told previous.

@@ -169,3 +169,16 @@ func TestNoClientLeavesTheFirstNodeToMeasureAnEvenOverload(t *testing.T) {
 		t.Errorf("1 s after the other nodes reported the overload, the load is %+v", load)
 	}
 }
+
+func TestGatewayWaitsLongOnlyForADelayThatNodesShare(t *testing.T) {
+	const ms = time.Millisecond
+	for load, expected := range map[NodeLoad]time.Duration{
+		{Delay: 250 * ms}:                        200 * ms,
+		{Delay: 900 * ms, SharedDelay: 50 * ms}:  300 * ms,
+		{Delay: 900 * ms, SharedDelay: 900 * ms}: 900 * ms,
+	} {
+		if actual := load.GetLinkDelay(); actual != expected {
+			t.Errorf("the delay at %+v is %v, expected %v", load, actual, expected)
+		}
+	}
+}
