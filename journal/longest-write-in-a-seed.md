@@ -73,8 +73,11 @@ The preload is history, so the first compaction also made all nodes rewrite a ba
 | Outpacing the changes | 7.8% | 115; over 180 | no report; a write of 4,228 | | 19; 13 |
 | And fewer rewrites, through the rollback | 0.2% | 52; 109 | 682; 838; 536 | 159 | 40; 30 |
 | All changes, whole scenario | 2.7% | seed 143 | **2,036; 8,377**; 1,342 | 635 | 29; 15 |
+| The same | 0.7% | seed 149 | 993; **2,159**; 704 | 288 | 30; 14 |
+| The same | 0.0% | seed 102 | 598; 706; 335 | 122 | 39; 24 |
 
-The last run kept its invariants and leases. Its longest waits were in sync mode, where the machine has no CPU to spare.
+Those three runs kept the invariants and lost no lease, and only the last met the limits of 2 s. The other two had their longest write in sync mode, where the machine has little CPU to spare.
+With the leader killed, the longest write was 553, 295 and 308 ms. The source took 9.2 to 9.8 cores and 38 to 42 GiB, the target 5.8 to 6.1 and 37 to 39, and the generators 8.5 to 9.1 and 8 to 9.
 
 ## Left
 

@@ -42,3 +42,5 @@ A run with `--scale 1.875`, which also multiplies the clients and the watches, w
 | Highest rate: v2; etcd | Ratio | Cores at 8,000 writes/s | p99 at that rate |
 |---|---|---|---|
 | 83,700; 28,500 | 2.9 | 3.4; 4.7 | 4.6; 14.1 |
+| 73,100; 22,200, with 223 failed writes | 3.3 | 3.4; 4.8 | 5.6; 27.0 |
+| 80,300; 25,300 | 3.2 | 3.5; 4.8 | 5.2; 20.8 |
