@@ -67,6 +67,16 @@ func TestGatewayWithoutAServingNodeTellsItsClients(t *testing.T) {
 	}
 }
 
+func TestGatewayProbesAStoreThatHangsBeforeItsFirstUpdate(t *testing.T) {
+	t.Parallel()
+	node := startNode(t, codec.V2)
+	node.isHung.Store(true)
+	gateway := startGateway(t, node)
+	waitUntil(t, "the gateway is cut off", func() bool { return gateway.GetStatus().IsCutOff })
+	node.isHung.Store(false)
+	waitUntil(t, "the gateway serves", func() bool { return !gateway.GetStatus().IsCutOff })
+}
+
 func TestPongsDoNotHideAHungStore(t *testing.T) {
 	t.Parallel()
 	node := startNode(t, codec.V2)

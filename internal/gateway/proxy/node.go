@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"context"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -104,9 +103,9 @@ func (n *node) probeNode(ctx context.Context, connected *link) {
 		return
 	}
 	defer session.Close()
-	// The first update answers the opening.
+	// The first update answers the opening. A store that hangs before it is probed too.
 	connected.probedAt.Store(new(time.Now()))
-	timer := time.AfterFunc(math.MaxInt64, func() {
+	timer := time.AfterFunc(probeInterval, func() {
 		connected.probedAt.Store(new(time.Now()))
 		// An error also ends Receive.
 		_ = session.Send(&kv.SessionMessage{RequestProgress: true, Slowness: time.Duration(n.proxy.slowness.Load())})
