@@ -147,7 +147,7 @@ func (o *restoreOptions) chooseClusters(site plan.Site) (own, other plan.Cluster
 	switch {
 	case site.Name == "" && !o.isSoleCluster:
 		return own, other, withExitCode(exitCodeMisuse, errors.New("--endpoints needs --sole-cluster; with another cluster, use --plan"))
-	case site.Name != "" && site.HasSource() && o.isSoleCluster:
+	case site.Name != "" && site.HasSource() && o.isSoleCluster && !o.IsImport:
 		return own, other, withExitCode(exitCodeMisuse, errors.New("--sole-cluster needs --endpoints, or a plan without a source"))
 	case !site.HasSource() && (!o.IsTarget || !o.isSoleCluster):
 		return own, other, fmt.Errorf("the plan has no source, so pass --cluster %s --sole-cluster, "+
