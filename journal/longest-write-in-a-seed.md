@@ -60,6 +60,22 @@ These also have the estimated buffers and the skipped scan.
 The longest write comes before the seed's duration, so the last setting was chosen, and a seed of 15 s was given up. Twice the garbage cost 10 GiB and showed no gain.
 Two bridges each read the whole image. On separate machines one bridge's link carried only 64 MB/s of image to five nodes, so the bridges still divide a seed from 4 GiB on. That gain was not measured here.
 
+## The whole scenario
+
+`cutover bench --scenario scenarios/zorvanne-short.yaml --tls` at v0.2.0 and at `330b1b16`, alternately on one machine, without instrumentation or a warm-up. Every run kept the invariants and lost no lease.
+
+| Run | Stolen | Limits | Longest write; read; staleness | Write in the fault | p50; p99 | Seed, s | Cores: source; target |
+|---|---|---|---|---|---|---|---|
+| v0.2.0 1 | 6.2% | failed | 479; 640; 441 | 168 | 15.4; 84.7 | 71 | 6.9; 5.8 |
+| new 1 | 1.8% | failed | 343; 358; 324 | 149 | 10.1; 51.3 | 35 | 6.1; 6.5 |
+| v0.2.0 2 | 0.2% | failed | 140; 161; 130 | 212 | 8.3; 27.6 | 56 | 6.8; 5.7 |
+| new 2 | 0.1% | failed: p99 | 86; 96; 116 | 79 | 7.7; 34.2 | 32 | 6.2; 6.6 |
+| v0.2.0 3 | 0.3% | failed: p99 | 71; 91; 101 | 81 | 7.7; 25.9 | 55 | 6.7; 5.8 |
+| new 3 | 0.0% | passed | 45; 85; 97 | 77 | 6.8; 16.6 | 23 | 6.1; 6.9 |
+
+The new build has the shorter longest write in each pair. Its median p99 is higher, 34 against 28 ms, and it uses as much CPU. The ranges overlap, and the machine became quieter from run to run, which favours the later build of a pair.
+So the runs show no regression of the longest write, and no proven gain. v0.2.0 seeded in twice its earlier time here, and both builds' first or second run logged slow log writes.
+
 ## Three times the load
 
 Any seed raises the latency of this load beyond its limit, so the copy ran at its minimum. Each second of it left a second of backlog, which costs more CPU than the copy, and holds history in memory and on disk.
