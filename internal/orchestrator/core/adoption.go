@@ -19,7 +19,10 @@ func (f *siteFacts) needsAdoption() bool {
 	if f.isRetired() && f.record.Applied {
 		// Other later epochs, and later ballots, belong to the next migration.
 		control := &f.target.latest.Control
-		return f.isMigratingSinceRestore() ||
+		// A deposed leader can raise the ballot too, and the target then refuses the rest of the retire's cleanup.
+		isCleanupRefused := f.record.Operation != nil && control.Configuration.Epoch == decided && !f.isSettled() &&
+			control.Ballot > f.record.Ballot && !f.isTargetForeign()
+		return isCleanupRefused || f.isMigratingSinceRestore() ||
 			control.IsPrimary(f.target.Name) && control.Configuration.Mode == replication.ModeStandalone && control.Configuration.Epoch > decided &&
 				!f.isTargetForeign()
 	}
