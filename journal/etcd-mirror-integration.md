@@ -99,3 +99,13 @@ The runs on eleven cores have not been repeated.
 
 `cutover matrix --etcd --scale 0.03 --parallel 2` from 3.5 passed its 17 cases once. In another run of `etcd-007`, the source got a stray revision when its paused leader resumed after the promote.
 The Kubernetes test passed once each from 3.4, 3.5 and 3.7, with longest rounds of 0.9, 0.6 and 1.6 s.
+
+## On ten cores, without previous values
+
+The full `stock-etcd.yaml --tls`, about 1,025 writes/s into 3.7.4, with seeds 1 to 3 and the sources alternating. Other tests ran on the other cores, and the stolen time was not kept.
+Every run passed its invariants and limits, failed no request and lost no lease. So the failures on three cores did not repeat with enough CPU.
+
+| Source | Longest write, ms |
+|---|---|
+| 3.4.23 | 202, 202, 231 |
+| 3.5.36 | 186, 220, 304 |
