@@ -7,3 +7,5 @@ In every other phase the leader answers a higher ballot with an adoption of its 
 where work remains after the retire's epoch.
 
 A retired site now adopts a higher ballot while its step still runs, the epoch is unchanged and the cleanup is pending. Making a leader confirm its leadership before it sends a ballot would only narrow the window, since it can be paused after that too.
+
+The other 16 cases of that matrix passed. The evidence for the fix is a unit test of that condition: two further runs of the case passed, but in neither did the resumed leader raise the ballot.
